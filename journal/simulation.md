@@ -69,7 +69,8 @@ appeared every 15,000 or so.
 | A false late expiry | The history checker combined two readers' coverage |
 
 The second and fifth have no named test; only their seeds showed the fixes. The simulated operator now also recovers a partition whose only
-running member is on a node that found damage. It does not check that the damage was in that partition, so it could hide another stall.
+running member cannot be copied. At first any damage on that node sufficed, which could hide another partition's stall. Now the node must still
+store a row of that partition that the simulator altered. Damage that sets a whole node aside ends its process, so it never reaches this rule.
 
 **Open: seed 575277 at `ca41442`.** A segment's header names 11,776 bytes, but after a power loss the file has 2,048. The guess is that
 `JournalSegment.create` reused a file whose extension had a failed sync, and trusted its size. Emptying that file during recovery made the

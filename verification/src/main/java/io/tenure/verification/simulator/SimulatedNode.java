@@ -16,8 +16,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class SimulatedNode extends SimulatedServer {
   private final NodeConfig config;
   private final SimulatedNodeStorage storage;
   private final Counters counters = new Counters();
+  private final Map<String, byte[]> alteredRowsByKey = new TreeMap<>();
   private @Nullable NodeAssembly assembly;
 
   SimulatedNode(SimulatedCluster cluster, String name, String zone) {
@@ -196,6 +199,7 @@ public final class SimulatedNode extends SimulatedServer {
             row -> {
               byte[] copy = row.clone();
               copy[copy.length - 1] ^= 1;
+              alteredRowsByKey.put(key, copy);
               return copy;
             });
     if (altered) {
@@ -204,20 +208,24 @@ public final class SimulatedNode extends SimulatedServer {
     return altered;
   }
 
+  /** Returns whether a row of {@code partition} is still as {@link #alterStoredValue} left it. */
+  public boolean hasAlteredRow(int partition) {
+    return alteredRowsByKey.entrySet().stream()
+        .filter(altered -> cluster.getPartition(altered.getKey()) == partition)
+        .anyMatch(
+            altered ->
+                storage.findStoredRows(altered.getKey()).values().stream()
+                    .anyMatch(row -> Arrays.equals(row, altered.getValue())));
+  }
+
   /**
    * Returns an action that reverts {@code key} to its present row, which only a comparison of
    * replicas can detect.
    */
   public Runnable prepareRowReversion(String key) {
-    List<byte[]> rows = new ArrayList<>();
-    storage.replaceStoredRow(
-        key,
-        row -> {
-          rows.add(row);
-          return row;
-        });
+    byte[] row = storage.findStoredRows(key).values().iterator().next();
     return () -> {
-      storage.replaceStoredRow(key, _ -> rows.getFirst());
+      storage.replaceStoredRow(key, _ -> row);
       cluster.getMonitor().notifyObservers(ClusterObserver::onStateAltered);
     };
   }

@@ -17,14 +17,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -191,10 +189,21 @@ final class SimulatedNodeStorage implements NodeStorage {
     };
   }
 
-  /** Relies on a row's key ending with the user's key. */
+  /** Returns false if the state store has no row of {@code key}. */
   boolean replaceStoredRow(String key, UnaryOperator<byte[]> replacement) {
+    Map<byte[], byte[]> rows = findStoredRows(key);
+    rows.forEach(
+        (rowKey, value) -> {
+          byte[] altered = replacement.apply(value);
+          stateStore.writeBatch(batch -> batch.put(rowKey, altered, 0, altered.length));
+        });
+    return !rows.isEmpty();
+  }
+
+  /** Returns the values by row key. Relies on a row's key ending with the user's key. */
+  Map<byte[], byte[]> findStoredRows(String key) {
     byte[] suffix = key.getBytes(StandardCharsets.UTF_8);
-    List<Consumer<StateStore.Batch>> changes = new ArrayList<>();
+    Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     try (StateStore.View view = stateStore.openView()) {
       view.scanRows(
           new byte[0],
@@ -204,16 +213,14 @@ final class SimulatedNodeStorage implements NodeStorage {
             if (offset > 0
                 && value.length > 0
                 && Arrays.equals(rowKey, offset, rowKey.length, suffix, 0, suffix.length)) {
-              byte[] altered = replacement.apply(value);
-              changes.add(batch -> batch.put(rowKey, altered, 0, altered.length));
+              rows.put(rowKey, value);
             }
             return true;
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    changes.forEach(stateStore::writeBatch);
-    return !changes.isEmpty();
+    return rows;
   }
 
   private void recordDataLoss() {

@@ -145,6 +145,19 @@ class LatentDamageTest {
     assertThat(cluster.awaitResult(client.getAsync(damagedKey))).isEmpty();
   }
 
+  /** The simulated operator relies on this to leave other stalls to the liveness check. */
+  @Test
+  void attributesAlteredRowToItsPartitionUntilRebuild() {
+    writeKeys(Duration.ofSeconds(2));
+    SimulatedNode node = cluster.getPrimary(0);
+    assertThat(node.alterStoredValue(keys.getFirst())).isTrue();
+    assertThat(node.hasAlteredRow(0)).isTrue();
+    assertThat(node.hasAlteredRow(1)).isFalse();
+    cluster.runFor(SETTLE_TIME);
+    assertKeysAreReadable();
+    assertThat(node.hasAlteredRow(0)).isFalse();
+  }
+
   private void writeKeys(Duration scrubInterval) {
     cluster =
         SimulatedCluster.startCluster(

@@ -125,7 +125,10 @@ final class LivenessPhase {
         && members.stream().filter(this::isIntact).count() < PromotionRules.MIN_REPORT_COUNT;
   }
 
-  /** Returns whether the only running in-sync member has found damage, and so cannot be copied. */
+  /**
+   * Returns whether the only running in-sync member cannot be copied: it stores a damaged row of
+   * this partition, and its node has raised the alert.
+   */
   private boolean hasOnlyDamagedPrimary(int partition) {
     PartitionConfig config = cluster.getConfig(partition);
     return cluster.getNanos() - startNanos > DAMAGE_DELAY.toNanos()
@@ -133,13 +136,15 @@ final class LivenessPhase {
         && config.inSync().stream().filter(cluster::isRunning).count() == 1
         && cluster.getPrimary(partition).getCounters().getCount(Counters.Event.STATE_CORRUPTIONS)
             > 0
-        && !canCommit(partition);
+        && !canCommit(partition)
+        && cluster.getPrimary(partition).hasAlteredRow(partition);
   }
 
   /**
    * Follows the runbook. The other members stop meanwhile, or R7 would promote the primary again.
    */
   private void recoverFromDamagedPrimary(int partition) {
+    cluster.getCoverage().increment("operator.damaged_primaries");
     terminateClients();
     SimulatedNode primary = cluster.getPrimary(partition);
     List<SimulatedNode> others =
