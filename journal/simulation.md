@@ -72,9 +72,9 @@ The second and fifth have no named test; only their seeds showed the fixes. The 
 running member cannot be copied. At first any damage on that node sufficed, which could hide another partition's stall. Now the node must still
 store a row of that partition that the simulator altered. Damage that sets a whole node aside ends its process, so it never reaches this rule.
 
-**Open: seed 575277 at `ca41442`.** A segment's header names 11,776 bytes, but after a power loss the file has 2,048. The guess is that
-`JournalSegment.create` reused a file whose extension had a failed sync, and trusted its size. Emptying that file during recovery made the
-seed pass, but also changed its schedule, and a storage test written for the guess passed without the change. It was therefore not kept.
+**Seed 575277 at `ca41442`.** A segment's header named 11,776 bytes, but after a power loss the file had 2,048. `JournalSegment.create` had
+reused a file whose extension had a failed sync, and trusted its size. It now writes the last byte again. A first test of this guess passed without the fix, because
+it stopped before the journal reached that segment; `FailedSyncTest` now goes on.
 
 Once, seven seeds in flight ran out of a shared 14 GiB heap. Each passed alone in 3 GiB or less, and so did the 550 around them; the cause is unknown.
 

@@ -78,6 +78,8 @@ final class JournalSegment implements Closeable {
       file.truncate(targetSize);
       directory.extendFile(file, 2L * sectorBytes, targetSize);
       int fileBytes = (int) file.getSize();
+      // After a failed sync, the size of a reused file may not be durable until its end is written.
+      directory.writeBytes(file, fileBytes - 1, new byte[1], 1);
       ByteWriter body = new ByteWriter();
       body.writeInt(generation);
       body.writeLong(salt);

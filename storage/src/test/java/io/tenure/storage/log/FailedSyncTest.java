@@ -35,4 +35,25 @@ class FailedSyncTest {
           .isEqualTo(reportedIndex + 1);
     }
   }
+
+  @Test
+  void keepsTheSizeOfASegmentWhoseFirstExtensionFailedToSync() throws IOException {
+    SimulatedStore fixture = new SimulatedStore(1);
+    fixture.simulation.setFailureHandler(
+        (_, failure) -> assertThat(failure).hasStackTraceContaining("Input/output error"));
+    fixture.openStore();
+    fixture.machine.getDisk().setSyncFailing(true);
+    fixture.store.append(0, SimulatedStore.createRecord(1, 1, fixture.createBody(400)));
+    fixture.simulation.runUntil(() -> !fixture.process.isAlive(), SimulatedStore.TIMEOUT);
+    assertThat(fixture.listFiles(JournalSegment.NAME_PREFIX)).hasSize(2);
+    fixture.machine.getDisk().setSyncFailing(false);
+    long reportedIndex =
+        fixture.openStore().getRecoveredLogs().stream().mapToLong(log -> log.lastIndex()).sum();
+    // A segment holds 16 of these batches, so the last ones are at the start of the second.
+    fixture.appendRecords(0, reportedIndex + 1, 20);
+
+    fixture.machine.losePower();
+
+    assertThat(fixture.openStore().getRecoveredLogs().getFirst().lastIndex()).isEqualTo(20);
+  }
 }
