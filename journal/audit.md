@@ -50,13 +50,19 @@ Java API says so.
 from a power cut of all three. The late replica's bound holds only for deadlines from before the outage; adopting it would end newer
 leases early, and exclusion outranks prompt expiry.
 
-**Token order after a restore depends on the wall clock.** A restore cannot know what the old cluster did after the backup. If that cluster was
-itself restored less than 13 days earlier and then had a forced recovery, one partition's tokens are ahead of the clock. Options:
+## Token order after a restore
 
-| Option | Why not |
+A restore cannot know what the old cluster did after the backup, so it starts at the wall clock's count of microseconds. A forced recovery
+adds 2^40, which is 13 days of that count. So a restore, a forced recovery and a second restore within 13 days lowered one partition's
+tokens, with correct clocks.
+
+| Option | Verdict |
 | --- | --- |
 | Always start 2^44 above the backup, plus the time since it | Restoring Monday's backup and then Tuesday's starts lower the second time, which is a more common case |
 | Add 2^44 for each restore in the backup's ancestry | It does not help if the same backup is restored again, and a return to an older ancestor's backup starts lower |
-| Take a forced recovery's index from the clock too | Every forced recovery would then depend on a clock that may step |
+| Count nanoseconds | It shortens the 13 days to 18 minutes, but tokens exceed 2^53 and lose digits in JSON |
+| Take every forced recovery's index from the clock | Each would depend on a clock that may step |
+| Limit it to the clock's count, only in a restored cluster and only if the count exceeds every reported index | **Chosen** |
 
-It remains a stated assumption. A backup taken after the forced recovery is not affected.
+The last option was first rejected together with the one before it, which was wrong. A clock that is ahead or far behind changes nothing. To repeat a
+token, it must read a time within N microseconds of the reported index, where N is the number of lost records.

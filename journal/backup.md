@@ -14,4 +14,4 @@ neither can know of the other. Recording the restore in the backup's directory d
 
 So a configuration carries a base index, not a count, and a restore takes it from the wall clock, the only order that unrelated
 clusters share. A cluster that was never restored has indexes tens of generations below that, whatever the clock's error.
-Microseconds keep tokens below 2^53, exact in JSON, for 285 years. What remains uncovered is in `docs/backup.md`.
+Microseconds keep tokens below 2^53, exact in JSON, for 285 years. [The audit](audit.md#token-order-after-a-restore) added the rule for forced recoveries.

@@ -10,6 +10,7 @@ import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,7 @@ final class PartitionRecoverCommand extends AdminCommand {
                             .mapToLong(candidate -> candidate.getReport().getIndex())
                             .max()
                             .orElseThrow())
+                    .setClockIndex(ClockIndex.toIndex(Instant.now()))
                     .setHoldersStopped(holdersStopped)));
     if (arguments.isJson()) {
       out.println(toJson(chosen).put("recovered", true));

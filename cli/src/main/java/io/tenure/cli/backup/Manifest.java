@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tenure.cli.admin.ClockIndex;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.MalformedDataException;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -34,7 +34,7 @@ record Manifest(
   static final String FILE_NAME = "manifest.json";
 
   private static final String CHECKSUM_FIELD = "crc32c";
-  private static final Instant INDEX_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
   private static final int SKIPPED_GENERATIONS = 16;
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
@@ -86,13 +86,12 @@ record Manifest(
    * (R15).
    *
    * <p>Clusters that were restored from the same backups know nothing of each other, so only time
-   * can order them. An index grows by less than one per microsecond. If the source's index was
-   * ahead of that count, or the clock is behind the backup's, whole generations are skipped
-   * instead.
+   * can order them. If the source's index was ahead of the {@link ClockIndex}, or the clock is
+   * behind the backup's, whole generations are skipped instead.
    */
   long selectBaseIndex(Instant now) {
-    long indexAtBackup = ChronoUnit.MICROS.between(INDEX_ORIGIN, Instant.parse(createdAt));
-    long indexNow = ChronoUnit.MICROS.between(INDEX_ORIGIN, now);
+    long indexAtBackup = ClockIndex.toIndex(Instant.parse(createdAt));
+    long indexNow = ClockIndex.toIndex(now);
     if (highestIndex < indexAtBackup && indexAtBackup <= indexNow) {
       return indexNow;
     }

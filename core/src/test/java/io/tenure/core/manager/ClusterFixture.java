@@ -43,12 +43,16 @@ public final class ClusterFixture {
 
   /** Creates nodes on distinct hosts, and partitions on nodes 0 (the primary), 1 and 2. */
   public static ClusterFixture createPlaced(int partitionCount, int nodeCount) {
-    ClusterFixture fixture = new ClusterFixture(new ClusterSettings(partitionCount, 3));
+    return createPlaced(new ClusterSettings(partitionCount, 3), nodeCount);
+  }
+
+  public static ClusterFixture createPlaced(ClusterSettings settings, int nodeCount) {
+    ClusterFixture fixture = new ClusterFixture(settings);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       fixture.addNode("host-" + nodeId, "");
     }
     fixture.applyChanges(
-        IntStream.range(0, partitionCount)
+        IntStream.range(0, settings.partitionCount())
             .mapToObj(
                 partition ->
                     Change.newBuilder()

@@ -34,7 +34,7 @@ public record PartitionConfig(
   public static final int NO_NODE = -1;
   public static final int MIN_IN_SYNC = 2;
 
-  /** A forced recovery raises the base index by a multiple of this. */
+  /** The step by which a forced recovery raises the base index. */
   public static final long GENERATION_INDEX_COUNT = 1L << 40;
 
   /** Returns the in-sync member on {@code nodeId}, whatever its incarnation. */

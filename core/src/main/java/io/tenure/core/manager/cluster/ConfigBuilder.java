@@ -74,10 +74,8 @@ final class ConfigBuilder {
     return this;
   }
 
-  /** Starts at least half a step above {@code highestIndex}, which the lost history may exceed. */
-  ConfigBuilder startGeneration(long highestIndex, boolean holdersStopped) {
-    long step = PartitionConfig.GENERATION_INDEX_COUNT;
-    this.baseIndex += Math.ceilDiv(Math.max(0, highestIndex - baseIndex) + step / 2, step) * step;
+  ConfigBuilder startGeneration(long baseIndex, boolean holdersStopped) {
+    this.baseIndex = baseIndex;
     this.holdersStopped = holdersStopped;
     return this;
   }

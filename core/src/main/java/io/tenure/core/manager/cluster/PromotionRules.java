@@ -125,9 +125,29 @@ public final class PromotionRules {
         new ConfigBuilder(config)
             .setInSync(List.of(primary, new Member(placeholderNodeId, 0)))
             .promoteMember(primary)
-            .startGeneration(recovery.getHighestIndex(), recovery.getHoldersStopped())
+            .startGeneration(selectBaseIndex(config, recovery), recovery.getHoldersStopped())
             .build());
     state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.FORCED_RECOVERY);
+  }
+
+  /**
+   * Returns an index at least half a step above the highest reported one, which the lost history
+   * may exceed.
+   *
+   * <p>A restored cluster's indexes start at the clock index and rise more slowly, so the current
+   * clock index exceeds the lost history too. Stopping there lets a later restore start higher
+   * still. A clock that is behind a reported index is ignored.
+   */
+  private long selectBaseIndex(PartitionConfig config, ForcedRecovery recovery) {
+    long step = PartitionConfig.GENERATION_INDEX_COUNT;
+    long highestIndex = Math.max(config.baseIndex(), recovery.getHighestIndex());
+    long baseIndex =
+        config.baseIndex()
+            + Math.ceilDiv(highestIndex - config.baseIndex() + step / 2, step) * step;
+    boolean restored = state.getSettings().getBaseIndex() > 0;
+    return restored && recovery.getClockIndex() > highestIndex
+        ? Math.min(baseIndex, recovery.getClockIndex())
+        : baseIndex;
   }
 
   // This runs for thousands of partitions before it is compiled, so it avoids stream pipelines.
