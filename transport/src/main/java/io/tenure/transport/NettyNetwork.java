@@ -115,10 +115,13 @@ final class NettyNetwork implements Network {
     }
     Channel serverChannel = backend.createServerChannel();
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    // With epoll, Netty takes an accept for a short read and would stop after one connection.
     serverChannel
         .config()
         .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
     serverChannel
         .pipeline()
         .addLast(new AcceptHandler(acceptor, new UnauthenticatedConnections(loop, serverChannel)));

@@ -94,6 +94,25 @@ class NettyNetworkTest {
   }
 
   @Test
+  void acceptsWaitingConnectionsInOneIteration() throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    CompletableFuture<Integer> acceptedCount = new CompletableFuture<>();
+    loop.submit(
+            () -> {
+              while (sockets.size() < 100) {
+                sockets.add(openSocket());
+              }
+              loop.execute(() -> acceptedCount.complete(acceptedConnections.size()));
+              return sockets;
+            })
+        .join();
+    assertThat(acceptedCount.join()).isEqualTo(100);
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
   void resolvesHostName() throws Exception {
     Address namedAddress = new Address("localhost", address.port());
     loop.execute(() -> loop.getNetwork().connect(namedAddress, client).send(createFrame(1, 1)));
