@@ -103,6 +103,33 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void replacesUnlinkedPrimaryThatMissedChangeOfEarlierLeader() {
+    PartitionConfig config =
+        getConfigs(getMap()).stream()
+            .filter(candidate -> candidate.primary().equals(nodeB.self))
+            .findFirst()
+            .orElseThrow();
+    int partition = config.partition();
+    simulation.getNetwork().isolate(nodeA.machine);
+    nodeB
+        .process
+        .getEventLoop()
+        .execute(
+            () ->
+                nodeB.link.submitProposal(
+                    new Proposal(partition, config.epoch(), nodeA.self, config.inSync())));
+    simulation.runUntil(
+        () -> nodeB.map.findConfig(partition).primary().equals(nodeA.self), FAILOVER_TIMEOUT);
+    group.leader.process.kill();
+    group.electLeader(1);
+
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(nodeA.map.findConfig(partition)).isEqualTo(config);
+    assertThat(getMap().findConfig(partition).primary()).isNotEqualTo(nodeA.self);
+  }
+
+  @Test
   void changesNothingWhileManagersAreIsolated() {
     group.managers.forEach(
         manager -> simulation.getNetwork().isolate(manager.process.getMachine()));

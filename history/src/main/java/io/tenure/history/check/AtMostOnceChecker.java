@@ -3,11 +3,8 @@ package io.tenure.history.check;
 import io.tenure.history.HistoryEvent;
 import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.KeyCall;
-import io.tenure.history.HistoryEvent.LockCall;
-import io.tenure.history.HistoryEvent.Outcome;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -31,7 +28,7 @@ final class AtMostOnceChecker extends Checker {
             "key %s was deleted more often than its calls explain".formatted(key.name), change);
       }
     }
-    history.locks.values().forEach(lock -> checkGrants(lock, report));
+    history.locks.values().forEach(lock -> checkGrants(history, lock, report));
     checkTransactions(history, report);
   }
 
@@ -54,27 +51,15 @@ final class AtMostOnceChecker extends Checker {
             });
   }
 
-  private static void checkGrants(LockHistory lock, CheckReport report) {
-    // The library releases a grant that arrives too late, and a waiting call may then queue again.
-    if (lock.calls.isEmpty() || lock.calls.stream().anyMatch(AtMostOnceChecker::canDiscardGrant)) {
+  private static void checkGrants(IndexedHistory history, LockHistory lock, CheckReport report) {
+    if (lock.calls.isEmpty()) {
       return;
     }
     report.addChecked(lock.grants.size());
-    for (GrantHistory grant : lock.grants.values()) {
-      if (grant.acquire == null && grant.grantChange != null) {
-        report.addViolation(
-            "lock %s was granted more often than its calls explain".formatted(lock.name),
-            grant.grantChange);
-      }
+    for (FeedChange change : UnreportedGrants.listExcessGrants(history, lock)) {
+      report.addViolation(
+          "lock %s was granted more often than its calls explain".formatted(lock.name), change);
     }
-  }
-
-  private static boolean canDiscardGrant(LockCall call) {
-    return call.type() == LockCall.Type.ACQUIRE
-        && (call.endNanos() - call.startNanos()
-                > TimeUnit.MILLISECONDS.toNanos(call.ttlMillis()) / 2
-            || (call.outcome() != Outcome.OK
-                && (call.outcome() != Outcome.LOCK_HELD || call.waitMillis() > 0)));
   }
 
   private static void checkTransactions(IndexedHistory history, CheckReport report) {

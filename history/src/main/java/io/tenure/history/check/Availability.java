@@ -2,8 +2,6 @@ package io.tenure.history.check;
 
 import static io.tenure.history.check.IndexedHistory.NEVER;
 
-import io.tenure.history.HistoryEvent;
-import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
 import io.tenure.history.HistoryEvent.PowerOutage;
@@ -20,36 +18,23 @@ final class Availability {
   private static final long PROMPT_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** In order of end time. */
-  final List<Span> promptCalls = new ArrayList<>();
+  private final List<Span> promptCalls = new ArrayList<>();
 
   /** In order of start time. They may overlap. */
   private final List<Span> unavailableSpans = new ArrayList<>();
 
   private final List<Span> stalledCalls = new ArrayList<>();
 
-  /** An interval, and the event that it comes from. */
-  record Span(long startNanos, long endNanos, int clientId, HistoryEvent event) {
-    boolean containsTime(long nanos) {
-      return startNanos <= nanos && nanos <= endNanos;
-    }
-  }
+  private record Span(long startNanos, long endNanos) {}
 
   Availability(PartitionTimeline timeline, List<PowerOutage> outages) {
     timeline.keys.stream()
         .flatMap(key -> key.calls.stream())
-        .forEach(
-            call ->
-                addCall(
-                    new Span(call.startNanos(), call.endNanos(), call.clientId(), call),
-                    call.outcome()));
+        .forEach(call -> addCall(new Span(call.startNanos(), call.endNanos()), call.outcome()));
     timeline.locks.stream()
         .flatMap(lock -> lock.calls.stream())
         .filter(call -> call.type() != LockCall.Type.ABANDON && call.waitMillis() == 0)
-        .forEach(
-            call ->
-                addCall(
-                    new Span(call.startNanos(), call.endNanos(), call.clientId(), call),
-                    call.outcome()));
+        .forEach(call -> addCall(new Span(call.startNanos(), call.endNanos()), call.outcome()));
     promptCalls.sort(Comparator.comparingLong(Span::endNanos));
     for (Span stalled : stalledCalls) {
       int lastGap = SortedLists.countBelow(promptCalls, Span::endNanos, stalled.endNanos());
@@ -59,13 +44,12 @@ final class Availability {
         long startNanos = gap == 0 ? -NEVER : promptCalls.get(gap - 1).endNanos();
         long endNanos = gap == promptCalls.size() ? NEVER : promptCalls.get(gap).endNanos();
         if (endNanos - startNanos > PROMPT_REPLY_NANOS) {
-          unavailableSpans.add(new Span(startNanos, endNanos, stalled.clientId(), stalled.event()));
+          unavailableSpans.add(new Span(startNanos, endNanos));
         }
       }
     }
     outages.forEach(
-        outage ->
-            unavailableSpans.add(new Span(outage.startNanos(), outage.endNanos(), 0, outage)));
+        outage -> unavailableSpans.add(new Span(outage.startNanos(), outage.endNanos())));
     unavailableSpans.sort(Comparator.comparingLong(Span::startNanos));
   }
 
@@ -81,14 +65,6 @@ final class Availability {
       }
     }
     return availableNanos + Math.max(0, endNanos - positionNanos);
-  }
-
-  /** Returns the failed or slow writes that overlap the interval. Reads may be prompt meanwhile. */
-  List<Span> listStalledWrites(long startNanos, long endNanos) {
-    return stalledCalls.stream()
-        .filter(span -> span.startNanos() < endNanos && span.endNanos() > startNanos)
-        .filter(span -> !(span.event() instanceof KeyCall call && call.type() == KeyCall.Type.GET))
-        .toList();
   }
 
   private void addCall(Span call, Outcome outcome) {

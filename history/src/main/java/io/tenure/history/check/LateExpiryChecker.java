@@ -49,14 +49,13 @@ final class LateExpiryChecker extends Checker {
             grant.endChange != null && grant.endChange.kind() == FeedChange.Kind.LOCK_RELEASE;
         Period period = findLastPeriod(grant.lease);
         if (!released && period != null) {
-          Availability availability = availabilities.apply(lock.name);
           checkPeriod(
               history,
               lock.name,
               period,
-              listLockWitnesses(history, lock, grant, availability).stream()
-                  .filter(witness -> areRenewalsKnown(history, grant.lease, witness)),
-              availability,
+              listLockWitnesses(history, lock, grant).stream()
+                  .filter(witness -> areRenewalsKnown(history, grant.lease, witness.timeNanos())),
+              availabilities.apply(lock.name),
               report);
         }
       }
@@ -87,7 +86,7 @@ final class LateExpiryChecker extends Checker {
               history,
               key.name,
               period,
-              witnesses.filter(witness -> areRenewalsKnown(history, lease, witness)),
+              witnesses.filter(witness -> areRenewalsKnown(history, lease, witness.timeNanos())),
               availabilities.apply(key.name),
               report);
         }
@@ -107,14 +106,18 @@ final class LateExpiryChecker extends Checker {
    * later one.
    */
   private static boolean areRenewalsKnown(
-      IndexedHistory history, LeaseHistory lease, Witness witness) {
+      IndexedHistory history, LeaseHistory lease, long untilNanos) {
     return lease.lastPeriodReaderIds.stream()
         .map(history.readers::get)
-        .anyMatch(reader -> reader.hasCaughtUpWith("", witness.timeNanos()));
+        .anyMatch(reader -> reader.hasCaughtUpWith("", untilNanos));
   }
 
+  /**
+   * A read of another key is no witness, however prompt: the expiry may be logged already, and wait
+   * for its commit.
+   */
   private static List<Witness> listLockWitnesses(
-      IndexedHistory history, LockHistory lock, GrantHistory grant, Availability availability) {
+      IndexedHistory history, LockHistory lock, GrantHistory grant) {
     List<Witness> witnesses = new ArrayList<>();
     PartitionTimeline timeline = history.getTimeline(lock.name);
     GrantHistory next = lock.findNextGrant(grant.token);
@@ -146,22 +149,15 @@ final class LateExpiryChecker extends Checker {
                     && history.isBefore(call.endNanos(), successorNanos))
         .forEach(call -> witnesses.add(new Witness(call.startNanos(), call)));
 
-    // A prompt reply to the client that was waiting for the lock, before anyone saw the expiry.
-    if (successor != null && successor.token() == endIndex) {
-      long expiryNanos = timeline.getEarliestProof(endIndex).endNanos();
-      // While writes stall, the expiry may be logged already and wait for its commit.
-      List<Availability.Span> stalledWrites =
-          availability.listStalledWrites(successor.startNanos(), expiryNanos);
-      availability.promptCalls.stream()
-          .filter(
-              call ->
-                  call.clientId() == successor.clientId()
-                      && call.startNanos() > successor.startNanos()
-                      && call.endNanos() < expiryNanos)
-          .filter(
-              call ->
-                  stalledWrites.stream().noneMatch(write -> write.containsTime(call.startNanos())))
-          .forEach(call -> witnesses.add(new Witness(call.startNanos(), call.event())));
+    // The request that set the next holder's deadline, if its lease has no period after the expiry.
+    if (next != null
+        && successor != null
+        && areRenewalsKnown(history, grant.lease, successor.endNanos())
+        && (next.lease.lastPeriodChange == null
+            || next.lease.lastPeriodChange.index() < endIndex)) {
+      long sendNanos =
+          successor.deadlineNanos() - TimeUnit.MILLISECONDS.toNanos(successor.ttlMillis());
+      witnesses.add(new Witness(sendNanos, successor));
     }
     return witnesses;
   }

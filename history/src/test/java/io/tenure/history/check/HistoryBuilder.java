@@ -178,6 +178,27 @@ final class HistoryBuilder {
         start + Limits.discountDrift(PERIOD_MILLIS));
   }
 
+  void addWait(long start, long end, Outcome outcome, long token, long deadline) {
+    addAcquireCall(start, end, outcome, token, 30_000, deadline);
+  }
+
+  void addAcquireCall(
+      long start, long end, Outcome outcome, long token, long waitMillis, long deadline) {
+    addEvent(
+        new LockCall(
+            1,
+            LockCall.Type.ACQUIRE,
+            LOCK,
+            toNanos(start),
+            toNanos(end),
+            outcome,
+            token,
+            PERIOD_MILLIS,
+            waitMillis,
+            toNanos(deadline),
+            token));
+  }
+
   void addRelease(long start, long token) {
     addLockCall(LockCall.Type.RELEASE, LOCK, start, start + 1, token, 0);
   }

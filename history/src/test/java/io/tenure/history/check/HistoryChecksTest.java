@@ -210,6 +210,42 @@ class HistoryChecksTest {
   }
 
   @Test
+  void detectsSecondGrantOfSlowAcquireWithoutWait() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addAcquireCall(0, 12_000, Outcome.OK, 9, faulty ? 0 : 30_000, 21_000);
+          addGrantChanges(history, 5, 9);
+        });
+  }
+
+  @Test
+  void allowsOneGrantForUnknownAcquireWithoutWait() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addAcquireCall(0, 30_000, Outcome.UNKNOWN, 0, 0, 0);
+          addGrantChanges(history, faulty ? new long[] {5, 9} : new long[] {5});
+        });
+  }
+
+  /** The acquire without a wait runs from 20 to 32 s, and grant 7 is its first of two. */
+  @Test
+  void attributesGrantOnlyToWaitThatCanHaveHadIt() {
+    for (Outcome outcome : List.of(Outcome.OK, Outcome.LOCK_HELD)) {
+      assertDetects(
+          "at most once",
+          (history, faulty) -> {
+            history.addWait(0, 11_000, outcome, outcome == Outcome.OK ? 5 : 0, 0);
+            history.addAcquire(12_000, 6);
+            history.addAcquireCall(20_000, 32_000, Outcome.OK, 9, 0, 41_000);
+            history.addWait(33_000, 50_000, Outcome.UNKNOWN, 0, 0);
+            addGrantChanges(history, faulty ? 7 : 4, 9);
+          });
+    }
+  }
+
+  @Test
   void detectsPartialTransaction() {
     assertDetects(
         "at most once",
@@ -360,7 +396,7 @@ class HistoryChecksTest {
                   100,
                   PERIOD_MILLIS,
                   30_000,
-                  toNanos(25_000),
+                  toNanos(expiry + 8_000),
                   100));
           for (long time = 0; time < 20_000; time += 200) {
             history.addGet(time, time >= 6_000 && time < 7_000 ? 7_000 : time + 1, 0);
@@ -368,29 +404,33 @@ class HistoryChecksTest {
         });
   }
 
+  /** The write's index shows whether the expiry was logged late, or only committed late. */
   @Test
-  void detectsLateGrantToWaiterUnlessWritesWereStalled() {
+  void detectsLateGrantToWaiterUnlessCommitsMayHaveStalled() {
+    for (long writeStart : new long[] {10_050, 10_790}) {
+      assertDetects(
+          "no late expiry",
+          (history, faulty) -> {
+            addAbandonedLock(history, 10_810);
+            history.addWait(100, 10_800, Outcome.OK, 100, 20_000);
+            history.addPut(OTHER_KEY, faulty ? 10_790 : writeStart, 10_801, faulty ? 99 : 101);
+            for (long time = 0; time < 10_790; time += 100) {
+              history.addGet(time, time + 1, 0);
+            }
+          });
+    }
+  }
+
+  /** The waiter's last renewal was sent 1 s after the limit. No other call is in flight. */
+  @Test
+  void detectsRenewalOfWaiterThatIsLoggedBeforeLateExpiry() {
     assertDetects(
         "no late expiry",
         (history, faulty) -> {
-          addAbandonedLock(history, 10_810);
-          history.addEvent(
-              new LockCall(
-                  1,
-                  LockCall.Type.ACQUIRE,
-                  LOCK,
-                  toNanos(100),
-                  toNanos(10_800),
-                  Outcome.OK,
-                  100,
-                  PERIOD_MILLIS,
-                  20_000,
-                  toNanos(20_000),
-                  90));
-          history.addPut(OTHER_KEY, faulty ? 10_790 : 10_050, 10_801, 101);
-          for (long time = 0; time < 10_790; time += 100) {
-            history.addGet(time, time + 1, 0);
-          }
+          addAbandonedLock(history, 13_000);
+          history.addPut(OTHER_KEY, 60, 61, 6);
+          history.addWait(1_600, 13_000, Outcome.OK, 100, 21_600);
+          history.addLeaseChange(13_000, faulty ? 99 : 101, 100);
         });
   }
 
@@ -601,6 +641,12 @@ class HistoryChecksTest {
           history.addPutChange(6);
           history.addFinalRead(faulty ? 5 : 6);
         });
+  }
+
+  private static void addGrantChanges(HistoryBuilder history, long... tokens) {
+    for (long token : tokens) {
+      history.addLockChange(FeedChange.Kind.LOCK_GRANT, 50_000, token, token);
+    }
   }
 
   private static void addAbandonedLock(HistoryBuilder history, long expiry) {

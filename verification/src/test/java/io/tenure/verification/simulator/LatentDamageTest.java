@@ -2,11 +2,16 @@ package io.tenure.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.PrimaryProposal;
+import io.tenure.core.replication.message.Append;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.SimulatedDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +91,39 @@ class LatentDamageTest {
     cluster.runFor(SETTLE_TIME);
     assertKeysAreReadable();
     assertThat(cluster.getCount(Counters.Event.REPLICAS_DELETED)).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void rebuildsDamagedReplicaThatRefusedStaleDiscardOrder() {
+    writeKeys(Duration.ofSeconds(2));
+    SimulatedNode node = cluster.getSecondaries(0).getFirst();
+    assertThat(node.damageStoredRow(keys.getFirst())).isTrue();
+    FrameRules.Rule rule =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.type() == FrameTypes.APPEND
+                        && Append.decode(frame.body()).order() == Append.Order.DISCARD);
+    cluster.runUntil(rule::hasMatched);
+    PartitionConfig config = cluster.getConfig(0);
+    cluster.commitChanges(
+        Change.newBuilder()
+            .setProposal(
+                PrimaryProposal.newBuilder()
+                    .setBaseEpoch(config.epoch())
+                    .setProposer(ManagerMessages.toMemberId(config.primary()))
+                    .setPrimary(ManagerMessages.toMemberId(config.primary()))
+                    .addAllInSync(
+                        config.inSync().stream().map(ManagerMessages::toMemberId).toList()))
+            .build());
+    cluster.runUntil(() -> node.findKnownConfig(0).epoch() > config.epoch());
+    rule.remove();
+
+    cluster.awaitHealthy();
+
+    assertThat(node.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isOne();
+    assertKeysAreReadable();
   }
 
   @ParameterizedTest
@@ -201,10 +239,11 @@ class LatentDamageTest {
     List<String> deliveredKeys = new ArrayList<>();
     FeedReader reader = cluster.awaitResult(client.openFeedAsync(FeedOptions.fromEarliest()));
     while (deliveredKeys.size() < keys.size()) {
-      for (Change change :
-          cluster.awaitResult(reader.pollAsync(SETTLE_TIME)).orElseThrow().changes()) {
-        deliveredKeys.add(change.key());
-      }
+      cluster
+          .awaitResult(reader.pollAsync(SETTLE_TIME))
+          .orElseThrow()
+          .changes()
+          .forEach(change -> deliveredKeys.add(change.key()));
     }
     return deliveredKeys;
   }

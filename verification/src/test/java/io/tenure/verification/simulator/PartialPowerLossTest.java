@@ -3,6 +3,8 @@ package io.tenure.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.LockOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.core.Counters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,38 @@ class PartialPowerLossTest {
             .connectClient()
             .getApi()
             .acquireLockAsync("lock", LockOptions.defaults().waitUpTo(Duration.ofMinutes(1))));
+    assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
+        .isBetween(Duration.ofMillis(29_900), Duration.ofMillis(30_560));
+  }
+
+  /** The snapshot's last record is 15 s old, and no later append brings a clock sample. */
+  @Test
+  void countsOutageByReplicaThatRestartedRightAfterSnapshotInstall() {
+    SimulatedCluster cluster =
+        SimulatedCluster.startCluster(1, spec -> spec.nodeSettings.retentionBytes = 1024);
+    TenureClient client = cluster.connectClient().getApi();
+    SimulatedNode primary = cluster.getPrimary(0);
+    SimulatedNode learner = cluster.getSecondaries(0).getFirst();
+    SimulatedServer.Backup backup = learner.takeBackup();
+    cluster.getSecondaries(0).getLast().kill();
+    for (int i = 0; i < 60; i++) {
+      cluster.awaitResult(client.putAsync("key-" + i, new byte[2_000]));
+    }
+    cluster.awaitResult(
+        client.acquireLockAsync("lock", LockOptions.ttl(Duration.ofSeconds(30)).withoutRenewal()));
+    long grantNanos = cluster.getNanos();
+    cluster.runFor(Duration.ofSeconds(15));
+    learner.kill();
+    backup.restoreDisk();
+    learner.start();
+    cluster.runUntil(() -> cluster.getCount(Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+    primary.losePower();
+    learner.restart();
+    primary.start();
+
+    cluster.awaitResult(
+        client.acquireLockAsync("lock", LockOptions.defaults().waitUpTo(Duration.ofMinutes(1))));
+
     assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
         .isBetween(Duration.ofMillis(29_900), Duration.ofMillis(30_560));
   }

@@ -19,13 +19,14 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -41,6 +42,9 @@ import picocli.CommandLine.Option;
         "Runs seeded simulations of a cluster under faults. Exits with 1 if a seed fails.")
 public final class SimulateCommand implements Callable<Integer> {
   private static final int PROGRESS_INTERVAL_SEEDS = 1_000;
+
+  /** Far above the seconds that the longest correct run takes. */
+  private static final Duration SEED_TIMEOUT = Duration.ofMinutes(5);
 
   private final PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
 
@@ -76,7 +80,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException, ExecutionException {
     if (seedCount < 1 || threadCount < 1) {
       throw new CommandLine.ParameterException(
           new CommandLine(this),
@@ -91,16 +95,18 @@ public final class SimulateCommand implements Callable<Integer> {
     return passed ? 0 : 1;
   }
 
-  private boolean runCampaign() {
+  private boolean runCampaign() throws InterruptedException, ExecutionException {
+    SeedSupervisor supervisor =
+        new SeedSupervisor(seed -> new SeededRun(seed).execute(), SEED_TIMEOUT);
     CampaignReport report = new CampaignReport();
     AtomicLong startedCount = new AtomicLong();
     long startNanos = System.nanoTime();
-    Runnable worker =
+    Callable<Boolean> worker =
         () -> {
           for (long i = startedCount.getAndIncrement();
               i < seedCount;
               i = startedCount.getAndIncrement()) {
-            SeedResult result = new SeededRun(firstSeed + i).execute();
+            SeedResult result = supervisor.runSeed(firstSeed + i);
             if (result.failure() != null) {
               out.printf("seed %d failed: %s%n", result.seed(), result.failure());
             }
@@ -109,19 +115,20 @@ public final class SimulateCommand implements Callable<Integer> {
               out.printf("%,d of %,d seeds%n", finishedCount, seedCount);
             }
           }
+          return true;
         };
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      IntStream.range(0, threadCount)
-          .mapToObj(_ -> CompletableFuture.runAsync(worker, executor))
-          .toList()
-          .forEach(CompletableFuture::join);
+      for (Future<Boolean> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
+        future.get();
+      }
     }
     report.printReport(out);
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     out.printf(
-        "%,d s elapsed, %,d ms of CPU per seed%n",
+        "%,d s elapsed, %,d ms of CPU per seed, largest allocation by %s%n",
         TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
-        cpuTime.toMillis() / seedCount);
+        cpuTime.toMillis() / seedCount,
+        supervisor.getLargestAllocation());
     return report.getFailureCount() == 0;
   }
 
