@@ -62,6 +62,7 @@ final class Call {
   long deadlineNanos = Long.MAX_VALUE;
   long retryNanos;
   long dispatchNanos;
+  long sendNanos;
   long firstSendNanos;
   int attemptCount;
   int refusedAttemptCount;

@@ -105,10 +105,16 @@ final class CallDispatcher {
     }
     boolean lastAttempt = response.attempt() == call.attemptCount;
     boolean awaited = lastAttempt && call.state == Call.State.SENT;
-    if (awaited && !call.isLongPoll()) {
-      stallThreshold.addResponseTime(loop.getNanos() - call.dispatchNanos);
-    }
     Result result = response.result();
+    if (awaited && !call.isLongPoll()) {
+      long nowNanos = loop.getNanos();
+      stallThreshold.addResponseTime(nowNanos - call.dispatchNanos);
+      if (Errors.hasCode(result, ErrorCode.OVERLOADED)) {
+        link.getPacer().recordOverloadRefusal();
+      } else {
+        link.getPacer().recordResponseTime(nowNanos - call.sendNanos);
+      }
+    }
     if (result instanceof Result.Redirect redirect) {
       handleRedirect(link, call, redirect, awaited);
     } else if (result instanceof Result.Failure failure && Errors.isTransient(failure)) {

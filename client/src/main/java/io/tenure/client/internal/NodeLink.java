@@ -61,6 +61,7 @@ final class NodeLink implements ConnectionHandler {
   private final EventLoop loop;
   private final ArrayDeque<Call> backlog = new ArrayDeque<>(0);
   private final Map<Integer, RouteWatch> watchesByPartition = new HashMap<>();
+  private final RequestPacer pacer;
   private Address address;
   private @Nullable Connection connection;
   private @Nullable NodeClock clock;
@@ -84,6 +85,7 @@ final class NodeLink implements ConnectionHandler {
   NodeLink(NodeLinks pool, EventLoop loop, Address address) {
     this.pool = pool;
     this.loop = loop;
+    this.pacer = new RequestPacer(loop, this::onWritable);
     this.address = address;
   }
 
@@ -134,6 +136,10 @@ final class NodeLink implements ConnectionHandler {
     return address + ": " + (failureCount > 0 ? failureDetail : "no response");
   }
 
+  RequestPacer getPacer() {
+    return pacer;
+  }
+
   long getLastUseNanos() {
     return lastUseNanos;
   }
@@ -142,7 +148,13 @@ final class NodeLink implements ConnectionHandler {
   void sendCall(Call call, long nowNanos) {
     lastUseNanos = nowNanos;
     call.link = this;
-    if (ready && (call.priority == Call.Priority.URGENT || (backlog.isEmpty() && isWritable()))) {
+    boolean held = ready && pacer.tryHoldCall(call, backlog.size(), nowNanos);
+    if (!held && !backlog.isEmpty()) {
+      onWritable(); // A release must not overtake the held writes of its holder.
+    }
+    if (ready
+        && !held
+        && (call.priority == Call.Priority.URGENT || (backlog.isEmpty() && isWritable()))) {
       writeAttempt(call, nowNanos);
     } else {
       call.state = Call.State.QUEUED;
@@ -348,6 +360,8 @@ final class NodeLink implements ConnectionHandler {
       call.state = Call.State.PARKED; // The next tick reports the timeout.
       return;
     }
+    call.sendNanos = nowNanos;
+    pacer.recordSend(nowNanos);
     long nodeDeadlineMillis =
         TimeUnit.NANOSECONDS.toMillis(
             Objects.requireNonNull(clock).getLowerBound(call.deadlineNanos));
