@@ -13,6 +13,9 @@ final class CommitBacklog {
   /** Keeps the pipeline full where one commit takes longer than an interval. */
   private static final long MIN_RECORD_LIMIT = 4096;
 
+  /** The limit ends after an interval in which the backlog stayed below this fraction of it. */
+  private static final int RELEASE_DIVISOR = 4;
+
   private static final double PEAK_DECAY_FACTOR = 0.97;
 
   private long recordCount;
@@ -26,10 +29,10 @@ final class CommitBacklog {
   private long startNanos;
   private long minRecordCount;
   private long removedCount;
-  private boolean limitReached;
+  private long maxRecordCount;
 
   void addRecord() {
-    limitReached |= ++recordCount >= recordLimit;
+    maxRecordCount = Math.max(maxRecordCount, ++recordCount);
   }
 
   void removeRecords(long count) {
@@ -53,11 +56,15 @@ final class CommitBacklog {
     long targetCount = Math.max(MIN_RECORD_LIMIT, peakCount);
     // An interval without a commit is a failure, which eviction handles.
     if (removedCount > 0) {
-      recordLimit = limitReached || minRecordCount > targetCount ? targetCount : Long.MAX_VALUE;
+      boolean overloaded =
+          recordLimit == Long.MAX_VALUE
+              ? minRecordCount > targetCount
+              : maxRecordCount > targetCount / RELEASE_DIVISOR;
+      recordLimit = overloaded ? targetCount : Long.MAX_VALUE;
     }
     startNanos = nowNanos;
     minRecordCount = recordCount;
     removedCount = 0;
-    limitReached = isFull();
+    maxRecordCount = recordCount;
   }
 }

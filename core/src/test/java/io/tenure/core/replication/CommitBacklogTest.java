@@ -26,6 +26,14 @@ class CommitBacklogTest {
   }
 
   @Test
+  void keepsLimitWhileArrivalsPauseBriefly() {
+    assertThat(runIntervals(10, 3_000, 1_000)).isPositive();
+    runIntervals(2, 700, 1_000);
+    runIntervals(1, 3_000, 1_000);
+    assertThat(recordCount).isLessThanOrEqualTo(25_000);
+  }
+
+  @Test
   void refusesNothingDuringStall() {
     assertThat(runIntervals(2, 500, 1_000)).isZero();
     assertThat(runIntervals(3, 500, 0)).isZero();
