@@ -142,9 +142,7 @@ final class FollowerStream {
     if (mode == Mode.STREAMING && sentPosition.index() < log.getTailBaseIndex()) {
       startCatchUp();
     }
-    while (mode == Mode.STREAMING
-        && sentPosition.index() < log.getLastIndex()
-        && link.isWritable()) {
+    while (hasUnsentRecords() && link.isWritable()) {
       List<LogRecord> records =
           new ArrayList<>((int) Math.min(log.getLastIndex() - sentPosition.index(), 64));
       int byteCount = 0;
@@ -157,6 +155,13 @@ final class FollowerStream {
       }
       sendAppend(Append.Order.APPEND, records);
     }
+    if (hasUnsentRecords() && !link.isWritable()) {
+      link.awaitWritable(this);
+    }
+  }
+
+  private boolean hasUnsentRecords() {
+    return mode == Mode.STREAMING && sentPosition.index() < log.getLastIndex();
   }
 
   void handleAcknowledgement(Acknowledgement acknowledgement) {
@@ -171,6 +176,9 @@ final class FollowerStream {
       requestAcknowledgement();
       sendRecords();
       return;
+    }
+    if (acknowledgement.index() > syncedIndex) {
+      link.getHealth().recordProgress();
     }
     syncedIndex = acknowledgement.index();
     if (syncedIndex >= inFlightReadIndex) {

@@ -12,11 +12,27 @@ final class LocalHealth {
   private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A tick interval of this length means that the event loop is congested. */
+  private static final long CONGESTED_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  /** The time constant of {@link #recentBytes} and {@link #loopDelayNanos}. */
+  private static final double DECAY_NANOS = 2e9;
+
+  /** Corresponds to a disk that writes 250 MB/s. */
+  private static final int SYNC_ALLOWANCE_NANOS_PER_BYTE = 4;
+
+  private static final long MAX_SYNC_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   private final ReplicaLogs logs;
+  private final boolean adaptive;
   private final long maxQueuedBytes;
   private final long startNanos;
   private long lastTickNanos;
   private long runningNanos;
+  private long lastTickRunningNanos;
+  private long lastAppliedBytes;
+  private double recentBytes;
+  private double loopDelayNanos;
   private long slowUntilNanos;
   private long appliedBytesBeforeBacklog;
   private boolean stopping;
@@ -24,6 +40,8 @@ final class LocalHealth {
 
   LocalHealth(NodeSettings settings, ReplicaLogs logs, long nowNanos) {
     this.logs = logs;
+    this.adaptive = settings.adaptiveTimeouts;
+    this.lastAppliedBytes = logs.getAppliedBytes();
     this.maxQueuedBytes = 2 * settings.maxUncommittedBytes;
     this.startNanos = nowNanos;
     this.lastTickNanos = nowNanos;
@@ -31,8 +49,14 @@ final class LocalHealth {
   }
 
   void handleTick(long nowNanos) {
-    runningNanos += Math.min(nowNanos - lastTickNanos, PAUSE_THRESHOLD_NANOS);
+    long intervalNanos = nowNanos - lastTickNanos;
     lastTickNanos = nowNanos;
+    lastTickRunningNanos = Math.min(intervalNanos, PAUSE_THRESHOLD_NANOS);
+    runningNanos += lastTickRunningNanos;
+    double decayFactor = Math.max(0, 1 - intervalNanos / DECAY_NANOS);
+    recentBytes = recentBytes * decayFactor + (logs.getAppliedBytes() - lastAppliedBytes);
+    lastAppliedBytes = logs.getAppliedBytes();
+    loopDelayNanos = Math.max(loopDelayNanos * decayFactor, (double) intervalNanos);
     if (!logs.getStates().isBacklogged()) {
       appliedBytesBeforeBacklog = logs.getAppliedBytes();
     }
@@ -48,6 +72,32 @@ final class LocalHealth {
    */
   long getRunningNanos() {
     return runningNanos;
+  }
+
+  /** Returns by how much the last tick advanced {@link #getRunningNanos}. */
+  long getLastTickRunningNanos() {
+    return lastTickRunningNanos;
+  }
+
+  /**
+   * Returns how long a sync may take on a healthy disk, because the archive and the state store are
+   * writing the recent records again. It exceeds the default replica timeout above 31 MB/s.
+   */
+  long getSyncAllowanceNanos() {
+    return adaptive
+        ? Math.min((long) (recentBytes * SYNC_ALLOWANCE_NANOS_PER_BYTE), MAX_SYNC_ALLOWANCE_NANOS)
+        : 0;
+  }
+
+  /**
+   * Returns the recent duration of a sync, or 0 if it is unknown. The event loop measures it, so a
+   * congested loop would otherwise look like a slow disk.
+   */
+  long getSyncLatencyNanos(long nowNanos) {
+    long latencyNanos = logs.getSyncLatencyNanos(nowNanos);
+    return loopDelayNanos >= CONGESTED_TICK_NANOS && latencyNanos < 2 * loopDelayNanos
+        ? 0
+        : latencyNanos;
   }
 
   /** Returns whether so much waits for the disk that further records from peers must be dropped. */

@@ -64,11 +64,11 @@ final class MembershipPolicy {
         stream
             .getLink()
             .getHealth()
-            .markLagging("a record is unacknowledged after replica_timeout");
+            .reportOverdue(timeoutNanos, "a record is unacknowledged after replica_timeout");
       }
     }
     if (ownLagTimer.measureLagNanos(log.getSyncedIndex(), fastestIndex, runningNanos)
-        >= 2 * timeoutNanos) {
+        >= 2 * Math.max(timeoutNanos, context.health.getSyncAllowanceNanos())) {
       context.health.markSlow();
     }
   }

@@ -14,14 +14,26 @@ final class PeerHealth {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(16);
   private static final long BACKOFF_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** How long a busy peer may be overdue in total before it is evicted. */
+  private static final long MAX_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
+
+  /** Used grace returns at this fraction of the time in which the peer is not overdue. */
+  private static final int GRACE_REFILL_DIVISOR = 10;
+
   private final String name;
   private final LocalHealth localHealth;
+  private final long maxGraceNanos;
+  private long usedGraceNanos;
+  private long lastOverdueNanos;
+  private long lastProgressNanos;
+  private long syncAllowanceNanos;
   private long backoffNanos;
   private long laggingUntilNanos;
   private long lastHeardNanos;
   private boolean refused;
 
-  PeerHealth(String name, LocalHealth localHealth) {
+  PeerHealth(String name, LocalHealth localHealth, boolean adaptive) {
+    this.maxGraceNanos = adaptive ? MAX_GRACE_NANOS : 0;
     this.name = name;
     this.localHealth = localHealth;
     this.lastHeardNanos = localHealth.getRunningNanos();
@@ -29,6 +41,15 @@ final class PeerHealth {
 
   void recordActivity() {
     lastHeardNanos = localHealth.getRunningNanos();
+  }
+
+  /** Reports that the peer has synced further records of any partition. */
+  void recordProgress() {
+    lastProgressNanos = localHealth.getRunningNanos();
+  }
+
+  void setSyncAllowanceNanos(long syncAllowanceNanos) {
+    this.syncAllowanceNanos = syncAllowanceNanos;
   }
 
   void setRefused(boolean refused) {
@@ -41,6 +62,26 @@ final class PeerHealth {
 
   boolean isSuspected(long failureTimeoutNanos) {
     return refused || getSilenceNanos() >= failureTimeoutNanos;
+  }
+
+  /**
+   * Reports that the peer has delayed a commit or a read for {@code timeoutNanos}. A peer that is
+   * working through a backlog gets a limited grace, and a silent or stuck one gets none.
+   */
+  void reportOverdue(long timeoutNanos, String reason) {
+    long runningNanos = localHealth.getRunningNanos();
+    boolean busy =
+        getSilenceNanos() < timeoutNanos
+            && runningNanos - lastProgressNanos < Math.max(timeoutNanos, syncAllowanceNanos);
+    long elapsedNanos = runningNanos - lastOverdueNanos;
+    long overdueNanos = Math.min(elapsedNanos, localHealth.getLastTickRunningNanos());
+    long refillNanos = (elapsedNanos - overdueNanos) / GRACE_REFILL_DIVISOR;
+    usedGraceNanos =
+        Math.min(Math.max(0, usedGraceNanos - refillNanos) + overdueNanos, maxGraceNanos);
+    lastOverdueNanos = runningNanos;
+    if (!busy || usedGraceNanos == maxGraceNanos) {
+      markLagging(reason);
+    }
   }
 
   void markLagging(String reason) {

@@ -17,6 +17,7 @@ import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ final class PeerLink implements ConnectionHandler {
   private final CatchUpQueue catchUpQueue;
 
   private final Set<FollowerStream> streams = new LinkedHashSet<>();
+
+  /** The streams that have unsent records, in the order in which they continue. */
+  private final SequencedSet<FollowerStream> blockedStreams = new LinkedHashSet<>();
+
+  private boolean resumingStreams;
   private @Nullable Connection connection;
   private boolean established;
   private boolean pingDeferred;
@@ -55,7 +61,7 @@ final class PeerLink implements ConnectionHandler {
     this.context = context;
     this.peers = peers;
     this.member = peer.toMember();
-    this.health = new PeerHealth(peer.name(), context.health);
+    this.health = new PeerHealth(peer.name(), context.health, context.settings.adaptiveTimeouts);
     this.catchUpQueue = new CatchUpQueue(context);
   }
 
@@ -103,8 +109,15 @@ final class PeerLink implements ConnectionHandler {
     return context.map.getNode(member.nodeId()).up();
   }
 
+  /** Returns whether a stream may send records without overtaking a blocked one. */
   boolean isWritable() {
-    return connection != null && connection.isWritable();
+    return connection != null
+        && connection.isWritable()
+        && (resumingStreams || blockedStreams.isEmpty());
+  }
+
+  void awaitWritable(FollowerStream stream) {
+    blockedStreams.add(stream);
   }
 
   void addStream(FollowerStream stream) {
@@ -113,6 +126,7 @@ final class PeerLink implements ConnectionHandler {
 
   void removeStream(FollowerStream stream) {
     streams.remove(stream);
+    blockedStreams.remove(stream);
   }
 
   void send(Message message) {
@@ -155,6 +169,7 @@ final class PeerLink implements ConnectionHandler {
       connection.close();
       connection = null;
     }
+    blockedStreams.clear();
     leaseEndNanos = 0;
     answeredPingSequence = 0;
     syncLatencyNanos = 0;
@@ -212,7 +227,11 @@ final class PeerLink implements ConnectionHandler {
 
   @Override
   public void onWritable() {
-    streams.forEach(FollowerStream::sendRecords);
+    resumingStreams = true;
+    while (!blockedStreams.isEmpty() && isWritable()) {
+      blockedStreams.removeFirst().sendRecords();
+    }
+    resumingStreams = false;
   }
 
   @Override
@@ -250,6 +269,7 @@ final class PeerLink implements ConnectionHandler {
         Limits.discountDrift(Math.min(pong.leaseNanos(), context.settings.readLease.toNanos()));
     leaseEndNanos = pong.ping().sentNanos() + leaseNanos;
     syncLatencyNanos = pong.syncLatencyNanos();
+    health.setSyncAllowanceNanos(pong.syncAllowanceNanos());
     roundTripNanos = context.loop.getNanos() - pong.ping().sentNanos();
     peers.releaseConfirmedReplies();
   }

@@ -84,7 +84,12 @@ final class PeerSession implements ConnectionHandler {
     long nowNanos = context.loop.getNanos();
     long leaseNanos = context.settings.readLease.toNanos();
     leaseEndNanos = nowNanos + leaseNanos;
-    connection.send(new Pong(ping, leaseNanos, context.logs.getSyncLatencyNanos(nowNanos)));
+    connection.send(
+        new Pong(
+            ping,
+            leaseNanos,
+            context.health.getSyncLatencyNanos(nowNanos),
+            context.health.getSyncAllowanceNanos()));
   }
 
   private void recordActivity() {

@@ -98,7 +98,8 @@ final class ReplyQueue {
    * another one has.
    */
   void detectLag() {
-    if (getDelayNanos() < context.timeouts.getReplicaTimeoutNanos()) {
+    long timeoutNanos = context.timeouts.getReplicaTimeoutNanos();
+    if (getDelayNanos() < timeoutNanos) {
       return;
     }
     FollowerStream[] streams = membership.getRequiredStreams();
@@ -112,7 +113,7 @@ final class ReplyQueue {
               stream
                   .getLink()
                   .getHealth()
-                  .markLagging("a read is unconfirmed after replica_timeout"));
+                  .reportOverdue(timeoutNanos, "a read is unconfirmed after replica_timeout"));
     }
   }
 

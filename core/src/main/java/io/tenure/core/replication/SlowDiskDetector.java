@@ -32,7 +32,7 @@ final class SlowDiskDetector {
     List<Disk> disks = new ArrayList<>();
     disks.add(
         new Disk(
-            context.self, context.logs.getSyncLatencyNanos(nowNanos), context.health::markSlow));
+            context.self, context.health.getSyncLatencyNanos(nowNanos), context.health::markSlow));
     for (PeerLink link : links) {
       disks.add(
           new Disk(

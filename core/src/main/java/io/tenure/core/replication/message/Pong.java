@@ -9,7 +9,8 @@ import io.tenure.runtime.Message;
  * Grants a read lease for every partition that the sender has acknowledged, and not revoked, on
  * this connection.
  */
-public record Pong(Ping ping, long leaseNanos, long syncLatencyNanos) implements Message {
+public record Pong(Ping ping, long leaseNanos, long syncLatencyNanos, long syncAllowanceNanos)
+    implements Message {
   @Override
   public int getType() {
     return FrameTypes.PONG;
@@ -20,9 +21,11 @@ public record Pong(Ping ping, long leaseNanos, long syncLatencyNanos) implements
     ping.encode(writer);
     writer.writeVarLong(leaseNanos);
     writer.writeVarLong(syncLatencyNanos);
+    writer.writeVarLong(syncAllowanceNanos);
   }
 
   public static Pong decode(ByteReader reader) {
-    return new Pong(Ping.decode(reader), reader.readVarLong(), reader.readVarLong());
+    return new Pong(
+        Ping.decode(reader), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
 }

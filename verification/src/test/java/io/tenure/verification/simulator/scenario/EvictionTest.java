@@ -49,6 +49,52 @@ class EvictionTest {
   }
 
   @Test
+  void keepsSecondaryThatWorksThroughBacklog() {
+    raiseSecondaryDelay();
+    writeWithSecondaryDelay(0, 100);
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
+  }
+
+  @Test
+  void evictsSecondaryThatStaysBehindDespiteProgress() {
+    raiseSecondaryDelay();
+    writeWithSecondaryDelay(500, 500);
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isPositive();
+  }
+
+  @Test
+  void toleratesSlowSyncAfterLargeWrites() {
+    writeLargeValues();
+    secondary.getDisk().setSyncStuck(true);
+    CompletableFuture<Long> write = client.putAsync("key", "value");
+    cluster.runFor(Duration.ofMillis(320));
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
+    cluster.runFor(Duration.ofMillis(250));
+    assertThat(write).isCompleted();
+  }
+
+  @Test
+  void evictsPausedSecondaryAfterLargeWrites() {
+    writeLargeValues();
+    cluster.runFor(Duration.ofMillis(120)); // A heartbeat reports the allowance.
+    secondary.pause();
+    assertWriteEvictsSecondary();
+  }
+
+  @Test
+  void keepsSecondaryWhoseEventLoopDelaysItsSyncs() {
+    for (int round = 0; round < 60; round++) {
+      var _ = client.putAsync("key", "value");
+      cluster.getSimulation().runUntil(this::hasUnsyncedRecord, Duration.ofSeconds(1));
+      secondary.pause();
+      cluster.runFor(Duration.ofMillis(120));
+      secondary.resume();
+      cluster.runFor(Duration.ofMillis(2));
+    }
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
+  }
+
+  @Test
   void rebuildsReplicasOfRunningNodeThatCannotRejoin() {
     SimulatedCluster largerCluster =
         SimulatedCluster.startCluster(
@@ -136,6 +182,34 @@ class EvictionTest {
     assertThat(leases.getExpiredLeaseIds()).isEmpty();
     assertThat(lock.isHeld()).isTrue();
     cluster.awaitHealthy();
+  }
+
+  private boolean hasUnsyncedRecord() {
+    return secondary.getLog(0).getDurableIndex() < secondary.getLog(0).getLastIndex();
+  }
+
+  private void writeLargeValues() {
+    for (int i = 0; i < 144; i++) {
+      cluster.awaitResult(client.putAsync("key", new byte[1 << 20]));
+    }
+  }
+
+  /** Raises the delay to 500 ms in steps, so that acknowledgements never stop. */
+  private void raiseSecondaryDelay() {
+    for (int delayMillis = 50; delayMillis <= 500; delayMillis += 50) {
+      writeWithSecondaryDelay(delayMillis, 5);
+    }
+  }
+
+  private void writeWithSecondaryDelay(int delayMillis, int writeCount) {
+    cluster
+        .getNetwork()
+        .setExtraDelay(
+            primary.getMachine(), secondary.getMachine(), Duration.ofMillis(delayMillis));
+    for (int i = 0; i < writeCount; i++) {
+      var _ = client.putAsync("key", "value");
+      cluster.runFor(Duration.ofMillis(10));
+    }
   }
 
   private void assertWriteEvictsSecondary() {
