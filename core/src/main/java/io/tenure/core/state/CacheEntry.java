@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The key and its committed value share one array, which an overwrite of a similar size reuses.
  * A put to a cached key then creates no object that the garbage collector must trace or move.
  */
-final class CacheEntry {
+final class CacheEntry extends EntryMap.Entry<CacheEntry> {
   /** The heap size of an entry, its bucket and its array's header. */
   private static final int OVERHEAD_BYTES = 136;
 
@@ -18,10 +18,6 @@ final class CacheEntry {
   static final int MAX_REUSED_ARRAY_BYTES = 4096;
 
   final RowTable table;
-  final int hash;
-
-  /** The next entry of the same bucket in the {@link EntryMap}. */
-  @Nullable CacheEntry next;
 
   /** The row of the primary's last uncommitted record for this key. */
   @Nullable Row uncommitted;
@@ -53,8 +49,8 @@ final class CacheEntry {
   private long deadlineMicros;
 
   CacheEntry(RowTable table, byte[] key, int hash) {
+    super(hash);
     this.table = table;
-    this.hash = hash;
     this.keyLength = key.length;
     this.keyAndValue = key;
   }

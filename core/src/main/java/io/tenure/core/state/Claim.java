@@ -2,6 +2,7 @@ package io.tenure.core.state;
 
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import org.jspecify.annotations.Nullable;
 
 /** A lease's hold on a lock, or its entry in the lock's queue. */
 final class Claim extends MetadataRow {
@@ -15,6 +16,10 @@ final class Claim extends MetadataRow {
    * order.
    */
   final long index;
+
+  // The adjacent claims of the same lease.
+  @Nullable Claim olderClaim;
+  @Nullable Claim newerClaim;
 
   Claim(Key name, Lease lease, String holder, boolean granted, long index) {
     this.name = name;

@@ -23,7 +23,7 @@ final class CommittedState {
 
   final Keyspace keyspace;
   final PartitionHeader header = new PartitionHeader();
-  final LeaseTable leases = new LeaseTable(true);
+  final LeaseTable leases;
   final RequestTable requests = new RequestTable();
   final RowTable rows;
 
@@ -41,6 +41,7 @@ final class CommittedState {
   CommittedState(StateResources resources, Keyspace keyspace) {
     this.resources = resources;
     this.keyspace = keyspace;
+    this.leases = new LeaseTable(resources.cache.hashSeed, /* persistent= */ true);
     this.rows = new RowTable(keyspace, header, resources.cache);
     this.loads = new LoadQueue(rows, resources.loader);
   }

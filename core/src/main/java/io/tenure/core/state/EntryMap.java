@@ -3,25 +3,43 @@ package io.tenure.core.state;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table whose entries are their own nodes and keys, so that a lookup reads three objects
- * instead of five.
+ * A hash table whose entries are their own nodes and keys, so that a lookup reads few objects and
+ * an insertion allocates none. A lookup compares the keys from {@link #findFirst} on.
  */
-final class EntryMap {
+final class EntryMap<E extends EntryMap.Entry<E>> {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** An element of at most one map. */
+  abstract static class Entry<E extends Entry<E>> {
+    final int hash;
+
+    /** The next entry of the same bucket. */
+    @Nullable E next;
+
+    Entry(int hash) {
+      this.hash = hash;
+    }
+  }
+
   private final long hashSeed;
-  private @Nullable CacheEntry[] buckets = new CacheEntry[4];
+  private @Nullable E[] buckets = createBuckets(4);
   private int size;
 
   /** {@code hashSeed} is random, so that no set of keys collides on every node. */
   EntryMap(long hashSeed) {
     this.hashSeed = hashSeed;
+  }
+
+  int getSize() {
+    return size;
   }
 
   int computeHash(byte[] key) {
@@ -37,16 +55,17 @@ final class EntryMap {
     return Long.hashCode(mixBits(hash ^ remainder));
   }
 
-  @Nullable CacheEntry findEntry(byte[] key, int hash) {
-    CacheEntry entry = buckets[getBucketIndex(hash)];
-    while (entry != null && (entry.hash != hash || !entry.hasKey(key))) {
-      entry = entry.next;
-    }
-    return entry;
+  int computeHash(long first, long second) {
+    return Long.hashCode(mixBits(mixBits(hashSeed ^ first) ^ second));
+  }
+
+  /** Returns the first entry of the bucket of {@code hash}. */
+  @Nullable E findFirst(int hash) {
+    return buckets[getBucketIndex(hash)];
   }
 
   /** Adds an entry whose key is absent. */
-  void addEntry(CacheEntry entry) {
+  void addEntry(E entry) {
     if (++size > buckets.length - buckets.length / 4) {
       doubleBuckets();
     }
@@ -55,10 +74,10 @@ final class EntryMap {
 
   /** Removes an entry that is present. */
   @SuppressWarnings("ReferenceEquality") // Entries have identity.
-  void removeEntry(CacheEntry entry) {
+  void removeEntry(E entry) {
     size--;
     int index = getBucketIndex(entry.hash);
-    CacheEntry previous = Objects.requireNonNull(buckets[index]);
+    E previous = Objects.requireNonNull(buckets[index]);
     if (previous == entry) {
       buckets[index] = entry.next;
       return;
@@ -69,19 +88,35 @@ final class EntryMap {
     previous.next = entry.next;
   }
 
+  /** Returns the entries in no particular order. */
+  List<E> listEntries() {
+    List<E> entries = new ArrayList<>(size);
+    for (E first : buckets) {
+      for (E entry = first; entry != null; entry = entry.next) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
   private void doubleBuckets() {
-    @Nullable CacheEntry[] previousBuckets = buckets;
-    buckets = new CacheEntry[2 * previousBuckets.length];
-    for (CacheEntry first : previousBuckets) {
-      for (CacheEntry entry = first; entry != null; ) {
-        CacheEntry next = entry.next;
+    @Nullable E[] previousBuckets = buckets;
+    buckets = createBuckets(2 * previousBuckets.length);
+    for (E first : previousBuckets) {
+      for (E entry = first; entry != null; ) {
+        E next = entry.next;
         linkEntry(entry);
         entry = next;
       }
     }
   }
 
-  private void linkEntry(CacheEntry entry) {
+  @SuppressWarnings("unchecked") // The array does not escape.
+  private @Nullable E[] createBuckets(int count) {
+    return (E[]) new Entry<?>[count];
+  }
+
+  private void linkEntry(E entry) {
     int index = getBucketIndex(entry.hash);
     entry.next = buckets[index];
     buckets[index] = entry;

@@ -2,10 +2,11 @@ package io.tenure.core.state;
 
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A lease that has not ended in the log. */
 final class Lease extends MetadataRow {
@@ -13,16 +14,67 @@ final class Lease extends MetadataRow {
   final long periodMillis;
   final boolean endsWithLocks;
   final String owner;
-  final Set<Key> keys = new LinkedHashSet<>();
-  final Map<Key, Claim> claimsByName = new LinkedHashMap<>(2);
+
   long deadlineMicros;
   boolean revoked;
+
+  /** Null until a key is attached. */
+  private @Nullable Set<Key> keys;
+
+  private @Nullable Claim newestClaim;
+  private int claimCount;
 
   Lease(Effect.LeaseChange change) {
     this.id = change.leaseId();
     this.periodMillis = change.periodMillis();
     this.endsWithLocks = change.endsWithLocks();
     this.owner = change.owner();
+  }
+
+  Set<Key> getKeys() {
+    return keys == null ? Set.of() : keys;
+  }
+
+  void addKey(Key key) {
+    if (keys == null) {
+      keys = new LinkedHashSet<>();
+    }
+    keys.add(key);
+  }
+
+  int getClaimCount() {
+    return claimCount;
+  }
+
+  /** Returns a copy of the claims, oldest first. */
+  List<Claim> listClaims() {
+    Claim[] claims = new Claim[claimCount];
+    int index = claimCount;
+    for (Claim claim = newestClaim; claim != null; claim = claim.olderClaim) {
+      claims[--index] = claim;
+    }
+    return Arrays.asList(claims);
+  }
+
+  void addClaim(Claim claim) {
+    claimCount++;
+    claim.olderClaim = newestClaim;
+    if (newestClaim != null) {
+      newestClaim.newerClaim = claim;
+    }
+    newestClaim = claim;
+  }
+
+  void removeClaim(Claim claim) {
+    claimCount--;
+    if (claim.olderClaim != null) {
+      claim.olderClaim.newerClaim = claim.newerClaim;
+    }
+    if (claim.newerClaim != null) {
+      claim.newerClaim.olderClaim = claim.olderClaim;
+    } else {
+      newestClaim = claim.olderClaim;
+    }
   }
 
   int compareByDeadline(Lease other) {

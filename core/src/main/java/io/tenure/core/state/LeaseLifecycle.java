@@ -25,9 +25,8 @@ final class LeaseLifecycle {
     // Due leases leave all queues before any lock is freed, so that none of them gets a grant.
     List<Lease> holders = new ArrayList<>();
     for (Lease lease : state.leases.listDueLeases(timeMicros)) {
-      List<Claim> waits =
-          lease.claimsByName.values().stream().filter(claim -> !claim.granted).toList();
-      if (waits.size() == lease.claimsByName.size()) {
+      List<Claim> waits = lease.listClaims().stream().filter(claim -> !claim.granted).toList();
+      if (waits.size() == lease.getClaimCount()) {
         endLease(lease, true);
       } else {
         waits.forEach(claim -> endClaim(claim, true));
@@ -48,7 +47,7 @@ final class LeaseLifecycle {
    * created.
    */
   void releaseClaim(Claim claim) {
-    if (claim.lease.endsWithLocks && claim.lease.claimsByName.size() == 1) {
+    if (claim.lease.endsWithLocks && claim.lease.getClaimCount() == 1) {
       endLease(claim.lease, false);
     } else {
       endClaim(claim, false);
@@ -57,12 +56,12 @@ final class LeaseLifecycle {
 
   /** Ends a lease with its keys and claims. */
   void endLease(Lease lease, boolean expired) {
-    for (Key key : List.copyOf(lease.keys)) {
+    for (Key key : List.copyOf(lease.getKeys())) {
       state.addEffect(
           new Effect.KeyRemoval(
               expired ? EffectKind.KEY_EXPIRE : EffectKind.DELETE, key.bytes, lease.id));
     }
-    for (Claim claim : List.copyOf(lease.claimsByName.values())) {
+    for (Claim claim : lease.listClaims()) {
       endClaim(claim, expired);
     }
     state.addEffect(
@@ -76,9 +75,9 @@ final class LeaseLifecycle {
       return;
     }
     state.addEffect(claim.createEffect(expired ? EffectKind.LOCK_EXPIRE : EffectKind.LOCK_RELEASE));
-    LeaseTable.LockQueue lock = state.leases.findLock(claim.name);
+    LockQueue lock = state.leases.findLock(claim.name);
     if (lock != null) {
-      Claim next = lock.waiters.getFirst();
+      Claim next = lock.getWaiters().iterator().next();
       state.addEffect(
           new Effect.LockChange(
               EffectKind.LOCK_GRANT,

@@ -7,7 +7,6 @@ import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Answers reads of leases and locks. They see uncommitted expiry records, so each reply waits for
@@ -49,7 +48,7 @@ final class LeaseReader {
   }
 
   private Result showLock(Key name) {
-    LeaseTable.LockQueue lock = state.leases.findLock(name);
+    LockQueue lock = state.leases.findLock(name);
     return new Result.LockPage(
         lock == null ? List.of() : List.of(lock.toStatus(state.getTimeMicros())),
         false,
@@ -59,9 +58,9 @@ final class LeaseReader {
   private Result listLocks(Operation.ListLocks list) {
     int limit = Math.min(list.limit(), MAX_PAGE_LOCKS);
     List<LockStatus> locks = new ArrayList<>();
-    for (Map.Entry<Key, LeaseTable.LockQueue> lock :
-        state.leases.getLocksFrom(Key.getPageStart(list.prefix(), list.startAfter())).entrySet()) {
-      byte[] name = lock.getKey().bytes;
+    for (LockQueue lock :
+        state.leases.getLocksFrom(Key.getPageStart(list.prefix(), list.startAfter()))) {
+      byte[] name = lock.name.bytes;
       if (!Keys.hasPrefix(name, 0, name.length, list.prefix())) {
         break;
       }
@@ -71,7 +70,7 @@ final class LeaseReader {
       if (locks.size() == limit) {
         return new Result.LockPage(locks, true, state.getLeaseIndex());
       }
-      locks.add(lock.getValue().toStatus(state.getTimeMicros()));
+      locks.add(lock.toStatus(state.getTimeMicros()));
     }
     return new Result.LockPage(locks, false, state.getLeaseIndex());
   }
@@ -85,9 +84,9 @@ final class LeaseReader {
     if (refusal != null) {
       return refusal;
     }
-    List<byte[]> keys = lease.keys.stream().sorted().map(key -> key.bytes).toList();
+    List<byte[]> keys = lease.getKeys().stream().sorted().map(key -> key.bytes).toList();
     List<byte[]> lockNames =
-        lease.claimsByName.values().stream()
+        lease.listClaims().stream()
             .filter(claim -> claim.granted)
             .map(claim -> claim.name.bytes)
             .sorted(Arrays::compareUnsigned)

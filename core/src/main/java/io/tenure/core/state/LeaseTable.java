@@ -3,19 +3,13 @@ package io.tenure.core.state;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
-import io.tenure.protocol.request.LockStatus;
-import io.tenure.runtime.ByteWriter;
-import io.tenure.runtime.Invariants;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,39 +18,30 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class LeaseTable {
-  /** A lock's claims. Between records, every lock in the table has a holder. */
-  static final class LockQueue {
-    @Nullable Claim holder;
-    final LinkedHashSet<Claim> waiters = new LinkedHashSet<>();
-
-    LockStatus toStatus(long timeMicros) {
-      Claim grant = Objects.requireNonNull(holder);
-      return new LockStatus(
-          grant.name.bytes,
-          grant.holder,
-          grant.index,
-          grant.lease.id,
-          grant.lease.getRemainingMillis(timeMicros),
-          waiters.size());
-    }
-  }
-
-  private final Map<Long, Lease> leasesById = new HashMap<>();
-  private final TreeSet<Lease> leasesByDeadline = new TreeSet<>(Lease::compareByDeadline);
-  private final TreeMap<Key, LockQueue> locksByName = new TreeMap<>();
+  private final long hashSeed;
+  private final Long2ObjectHashMap<Lease> leasesById = new Long2ObjectHashMap<>();
+  private final LazyIndex<Lease> leasesByDeadline =
+      new LazyIndex<>(Lease::compareByDeadline, leasesById::values);
+  private final EntryMap<LockQueue> locks;
+  private final LazyIndex<LockQueue> locksByName;
   private final Map<Key, Attachment> attachmentsByKey = new LinkedHashMap<>();
-  private final boolean persistent;
-  private Set<MetadataRow> changedRows = new LinkedHashSet<>();
+
+  /** Null unless the table is persistent. */
+  private final @Nullable ChangedRows changedRows;
+
   private long estimatedBytes;
 
   /** Creates an empty table. Only a {@code persistent} one tracks changes for the store. */
-  LeaseTable(boolean persistent) {
-    this.persistent = persistent;
+  LeaseTable(long hashSeed, boolean persistent) {
+    this.hashSeed = hashSeed;
+    locks = new EntryMap<>(hashSeed);
+    locksByName = new LazyIndex<>(LockQueue::compareByName, locks::listEntries);
+    changedRows = persistent ? new ChangedRows() : null;
   }
 
   /** Returns an independent copy that is not persistent. */
   LeaseTable copyTable() {
-    LeaseTable copy = new LeaseTable(false);
+    LeaseTable copy = new LeaseTable(hashSeed, /* persistent= */ false);
     listRows()
         .forEach(
             row -> copy.applyEffect(row.toEffect(), row instanceof Claim claim ? claim.index : 0));
@@ -68,7 +53,15 @@ final class LeaseTable {
   }
 
   @Nullable LockQueue findLock(Key name) {
-    return locksByName.get(name);
+    return lookUpLock(name.bytes, locks.computeHash(name.bytes));
+  }
+
+  private @Nullable LockQueue lookUpLock(byte[] name, int hash) {
+    LockQueue lock = locks.findFirst(hash);
+    while (lock != null && (lock.hash != hash || !lock.hasName(name))) {
+      lock = lock.next;
+    }
+    return lock;
   }
 
   /** Returns the lock's current grant if it has {@code token}. */
@@ -78,22 +71,24 @@ final class LeaseTable {
   }
 
   @Nullable Claim findClaim(Key name, long leaseId) {
-    Lease lease = findLease(leaseId);
-    return lease == null ? null : lease.claimsByName.get(name);
+    LockQueue lock = findLock(name);
+    return lock == null ? null : lock.findClaim(leaseId);
   }
 
   /** Returns the locks from {@code firstName} inclusive, in order of name. */
-  Map<Key, LockQueue> getLocksFrom(Key firstName) {
-    return locksByName.tailMap(firstName);
+  Set<LockQueue> getLocksFrom(Key firstName) {
+    return locksByName.getSorted().tailSet(new LockQueue(firstName, 0));
   }
 
   /** Returns the earliest lease deadline, or {@code Long.MAX_VALUE} without leases. */
   long getFirstDeadlineMicros() {
-    return leasesByDeadline.isEmpty() ? Long.MAX_VALUE : leasesByDeadline.first().deadlineMicros;
+    return leasesById.isEmpty()
+        ? Long.MAX_VALUE
+        : leasesByDeadline.getSorted().first().deadlineMicros;
   }
 
   List<Lease> listDueLeases(long timeMicros) {
-    return leasesByDeadline.stream()
+    return leasesByDeadline.getSorted().stream()
         .takeWhile(lease -> lease.deadlineMicros <= timeMicros)
         .toList();
   }
@@ -107,7 +102,7 @@ final class LeaseTable {
   }
 
   int getLockCount() {
-    return locksByName.size();
+    return locks.getSize();
   }
 
   long getEstimatedBytes() {
@@ -134,53 +129,43 @@ final class LeaseTable {
     Key key = new Key(keyBytes);
     Attachment previous = attachmentsByKey.remove(key);
     if (previous != null) {
-      previous.lease.keys.remove(key);
+      previous.lease.getKeys().remove(key);
       markRemoved(previous);
     }
     if (leaseId != LeaseIds.NONE) {
       Attachment attachment = new Attachment(key, getLease(leaseId));
       attachmentsByKey.put(key, attachment);
-      attachment.lease.keys.add(key);
+      attachment.lease.addKey(key);
       markAdded(attachment);
     }
   }
 
   void removeAllLeases() {
     listRows().forEach(this::markRemoved);
+    leasesById.values().forEach(leasesByDeadline::removeElement);
     leasesById.clear();
-    leasesByDeadline.clear();
-    locksByName.clear();
+    locks.listEntries().forEach(this::removeLock);
     attachmentsByKey.clear();
   }
 
   void drainChanges(Keyspace keyspace, StoreBatch batch) {
-    for (MetadataRow row : changedRows) {
-      if (row.removed) {
-        batch.deleteRow(row.createStoreKey(keyspace));
-      } else {
-        ByteWriter value = new ByteWriter();
-        row.toEffect().encode(value);
-        batch.putRow(row.createStoreKey(keyspace), value.toByteArray());
-      }
-    }
-    markAllStored();
+    Objects.requireNonNull(changedRows).drainRows(keyspace, batch);
   }
 
   /** Notes that the store has every change made so far. */
   void markAllStored() {
-    changedRows.forEach(row -> row.stored = true);
-    changedRows = new LinkedHashSet<>();
+    Objects.requireNonNull(changedRows).markAllStored();
   }
 
   private void applyLeaseChange(Effect.LeaseChange change) {
     if (change.kind() == EffectKind.LEASE_RELEASE || change.kind() == EffectKind.LEASE_EXPIRE) {
       Lease lease = getLease(change.leaseId());
-      Invariants.checkInvariant(
-          lease.keys.isEmpty() && lease.claimsByName.isEmpty(),
-          "lease %d ends before its keys and locks",
-          lease.id);
+      if (!lease.getKeys().isEmpty() || lease.getClaimCount() > 0) {
+        throw new IllegalStateException(
+            "lease %d ends before its keys and locks".formatted(lease.id));
+      }
       leasesById.remove(lease.id);
-      leasesByDeadline.remove(lease);
+      leasesByDeadline.removeElement(lease);
       markRemoved(lease);
       return;
     }
@@ -190,55 +175,59 @@ final class LeaseTable {
       leasesById.put(lease.id, lease);
       markAdded(lease);
     } else {
-      leasesByDeadline.remove(lease);
+      leasesByDeadline.removeElement(lease);
       markChanged(lease);
     }
     lease.deadlineMicros = change.deadlineMicros();
     lease.revoked = change.kind() == EffectKind.LEASE_REVOKE;
-    leasesByDeadline.add(lease);
+    leasesByDeadline.addElement(lease);
   }
 
   private void applyLockChange(Effect.LockChange change, long index) {
-    Key name = new Key(change.key());
-    Lease lease = getLease(change.leaseId());
-    LockQueue lock = locksByName.computeIfAbsent(name, _ -> new LockQueue());
-    Claim previous = lease.claimsByName.remove(name);
+    int hash = locks.computeHash(change.key());
+    LockQueue lock = lookUpLock(change.key(), hash);
+    if (lock == null) {
+      lock = new LockQueue(new Key(change.key()), hash);
+      locks.addEntry(lock);
+      locksByName.addElement(lock);
+    }
+    Claim previous = lock.findClaim(change.leaseId());
+    Lease lease = previous != null ? previous.lease : getLease(change.leaseId());
     if (previous != null) {
-      if (previous.granted) {
-        lock.holder = null;
-      } else {
-        lock.waiters.remove(previous);
-      }
+      lock.removeClaim(previous);
+      lease.removeClaim(previous);
       markRemoved(previous);
     }
     boolean granted = change.kind() == EffectKind.LOCK_GRANT;
     if (granted || change.kind() == EffectKind.WAITER_ADD) {
-      Claim claim = new Claim(name, lease, change.holder(), granted, index);
-      if (granted) {
-        Invariants.checkInvariant(
-            lock.holder == null, "lock %s is granted at index %d while it is held", name, index);
-        lock.holder = claim;
-      } else {
-        lock.waiters.add(claim);
-      }
-      lease.claimsByName.put(name, claim);
+      Claim claim = new Claim(lock.name, lease, change.holder(), granted, index);
+      lock.addClaim(claim);
+      lease.addClaim(claim);
       markAdded(claim);
-    } else if (lock.holder == null && lock.waiters.isEmpty()) {
-      locksByName.remove(name);
+    } else if (lock.holder == null && lock.getWaiterCount() == 0) {
+      removeLock(lock);
     }
   }
 
+  private void removeLock(LockQueue lock) {
+    locks.removeEntry(lock);
+    locksByName.removeElement(lock);
+  }
+
   private Lease getLease(long leaseId) {
-    return Objects.requireNonNull(
-        findLease(leaseId), () -> "effect names the unknown lease " + leaseId);
+    Lease lease = findLease(leaseId);
+    if (lease == null) {
+      throw new IllegalStateException("effect names the unknown lease " + leaseId);
+    }
+    return lease;
   }
 
   /** Returns all rows in an order in which their effects recreate the table. */
   private List<MetadataRow> listRows() {
-    List<MetadataRow> rows = new ArrayList<>(leasesByDeadline);
-    for (LockQueue lock : locksByName.values()) {
+    List<MetadataRow> rows = new ArrayList<>(leasesById.values());
+    for (LockQueue lock : locks.listEntries()) {
       rows.add(Objects.requireNonNull(lock.holder));
-      rows.addAll(lock.waiters);
+      rows.addAll(lock.getWaiters());
     }
     rows.addAll(attachmentsByKey.values());
     return rows;
@@ -251,17 +240,14 @@ final class LeaseTable {
 
   private void markRemoved(MetadataRow row) {
     estimatedBytes -= row.estimateBytes();
-    row.removed = true;
-    if (row.stored) {
-      markChanged(row);
-    } else if (persistent) {
-      changedRows.remove(row);
+    if (changedRows != null) {
+      changedRows.markRemoved(row);
     }
   }
 
   private void markChanged(MetadataRow row) {
-    if (persistent) {
-      changedRows.add(row);
+    if (changedRows != null) {
+      changedRows.addRow(row);
     }
   }
 }

@@ -7,6 +7,9 @@ abstract sealed class MetadataRow permits Lease, Claim, Attachment {
   boolean stored;
   boolean removed;
 
+  /** The index in {@link ChangedRows}, or -1. */
+  int changedRowIndex = -1;
+
   abstract byte[] createStoreKey(Keyspace keyspace);
 
   abstract Effect toEffect();

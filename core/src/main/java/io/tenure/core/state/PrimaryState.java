@@ -33,7 +33,7 @@ final class PrimaryState {
     this.log = log;
     partition = committed.keyspace.partition();
     loads = committed.loads;
-    state = new SpeculativeState(committed, log);
+    state = new SpeculativeState(committed, log, resources.cache.hashSeed);
     responder = new Responder(resources, log);
     admission = new WriteAdmission(resources, state, log, responder);
     lifecycle = new LeaseLifecycle(state);
@@ -60,7 +60,10 @@ final class PrimaryState {
         operation instanceof Operation.Get get ? loads.findReadyEntry(new Key(get.key())) : null;
     if (entry != null) {
       keyReader.readKey(call, entry);
-    } else if (operation instanceof Mutation.Put && loads.isEmpty()) {
+    } else if (loads.isEmpty()
+        && (operation instanceof Mutation.Put
+            || operation instanceof Mutation.Acquire
+            || operation instanceof Mutation.Release)) {
       evaluateWrite(call, List.of());
     } else {
       KeyAccess access = KeyAccess.fromOperation(operation);

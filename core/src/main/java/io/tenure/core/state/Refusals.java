@@ -35,7 +35,7 @@ final class Refusals {
 
   static Result createStaleToken(
       SpeculativeState state, byte[] name, long token, int conditionIndex) {
-    LeaseTable.LockQueue lock = state.leases.findLock(new Key(name));
+    LockQueue lock = state.leases.findLock(new Key(name));
     LockStatus status = lock == null ? null : lock.toStatus(state.getTimeMicros());
     String current = status == null ? "is free" : "is held with token " + status.token();
     return new Result.Conflict(

@@ -23,7 +23,7 @@ final class RowTable {
   final Keyspace keyspace;
   private final PartitionHeader header;
   private final RowCache cache;
-  private final EntryMap entries;
+  private final EntryMap<CacheEntry> entries;
   private List<CacheEntry> dirtyEntries = new ArrayList<>();
   private long dirtyBytes;
 
@@ -31,12 +31,12 @@ final class RowTable {
     this.keyspace = keyspace;
     this.header = header;
     this.cache = cache;
-    this.entries = new EntryMap(cache.hashSeed);
+    this.entries = new EntryMap<>(cache.hashSeed);
   }
 
   /** Returns the key's entry if it is cached, and counts that as a use. */
   @Nullable CacheEntry findEntry(Key key) {
-    CacheEntry entry = entries.findEntry(key.bytes, entries.computeHash(key.bytes));
+    CacheEntry entry = lookUpEntry(key.bytes, entries.computeHash(key.bytes));
     if (entry != null) {
       entry.referenced = true;
     }
@@ -45,19 +45,27 @@ final class RowTable {
 
   /** Returns the entry of a key that is known to be cached. */
   CacheEntry getEntry(Key key) {
-    return Objects.requireNonNull(entries.findEntry(key.bytes, entries.computeHash(key.bytes)));
+    return Objects.requireNonNull(lookUpEntry(key.bytes, entries.computeHash(key.bytes)));
   }
 
   /** Returns the key's entry, which is created if needed, with one more pin. */
   CacheEntry pinEntry(Key key) {
     int hash = entries.computeHash(key.bytes);
-    CacheEntry entry = entries.findEntry(key.bytes, hash);
+    CacheEntry entry = lookUpEntry(key.bytes, hash);
     if (entry == null) {
       entry = new CacheEntry(this, key.bytes, hash);
       entries.addEntry(entry);
       cache.addEntry(entry);
     }
     entry.pinCount++;
+    return entry;
+  }
+
+  private @Nullable CacheEntry lookUpEntry(byte[] key, int hash) {
+    CacheEntry entry = entries.findFirst(hash);
+    while (entry != null && (entry.hash != hash || !entry.hasKey(key))) {
+      entry = entry.next;
+    }
     return entry;
   }
 

@@ -10,9 +10,8 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpeculativeState {
   /** An uncommitted record, with the call that it answers, if any. */
-  record PendingRecord(LogRecord record, @Nullable ClientCall call, Result result) {}
+  static final class PendingRecord extends EntryMap.Entry<PendingRecord> {
+    final LogRecord record;
+    final @Nullable ClientCall call;
+    final Result result;
+
+    PendingRecord(LogRecord record, @Nullable ClientCall call, Result result, int requestIdHash) {
+      super(requestIdHash);
+      this.record = record;
+      this.call = call;
+      this.result = result;
+    }
+
+    private boolean hasRequestId(Request request) {
+      Request own = Objects.requireNonNull(call).getRequest();
+      return own.clientId() == request.clientId() && own.getIdSequence() == request.getIdSequence();
+    }
+  }
 
   /** Reflects every effect added so far, including those of the record being built. */
   final LeaseTable leases;
@@ -30,13 +45,14 @@ final class SpeculativeState {
   final CommittedState committed;
   private final PrimaryLog log;
   private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>(0);
-  private final Map<RequestId, PendingRecord> pendingByRequestId = new HashMap<>();
+  private final EntryMap<PendingRecord> pendingByRequestId;
   private final List<Effect> effects = new ArrayList<>();
   private Consumer<Effect> leaseListener = _ -> {};
   private long timeMicros;
   private long lastLeaseChangeIndex;
 
-  SpeculativeState(CommittedState committed, PrimaryLog log) {
+  SpeculativeState(CommittedState committed, PrimaryLog log, long hashSeed) {
+    this.pendingByRequestId = new EntryMap<>(hashSeed);
     this.committed = committed;
     this.log = log;
     this.leases = committed.leases.copyTable();
@@ -80,7 +96,16 @@ final class SpeculativeState {
   }
 
   @Nullable PendingRecord findPendingRecord(Request request) {
-    return pendingByRequestId.isEmpty() ? null : pendingByRequestId.get(new RequestId(request));
+    int hash = hashRequestId(request);
+    PendingRecord pending = pendingByRequestId.findFirst(hash);
+    while (pending != null && (pending.hash != hash || !pending.hasRequestId(request))) {
+      pending = pending.next;
+    }
+    return pending;
+  }
+
+  private int hashRequestId(Request request) {
+    return pendingByRequestId.computeHash(request.clientId(), request.getIdSequence());
   }
 
   void addEffect(Effect effect) {
@@ -106,15 +131,16 @@ final class SpeculativeState {
                 request.getIdSequence(),
                 request.firstIncompleteSequence(),
                 isDefaultResult ? null : result));
-    PendingRecord pending = new PendingRecord(record, call, result);
+    PendingRecord pending = new PendingRecord(record, call, result, hashRequestId(request));
     pendingRecords.add(pending);
-    pendingByRequestId.put(new RequestId(request), pending);
+    pendingByRequestId.addEntry(pending);
   }
 
   /** Appends the added effects with the cause {@link RecordBody.Expiry}. */
   void appendExpiryRecord(long sweptMicros) {
     LogRecord record = appendRecord(new RecordBody.Expiry(sweptMicros));
-    pendingRecords.add(new PendingRecord(record, null, new Result.Written(record.getIndex(), 0)));
+    pendingRecords.add(
+        new PendingRecord(record, null, new Result.Written(record.getIndex(), 0), 0));
   }
 
   /**
@@ -123,11 +149,11 @@ final class SpeculativeState {
    */
   void completeRecord(long index) {
     PendingRecord pending = pendingRecords.peek();
-    if (pending != null && pending.record().getIndex() == index) {
+    if (pending != null && pending.record.getIndex() == index) {
       pendingRecords.remove();
-      if (pending.call() != null) {
-        pendingByRequestId.remove(new RequestId(pending.call().getRequest()));
-        pending.call().sendResult(pending.result());
+      if (pending.call != null) {
+        pendingByRequestId.removeEntry(pending);
+        pending.call.sendResult(pending.result);
       }
     }
   }
@@ -138,10 +164,10 @@ final class SpeculativeState {
    */
   void discardRecords(List<ClientCall> unansweredCalls) {
     for (PendingRecord pending : pendingRecords) {
-      if (pending.call() != null) {
-        unansweredCalls.add(pending.call());
+      if (pending.call != null) {
+        unansweredCalls.add(pending.call);
       }
-      for (EffectReader reader = RecordBody.openEffects(pending.record()); reader.readNext(); ) {
+      for (EffectReader reader = RecordBody.openEffects(pending.record); reader.readNext(); ) {
         if (Row.isKeyEffect(reader.getKind())) {
           committed.rows.clearUncommittedRow(committed.rows.getEntry(new Key(reader.copyKey())));
         }

@@ -54,7 +54,7 @@ final class TransactionChecker {
       if (mutations.get(i) instanceof Mutation.Release release) {
         Lease lease =
             Objects.requireNonNull(state.leases.findGrant(release.name(), release.token())).lease;
-        if (lease.endsWithLocks && !lease.keys.isEmpty()) {
+        if (lease.endsWithLocks && !lease.getKeys().isEmpty()) {
           leases = leases == null ? new LinkedHashSet<>() : leases;
           leases.add(lease);
         }
@@ -64,7 +64,7 @@ final class TransactionChecker {
         leases == null
             ? 0
             : leases.stream()
-                .flatMap(lease -> lease.keys.stream())
+                .flatMap(lease -> lease.getKeys().stream())
                 .mapToLong(key -> key.bytes.length)
                 .sum();
     return byteCount <= Limits.MAX_TRANSACTION_BYTES
@@ -124,7 +124,7 @@ final class TransactionChecker {
                   state.committed.keyspace.partition(), Math.ceilDiv(holdoffMicros, 1_000_000)));
     }
     Key name = new Key(acquire.name());
-    LeaseTable.LockQueue lock = state.leases.findLock(name);
+    LockQueue lock = state.leases.findLock(name);
     if (lock == null) {
       return null;
     }
@@ -133,9 +133,9 @@ final class TransactionChecker {
       detail = "; lease " + acquire.leaseId() + " already holds or waits for it";
     } else if (!acquire.queue()) {
       detail = "";
-    } else if (lock.waiters.size() >= Limits.MAX_LOCK_WAITERS) {
+    } else if (lock.getWaiterCount() >= Limits.MAX_LOCK_WAITERS) {
       detail =
-          " and has " + lock.waiters.size() + " waiters; the limit is " + Limits.MAX_LOCK_WAITERS;
+          " and has " + lock.getWaiterCount() + " waiters; the limit is " + Limits.MAX_LOCK_WAITERS;
     } else {
       return null;
     }
@@ -158,11 +158,11 @@ final class TransactionChecker {
     if (lease == null) {
       return Refusals.createLeaseNotFound(leaseId);
     }
-    int attachmentCount = lease.keys.size() + lease.claimsByName.size();
+    int attachmentCount = lease.getKeys().size() + lease.getClaimCount();
     for (Mutation mutation : mutations) {
       if ((mutation instanceof Mutation.Put put
               && put.leaseId() == leaseId
-              && !lease.keys.contains(new Key(put.key())))
+              && !lease.getKeys().contains(new Key(put.key())))
           || (mutation instanceof Mutation.Acquire acquire && acquire.leaseId() == leaseId)) {
         attachmentCount++;
       }

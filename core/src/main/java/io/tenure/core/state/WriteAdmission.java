@@ -41,7 +41,7 @@ final class WriteAdmission {
     }
     SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
     if (pending != null) {
-      sendOriginalResult(call, pending.record().getIndex(), pending.result());
+      sendOriginalResult(call, pending.record.getIndex(), pending.result);
       return false;
     }
     Result refusal;

@@ -81,9 +81,11 @@ public sealed interface Effect {
       boolean endsWithLocks,
       String owner)
       implements Effect {
+    private static final byte[] NO_KEY = {};
+
     @Override
     public byte[] key() {
-      return new byte[0];
+      return NO_KEY;
     }
 
     @Override
@@ -93,7 +95,8 @@ public sealed interface Effect {
       payload.writeVarLong(periodMillis);
       payload.writeBoolean(endsWithLocks);
       payload.writeString(owner);
-      writer.writeBytes(payload.toByteArray());
+      writer.writeVarInt(payload.getSize());
+      writer.writeRaw(payload.getArray(), 0, payload.getSize());
     }
   }
 
