@@ -33,6 +33,8 @@ public final class Counters {
     STATE_CORRUPTIONS,
     REPLICAS_DELETED,
     READS_DELAYED,
+    /** Gets of hot keys that this node took for another primary. */
+    GETS_RELAYED,
     RETRIES_DEDUPLICATED,
     FEED_FRAMES_ENCODED,
     FEED_BYTES_SENT,

@@ -35,6 +35,12 @@ public final class NodeSettings {
    */
   public boolean adaptiveTimeouts = true;
 
+  /**
+   * The rate of gets of one key, on otherwise idle connections, above which clients send them
+   * through relays.
+   */
+  public long hotKeyGetsPerSecond = 2_000;
+
   /** The period in which every partition's replicas are compared once. */
   public Duration scrubInterval = Duration.ofDays(1);
 
@@ -88,6 +94,7 @@ public final class NodeSettings {
         10,
         failureTimeout.toMillis() / 2);
     Limits.checkRange("replica_timeout in ms", replicaTimeout.toMillis(), 20, 600_000);
+    Limits.checkRange("hot_key_gets_per_second", hotKeyGetsPerSecond, 0, Integer.MAX_VALUE);
     Limits.checkRange("scrub_interval in s", scrubInterval.toSeconds(), 1, 366 * 86_400);
     Limits.checkRange("checkpoint_interval in ms", checkpointInterval.toMillis(), 10, 86_400_000);
     Limits.checkRange("checkpoint_bytes", checkpointBytes, 1024, 1L << 40);

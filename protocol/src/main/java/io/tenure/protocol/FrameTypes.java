@@ -17,6 +17,8 @@ public final class FrameTypes {
   public static final int ADMIN = 15;
   public static final int ROUTE_WATCH = 16;
   public static final int ROUTE_NOTICE = 17;
+  public static final int RELAY_HINT = 18;
+  public static final int RELAYED_GET = 19;
 
   // Feed reader and node.
   public static final int FEED_OPEN = 30;

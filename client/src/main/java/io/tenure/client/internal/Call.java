@@ -57,6 +57,10 @@ final class Call {
 
   State state = State.PARKED;
   @Nullable NodeLink link;
+
+  /** Whether {@link #link} leads to a relay, which follows the primary by itself. */
+  boolean relayed;
+
   long primaryEpoch;
   long startNanos;
   long deadlineNanos = Long.MAX_VALUE;

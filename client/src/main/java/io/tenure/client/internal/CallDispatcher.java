@@ -4,6 +4,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -39,6 +40,7 @@ final class CallDispatcher {
   private final RouteTable routes;
   private final NodeLinks links;
   private final MapWatcher watcher;
+  private final RelayRoutes relays;
   private final ClientCounters counters;
   private final CallTable calls = new CallTable();
   private final StallThreshold stallThreshold = new StallThreshold();
@@ -59,6 +61,7 @@ final class CallDispatcher {
     this.routes = routes;
     this.links = links;
     this.watcher = new MapWatcher(loop, routes, links, endpoints);
+    this.relays = new RelayRoutes(loop);
     this.counters = counters;
     this.clientId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
   }
@@ -132,6 +135,11 @@ final class CallDispatcher {
   }
 
   void handleMapUpdate(MapUpdate update) {
+    if (update.version() > routes.getVersion()) {
+      update.nodes().stream()
+          .filter(node -> !node.up())
+          .forEach(node -> links.getLink(node.address()).markDown());
+    }
     routes.applyUpdate(update);
     routesChanged = true;
     rerouteCalls();
@@ -141,6 +149,10 @@ final class CallDispatcher {
     routes.applyNotice(notice);
     watcher.scheduleRefresh();
     deferReroute();
+  }
+
+  void handleRelayHint(RelayHint hint) {
+    relays.addRoute(hint);
   }
 
   private void deferReroute() {
@@ -243,6 +255,7 @@ final class CallDispatcher {
 
   private void dispatchCall(Call call, long nowNanos) {
     call.dispatchNanos = nowNanos;
+    call.link = null;
     Address address = routes.findAddress(routes.getPrimary(call.partition));
     if (address == null) {
       call.primaryEpoch = 0;
@@ -251,11 +264,28 @@ final class CallDispatcher {
       return;
     }
     call.primaryEpoch = routes.getPrimaryEpoch(call.partition);
-    NodeLink link = links.getLink(address);
+    NodeLink relay = selectRelay(call, nowNanos);
+    call.relayed = relay != null;
+    NodeLink link = relay != null ? relay : links.getLink(address);
+    link.closeIfBackedOff(nowNanos);
     link.sendCall(call, nowNanos);
     if (link.isSuspected()) {
       watcher.watchPartition(call.partition, nowNanos);
     }
+  }
+
+  /** Returns null for the primary. A relay that did not complete a call is not used again. */
+  private @Nullable NodeLink selectRelay(Call call, long nowNanos) {
+    Address address = routes.findAddress(relays.findRelay(call.operation, nowNanos));
+    if (address == null) {
+      return null;
+    }
+    NodeLink relay = links.getLink(address);
+    if (call.relayed || relay.isSuspected()) {
+      relays.removeRoute(call.operation);
+      return null;
+    }
+    return relay;
   }
 
   private void parkCall(Call call, long nowNanos) {
@@ -280,6 +310,9 @@ final class CallDispatcher {
     BitSet watchedPartitions = new BitSet(0);
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
       NodeLink link = call.link;
+      if (call.relayed && link != null) {
+        continue;
+      }
       if (call.primaryEpoch != routes.getPrimaryEpoch(call.partition)
           || (link != null
               && !link.getAddress()
@@ -352,6 +385,12 @@ final class CallDispatcher {
     awaitedLinks.forEach(link -> link.checkLiveness(tick, nowNanos));
     BitSet watchedPartitions = new BitSet(0);
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
+      if (call.relayed && call.link != null) {
+        if (call.link.isSuspected()) {
+          dispatchCall(call, nowNanos);
+        }
+        continue;
+      }
       watchIfStalled(call, watchedPartitions, nowNanos);
       if (call.state == Call.State.PARKED && nowNanos >= call.retryNanos) {
         dispatchCall(call, nowNanos);
@@ -367,6 +406,7 @@ final class CallDispatcher {
     return tick % ORDINARY_CHECK_TICKS == 0
         || !link.isOpen()
         || call.isLongPoll()
+        || call.relayed
         || call.priority == Call.Priority.URGENT;
   }
 

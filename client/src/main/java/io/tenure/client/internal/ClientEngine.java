@@ -5,6 +5,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -273,6 +274,11 @@ public final class ClientEngine {
     @Override
     public void onRouteNotice(RouteNotice notice) {
       getDispatcher().handleRouteNotice(notice);
+    }
+
+    @Override
+    public void onRelayHint(RelayHint hint) {
+      getDispatcher().handleRelayHint(hint);
     }
 
     @Override

@@ -10,6 +10,8 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.ClockProbe;
+import io.tenure.protocol.request.RelayHint;
+import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.runtime.Address;
@@ -19,6 +21,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +38,9 @@ final class NodeLink implements ConnectionHandler {
 
   /** A clock sample from a slower handshake may be too old for the attempts' deadlines. */
   private static final long MAX_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long MAX_UNANSWERED_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long NEVER = Long.MAX_VALUE;
 
   // Silence is counted in ticks, so that a pause of this process is not blamed on the node.
   private static final int PROBE_TICKS = 3;
@@ -53,6 +59,8 @@ final class NodeLink implements ConnectionHandler {
 
     void onRouteNotice(RouteNotice notice);
 
+    void onRelayHint(RelayHint hint);
+
     /** Reports that the link has dropped its connection and its backlog. */
     void onDisconnect(NodeLink link);
   }
@@ -69,9 +77,11 @@ final class NodeLink implements ConnectionHandler {
   private boolean ready;
   private boolean mapRequested;
   private boolean probePending;
+  private boolean downSinceLastFrame;
   private boolean replacesFailedConnection;
   private long probeNanos;
   private long lastUseNanos;
+  private long firstUnansweredNanos = NEVER;
   private long reconnectNanos;
   private long reconnectTurnNanos;
   private long lastTick;
@@ -178,7 +188,7 @@ final class NodeLink implements ConnectionHandler {
     }
     openConnection(nowNanos);
     mapRequested = true;
-    Objects.requireNonNull(connection).send(new MapRequest(knownVersion));
+    sendFrame(new MapRequest(knownVersion));
   }
 
   /** Sends {@code watch}, unless it is pending or the link cannot connect yet. */
@@ -186,7 +196,7 @@ final class NodeLink implements ConnectionHandler {
     lastUseNanos = nowNanos;
     openConnectionInTurn(nowNanos);
     if (connection != null && !watch.equals(watchesByPartition.put(watch.partition(), watch))) {
-      connection.send(watch);
+      sendFrame(watch);
     }
   }
 
@@ -198,7 +208,7 @@ final class NodeLink implements ConnectionHandler {
     if (connection != null && clock != null && !probePending) {
       probePending = true;
       probeNanos = nowNanos;
-      connection.send(new ClockProbe(nowNanos, 0));
+      sendFrame(new ClockProbe(nowNanos, 0));
     }
   }
 
@@ -229,6 +239,22 @@ final class NodeLink implements ConnectionHandler {
     }
   }
 
+  /** Notes that the map shows the node as down. */
+  void markDown() {
+    downSinceLastFrame = ready;
+  }
+
+  /**
+   * Closes a connection that has had unanswered frames while its node was down. TCP doubles the
+   * delay of each retransmission, so it may stay silent for as long again after the node's return.
+   */
+  void closeIfBackedOff(long nowNanos) {
+    if (ready && downSinceLastFrame && firstUnansweredNanos <= nowNanos - MAX_UNANSWERED_NANOS) {
+      replacesFailedConnection = true;
+      closeConnection();
+    }
+  }
+
   void closeConnection() {
     if (connection != null) {
       connection.close();
@@ -250,6 +276,8 @@ final class NodeLink implements ConnectionHandler {
   @Override
   public void onFrame(int type, ByteReader body) {
     silentTicks = 0;
+    firstUnansweredNanos = NEVER;
+    downSinceLastFrame = false;
     if (type == FrameTypes.REFUSAL) {
       Refusal refusal = Refusal.decode(body);
       failConnection(refusal.code(), refusal.message(), false);
@@ -276,6 +304,7 @@ final class NodeLink implements ConnectionHandler {
             pool.getListener().onRouteNotice(notice);
           }
         }
+        case FrameTypes.RELAY_HINT -> pool.getListener().onRelayHint(RelayHint.decode(body));
         case FrameTypes.CLOCK_PROBE -> {
           probePending = false;
           clock.addSample(ClockProbe.decode(body).nodeNanos(), loop.getNanos());
@@ -365,11 +394,18 @@ final class NodeLink implements ConnectionHandler {
     long nodeDeadlineMillis =
         TimeUnit.NANOSECONDS.toMillis(
             Objects.requireNonNull(clock).getLowerBound(call.deadlineNanos));
-    Objects.requireNonNull(connection)
-        .send(pool.getListener().createAttempt(call, nodeDeadlineMillis, nowNanos));
+    Request request = pool.getListener().createAttempt(call, nodeDeadlineMillis, nowNanos);
+    sendFrame(call.relayed ? new RelayedGet(request) : request);
     if (nowNanos - probeNanos > CLOCK_REFRESH_NANOS) {
       sendProbe(nowNanos);
     }
+  }
+
+  private void sendFrame(Message message) {
+    if (firstUnansweredNanos == NEVER) {
+      firstUnansweredNanos = loop.getNanos();
+    }
+    Objects.requireNonNull(connection).send(message);
   }
 
   private void failConnection(ErrorCode code, String detail, boolean unreachable) {

@@ -42,6 +42,28 @@ class RecoveryTrafficTest {
   }
 
   @Test
+  void reopensOnlyAConnectionWithUnansweredFramesAfterItsNodeWasDown() {
+    writeWithDelay(0, Duration.ZERO);
+    writeWithDelay(3, Duration.ZERO);
+    cluster.script = attempt -> attempt.nodeId() == 0 ? null : new Result.Written(1, 0);
+    var put = client.putAsync(cluster.getKey(0), "a");
+    cluster.simulation.runFor(ofMillis(50));
+    cluster.nodes.get(0).process.pause();
+    cluster.markNodeDown(0);
+    cluster.markNodeDown(3);
+    cluster.promoteNode(0, 1);
+    cluster.await(put);
+    cluster.simulation.runFor(ofSeconds(10));
+
+    cluster.nodes.get(0).process.resume();
+    cluster.promoteNode(1, 0);
+    writeWithDelay(3, Duration.ZERO);
+    assertThat(client.getStatistics().connectionsReopened()).isZero();
+    writeWithDelay(1, Duration.ZERO);
+    assertThat(client.getStatistics().connectionsReopened()).isOne();
+  }
+
+  @Test
   void watchesNoPartitionWhileAllResponsesAreEquallySlow() {
     for (int count = 0; count < 20; count++) {
       writeWithDelay(0, ofMillis(600));

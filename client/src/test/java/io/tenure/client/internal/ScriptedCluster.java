@@ -182,6 +182,27 @@ final class ScriptedCluster {
         .forEach(node -> node.process.getEventLoop().execute(node::answerMapRequests));
   }
 
+  void markNodeDown(int nodeId) {
+    NodeInfo node = map.getNode(nodeId);
+    NodeInfo downNode =
+        new NodeInfo(
+            nodeId,
+            node.name(),
+            node.address(),
+            node.host(),
+            node.zone(),
+            node.incarnation(),
+            false,
+            node.lifecycle());
+    map.applyUpdate(
+        new MapUpdate(
+            map.getVersion(),
+            map.getVersion() + 1,
+            map.getPartitionCount(),
+            List.of(downNode),
+            List.of()));
+  }
+
   static ClientOptions createOptions() {
     return ClientOptions.endpoints("node-0:1").callTimeout(ofSeconds(5));
   }

@@ -48,9 +48,12 @@ final class ClientGateway implements Acceptor.Service {
   private final MapRequests mapRequests;
   private final CallScheduler<PendingCall> scheduler;
   private final RouteWatches routeWatches;
+  private final HotKeyDetector hotKeys;
+  private final GetRelay relay;
   private final long[] requestCounts;
   private final Map<Integer, ArrayDeque<ParkedCall>> parkedCalls = new TreeMap<>();
   private long pendingBytes;
+  private long tickCount;
 
   private record ParkedCall(PendingCall call, long parkedNanos) {}
 
@@ -63,6 +66,8 @@ final class ClientGateway implements Acceptor.Service {
     this.mapRequests = new MapRequests(map);
     this.scheduler = new CallScheduler<>(context.loop(), this::routeCall);
     this.routeWatches = new RouteWatches(context.loop(), map);
+    this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
+    this.relay = new GetRelay(context, self, map);
     this.requestCounts = new long[map.getPartitionCount()];
   }
 
@@ -82,7 +87,15 @@ final class ClientGateway implements Acceptor.Service {
     return requestCounts[partition];
   }
 
-  void admitCall(PendingCall call, CallScheduler<PendingCall>.CallQueue queue) {
+  long getTickCount() {
+    return tickCount;
+  }
+
+  HotKeyDetector getHotKeys() {
+    return hotKeys;
+  }
+
+  void admitCall(PendingCall call, CallScheduler<PendingCall>.CallQueue queue, boolean relayed) {
     context.counters().increment(Counters.Event.REQUESTS);
     if (context.counters().getCount(Counters.Event.REQUESTS) % LATENCY_SAMPLE_INTERVAL == 0
         && !(call.getRequest().operation() instanceof Operation.AwaitGrant)) {
@@ -115,6 +128,8 @@ final class ClientGateway implements Acceptor.Service {
           new Result.Failure(
               ErrorCode.OVERLOADED,
               "the node's pending requests exceed " + maxPendingBytes + " bytes"));
+    } else if (relayed && relay.canRelay(partition)) {
+      relay.addCall(call);
     } else if (call.getRequest().operation() instanceof Operation.RenewLease) {
       // Only renewals skip the queue: a release must not overtake its holder's fenced writes.
       routeCall(call);
@@ -161,6 +176,8 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   void handleTick(long nowNanos) {
+    tickCount++;
+    relay.handleTick(nowNanos);
     parkedCalls
         .values()
         .removeIf(

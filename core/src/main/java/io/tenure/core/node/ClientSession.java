@@ -11,6 +11,9 @@ import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.protocol.request.ClockProbe;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.RelayHint;
+import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -35,6 +38,7 @@ final class ClientSession implements ConnectionHandler {
   private final Connection connection;
   private final Principal principal;
   private final OperationAuthorizer authorizer;
+  private long lastRequestTick;
   private long lastClientId;
   private long scopedClientId;
 
@@ -62,7 +66,13 @@ final class ClientSession implements ConnectionHandler {
     switch (type) {
       case FrameTypes.REQUEST -> {
         int frameBytes = body.getRemaining();
-        handleRequest(Request.decode(body), frameBytes);
+        Request request = Request.decode(body);
+        sendHintIfHot(request);
+        handleRequest(request, frameBytes, /* relayed= */ false);
+      }
+      case FrameTypes.RELAYED_GET -> {
+        int frameBytes = body.getRemaining();
+        handleRequest(RelayedGet.decode(body).request(), frameBytes, /* relayed= */ true);
       }
       case FrameTypes.MAP_REQUEST ->
           mapRequests.addRequest(connection, MapRequest.decode(body).knownVersion());
@@ -79,13 +89,26 @@ final class ClientSession implements ConnectionHandler {
     }
   }
 
-  private void handleRequest(Request request, int frameBytes) {
+  /** Ignores the gets on a busy connection, which already share packets. */
+  private void sendHintIfHot(Request request) {
+    boolean wasIdle = gateway.getTickCount() - lastRequestTick > 1;
+    lastRequestTick = gateway.getTickCount();
+    if (wasIdle && request.operation() instanceof Operation.Get get) {
+      RelayHint hint = gateway.getHotKeys().countGet(get.key());
+      if (hint != null) {
+        connection.send(hint);
+      }
+    }
+  }
+
+  private void handleRequest(Request request, int frameBytes, boolean relayed) {
     String denial = authorizer.findDenial(request.operation());
     if (denial == null) {
       gateway.admitCall(
           new PendingCall(
               loop, gateway, connection, principal, scopeRequestId(request), frameBytes),
-          queue);
+          queue,
+          relayed);
     } else {
       connection.send(
           new Response(

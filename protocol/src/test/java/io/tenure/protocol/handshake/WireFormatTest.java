@@ -29,6 +29,8 @@ import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.RelayHint;
+import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -116,6 +118,10 @@ class WireFormatTest {
     addFrame(new MapUpdate(1, 2, 4, List.of(node), List.of(CONFIG)), MapUpdate::decode);
     addFrame(new RouteWatch(3, 8), RouteWatch::decode);
     addFrame(new RouteNotice(CONFIG, node), RouteNotice::decode);
+    addFrame(new RelayHint(KEY, 3), RelayHint::decode);
+    addFrame(
+        new RelayedGet(new Request(7, 6, 5, 1, 3, 4, 300, new Operation.Get(KEY))),
+        RelayedGet::decode);
     addFrame(new ClockProbe(1, 2), ClockProbe::decode);
     addFrame(new AdminMessage(1, VALUE), AdminMessage::decode);
   }

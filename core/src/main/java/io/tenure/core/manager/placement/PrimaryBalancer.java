@@ -5,8 +5,10 @@ import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Sets handover targets: away from draining and surplus replicas, and from nodes with more weight
@@ -100,6 +102,7 @@ final class PrimaryBalancer {
               .mapToDouble(nodeId -> nodeWeights[nodeId])
               .average()
               .orElse(0);
+      addHotWeightsOfHosts();
       pendingLimit =
           Math.max(
               MIN_PENDING_LIMIT,
@@ -107,6 +110,26 @@ final class PrimaryBalancer {
                   (MAX_PENDING_FRACTION
                       * state.getPartitionCount()
                       / plan.getAvailableNodeIds().length));
+    }
+
+    /**
+     * Charges each node a share of the hot partitions on its host's other nodes, with which it
+     * shares cores and a network interface.
+     */
+    private void addHotWeightsOfHosts() {
+      double[] hotWeights = new double[state.getNodeCount()];
+      for (int partition = 0; partition < state.getPartitionCount(); partition++) {
+        hotWeights[state.getConfig(partition).primary().nodeId()] +=
+            weights.getWeight(partition) - 1;
+      }
+      Map<String, List<Integer>> nodeIdsByHost =
+          Arrays.stream(plan.getAvailableNodeIds())
+              .boxed()
+              .collect(Collectors.groupingBy(id -> state.getNode(id).getProcess().getHost()));
+      for (List<Integer> nodeIds : nodeIdsByHost.values()) {
+        double hostHotWeight = nodeIds.stream().mapToDouble(id -> hotWeights[id]).sum();
+        nodeIds.forEach(id -> nodeWeights[id] += (hostHotWeight - hotWeights[id]) / nodeIds.size());
+      }
     }
 
     /** Returns whether it added any handover. */

@@ -225,6 +225,19 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void movesPrimariesAwayFromHostOfHotPartitionAndThenStops() {
+    PlannerFixture fixture = new PlannerFixture(new ClusterSettings(4096, 150), 2, 3);
+    Arrays.setAll(fixture.requestRates, partition -> 60 + 8_000.0 / (partition + 1));
+    fixture.runFor(Duration.ofMinutes(2));
+    int hotNodeId = fixture.state.getConfig(0).primary().nodeId();
+    assertThat(fixture.state.getPrimaryCount(hotNodeId)).isEqualTo(1);
+    assertThat(fixture.state.getPrimaryCount(hotNodeId ^ 1)).isZero();
+    long version = fixture.state.getVersion();
+    fixture.runFor(Duration.ofMinutes(10));
+    assertThat(fixture.state.getVersion()).isEqualTo(version);
+  }
+
+  @Test
   void ignoresModestSkewAndShortBursts() {
     PlannerFixture fixture = createFixture(64, 3);
     Arrays.setAll(fixture.requestRates, partition -> 700.0 / (partition + 1));

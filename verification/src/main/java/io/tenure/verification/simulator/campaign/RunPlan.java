@@ -94,6 +94,7 @@ record RunPlan(
     settings.journalSegmentBytes = choices.drawLogUniform(2 << 10, 64 << 10);
     settings.diskReserveBytes = choices.drawLogUniform(8 << 10, 256 << 10);
     settings.rowCacheBytes = choices.drawLogUniform(2 << 10, 1 << 20);
+    settings.hotKeyGetsPerSecond = choices.drawElement(List.of(0, 10, 2_000));
   }
 
   String describePlan() {

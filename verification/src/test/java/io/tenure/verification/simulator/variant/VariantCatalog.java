@@ -61,6 +61,13 @@ final class VariantCatalog {
                 "FailoverTest.givesNoStaleAnswerWhenDeposedPrimaryResumes")
             .replaceSource("core.replication.ReplyQueue", "return leased;", "return true;"),
         new BrokenVariant(
+                "Relay answers later gets with an earlier response",
+                "GetRelayTest.answersNoGetWithResponseThatWasReadBeforeIt")
+            .replaceSource(
+                "core.node.GetRelay",
+                "answerCalls(group, group.forwardedCount,",
+                "answerCalls(group, group.calls.size(),"),
+        new BrokenVariant(
                 "Retries are not deduplicated",
                 "LockContentionTest.returnsOriginalGrantWhenReplyIsLostWithPrimary")
             .replaceSource(
