@@ -14,6 +14,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.LinkedHashSet;
@@ -45,6 +46,7 @@ final class PeerLink implements ConnectionHandler {
   private final SequencedSet<FollowerStream> blockedStreams = new LinkedHashSet<>();
 
   private boolean resumingStreams;
+  private final GrowingTimeout silenceTimeout = new GrowingTimeout();
   private @Nullable Connection connection;
   private boolean established;
   private boolean pingDeferred;
@@ -183,11 +185,12 @@ final class PeerLink implements ConnectionHandler {
   void handleTick(long nowNanos) {
     long heartbeatNanos = context.settings.heartbeatInterval.toNanos();
     long inactiveNanos = context.health.getRunningNanos() - lastActivityRunningNanos;
-    if (inactiveNanos
-        >= (connection == null
-            ? heartbeatNanos
-            : MAX_PING_INTERVAL_NANOS
-                + RECONNECT_FAILURE_TIMEOUTS * context.timeouts.getFailureTimeoutNanos())) {
+    long silenceTimeoutNanos =
+        MAX_PING_INTERVAL_NANOS
+            + RECONNECT_FAILURE_TIMEOUTS * context.timeouts.getFailureTimeoutNanos();
+    if (connection == null
+        ? inactiveNanos >= heartbeatNanos
+        : silenceTimeout.checkExpiry(inactiveNanos, silenceTimeoutNanos)) {
       disconnect();
       connect();
     } else if (nowNanos - lastPingNanos
@@ -252,6 +255,7 @@ final class PeerLink implements ConnectionHandler {
       return;
     }
     established = true;
+    silenceTimeout.reset();
     health.recordActivity();
     health.setRefused(false);
     deferPing();

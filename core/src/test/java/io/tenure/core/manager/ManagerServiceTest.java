@@ -301,6 +301,19 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void registersWithLeaderThatAnswersAfterTheInitialTimeouts() {
+    startNode(extraNode);
+    // The leader runs one event loop iteration every 3 s.
+    for (int iteration = 0; iteration < 20 && extraNode.self == null; iteration++) {
+      group.leader.process.pause();
+      simulation.runFor(Duration.ofSeconds(3));
+      group.leader.process.resume();
+      simulation.runFor(Duration.ofNanos(1));
+    }
+    assertThat(extraNode.self).isNotNull();
+  }
+
+  @Test
   void haltsLeaderThatLostCommittedEntries() {
     nodes.forEach(node -> node.process.kill());
     group.leader.process.kill();

@@ -15,10 +15,12 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.Invariants;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import io.tenure.runtime.ScheduledTask;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +62,7 @@ final class LeaderConnector {
   private final List<Address> seedAddresses;
   private final Listener listener;
   private final Map<Address, ManagerConnection> candidates = new LinkedHashMap<>();
+  private final Map<Address, GrowingTimeout> handshakeTimeouts = new HashMap<>();
   private final Set<Address> incompatibleSeeds = new HashSet<>();
   private List<Address> memberAddresses = List.of();
   private @Nullable ManagerConnection leader;
@@ -101,7 +104,10 @@ final class LeaderConnector {
     long nowNanos = loop.getNanos();
     nextSearchNanos = nowNanos + MIN_RETRY_NANOS;
     for (ManagerConnection candidate : List.copyOf(candidates.values())) {
-      if (nowNanos - candidate.openedNanos >= CANDIDATE_TIMEOUT_NANOS) {
+      long ageNanos = nowNanos - candidate.openedNanos;
+      if (candidate.welcomed
+          ? ageNanos >= CANDIDATE_TIMEOUT_NANOS
+          : candidate.handshakeTimeout.checkExpiry(ageNanos, CANDIDATE_TIMEOUT_NANOS)) {
         candidate.connection.close();
         candidates.remove(candidate.address);
       }
@@ -143,9 +149,12 @@ final class LeaderConnector {
     final Address address;
     final long openedNanos = loop.getNanos();
     final Connection connection;
+    final GrowingTimeout handshakeTimeout;
+    boolean welcomed;
 
     ManagerConnection(Address address) {
       this.address = address;
+      this.handshakeTimeout = handshakeTimeouts.computeIfAbsent(address, _ -> new GrowingTimeout());
       this.connection = context.network().connect(address, this);
       connection.send(new Hello(context.clusterId(), Role.NODE, Member.NONE));
     }
@@ -153,7 +162,11 @@ final class LeaderConnector {
     @Override
     public void onFrame(int type, ByteReader body) {
       switch (type) {
-        case FrameTypes.WELCOME -> incompatibleSeeds.remove(address);
+        case FrameTypes.WELCOME -> {
+          welcomed = true;
+          handshakeTimeout.reset();
+          incompatibleSeeds.remove(address);
+        }
         case FrameTypes.REFUSAL -> handleRefusal(Refusal.decode(body));
         case FrameTypes.MANAGER_LINK -> handleMessage(LinkFrame.decodeMessage(body));
         default -> {

@@ -26,6 +26,7 @@ import io.tenure.protocol.request.AdminMessage;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -62,6 +63,7 @@ public final class NetworkManagerLink implements ManagerLink {
   private final LoadSampler loadSampler = new LoadSampler();
   private final Map<Integer, PrimaryProposal> proposalsByPartition = new TreeMap<>();
   private final BitSet sentProposals = new BitSet();
+  private final GrowingTimeout attachTimeout = new GrowingTimeout();
 
   /** The send times of the requests that the leader has not answered. */
   private final Deque<Long> unansweredSendNanos = new ArrayDeque<>();
@@ -164,8 +166,10 @@ public final class NetworkManagerLink implements ManagerLink {
     long nowNanos = loop.getNanos();
     long timerIntervalNanos = LinkTiming.getHeartbeatIntervalNanos(0);
     Long oldestSendNanos = unansweredSendNanos.peekFirst();
-    long timeoutNanos = attached ? REPLY_TIMEOUT_NANOS + 2 * roundTripNanos : ATTACH_TIMEOUT_NANOS;
-    if (oldestSendNanos != null && nowNanos - oldestSendNanos > timeoutNanos) {
+    if (oldestSendNanos != null
+        && (attached
+            ? nowNanos - oldestSendNanos > REPLY_TIMEOUT_NANOS + 2 * roundTripNanos
+            : attachTimeout.checkExpiry(nowNanos - oldestSendNanos, ATTACH_TIMEOUT_NANOS))) {
       connector.reconnect();
     }
     if (nowNanos >= nextResendNanos) {
@@ -261,6 +265,7 @@ public final class NetworkManagerLink implements ManagerLink {
       throw new MalformedDataException("attach reply arrived before the map");
     }
     attached = true;
+    attachTimeout.reset();
     if (self == null) {
       self = member;
       Objects.requireNonNull(listener).onRegistered(member, map);
