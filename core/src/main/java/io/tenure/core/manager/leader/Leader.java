@@ -133,6 +133,10 @@ public final class Leader {
     change.previousConfigs().forEach(this::markAffected);
     change.partitions().forEach(partition -> markAffected(state.getConfig(partition)));
     for (NodeInfo node : change.previousNodes()) {
+      NodeSession session = links.findLastSession(node.id());
+      if (session != null && node.up() && state.isFailed(node.toMember())) {
+        publisher.cancelLargeDeltas(session);
+      }
       affectedNodeIds.set(node.id());
       state.getConfigsOfNode(node.id()).forEach(this::markAffected);
     }
@@ -276,7 +280,7 @@ public final class Leader {
     affectedNodeIds.stream()
         .mapToObj(links::findLastSession)
         .filter(Objects::nonNull)
-        .forEach(publisher::sendMap);
+        .forEach(publisher::pushMap);
     affectedNodeIds.clear();
   }
 

@@ -52,9 +52,7 @@ final class MapPublisher {
     if (session.isClosed() || waitingSessions.contains(session)) {
       return;
     }
-    if (session.sentMapVersion == state.getVersion()
-        || getDelta(session).getSize() + session.getConnection().getQueuedBytes()
-            <= MAX_SMALL_DELTA_BYTES) {
+    if (hasSmallDelta(session)) {
       sendDelta(session);
       return;
     }
@@ -63,6 +61,30 @@ final class MapPublisher {
       turnScheduled = true;
       loop.defer(this::runTurn);
     }
+  }
+
+  /**
+   * Like {@link #sendMap}, for a session that has not asked. A failed node gets a large delta only
+   * with its next heartbeat, because a dead one would occupy the queue until the send timeout.
+   */
+  void pushMap(NodeSession session) {
+    if (session.member == null || !state.isFailed(session.member) || hasSmallDelta(session)) {
+      sendMap(session);
+    }
+  }
+
+  /** Withdraws the large deltas of a node that has just failed, if they delay other sessions. */
+  void cancelLargeDeltas(NodeSession session) {
+    if (!session.attachPending) {
+      waitingSessions.remove(session);
+    }
+    sendNanosBySession.computeIfPresent(session, (_, sendNanos) -> sendNanos - SEND_TIMEOUT_NANOS);
+  }
+
+  private boolean hasSmallDelta(NodeSession session) {
+    return session.sentMapVersion == state.getVersion()
+        || getDelta(session).getSize() + session.getConnection().getQueuedBytes()
+            <= MAX_SMALL_DELTA_BYTES;
   }
 
   private void runTurn() {

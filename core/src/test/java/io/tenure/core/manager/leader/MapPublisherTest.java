@@ -3,6 +3,7 @@ package io.tenure.core.manager.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.ClusterFixture;
+import io.tenure.core.manager.proto.Liveness;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Connection;
@@ -11,6 +12,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Message;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,27 @@ final class MapPublisherTest {
     assertThat(connections.getFirst().closed).isTrue();
     assertThat(connections.getLast().frameCount).isEqualTo(1);
     assertThat(connections.getLast().closed).isFalse();
+  }
+
+  @Test
+  void failedNodesDelayNoOtherSession() {
+    List<NodeSession> deadSessions = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      NodeSession session = new NodeSession(new QueueingConnection(), true, 0, _ -> {});
+      session.member = cluster.state.getMember(2);
+      deadSessions.add(session);
+    }
+    loop.execute(() -> deadSessions.forEach(publisher::pushMap));
+    QueueingConnection live = sendMap(0);
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(live.frameCount).isZero();
+
+    cluster.setLiveness(2, Liveness.DOWN);
+    loop.execute(() -> deadSessions.forEach(publisher::cancelLargeDeltas));
+    loop.execute(() -> deadSessions.forEach(publisher::pushMap));
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(live.frameCount).isEqualTo(1);
+    assertThat(((QueueingConnection) deadSessions.getLast().getConnection()).frameCount).isZero();
   }
 
   private QueueingConnection sendMap(long baseVersion) {
