@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * connection, but never reorders or omits bytes within one.
  */
 public final class SimulatedNetwork {
+  private static final int PACKET_BYTES = 1500;
+
   private final Simulation simulation;
   private final SplittableRandom random;
   private final Map<Address, Listener> listenersByAddress = new HashMap<>();
@@ -35,6 +37,9 @@ public final class SimulatedNetwork {
   private long retransmissionNanos = 200_000_000;
   private double lossProbability;
   private double resetProbability;
+  private Set<SimulatedMachine> bottleneckMachines = Set.of();
+  private long bottleneckPacketNanos;
+  private long bottleneckFreeNanos;
 
   record Listener(SimulatedProcess process, Function<Connection, ConnectionHandler> acceptor) {}
 
@@ -52,6 +57,15 @@ public final class SimulatedNetwork {
   /** Adds {@code delay} to what {@code source} sends to {@code target}. */
   public void setExtraDelay(SimulatedMachine source, SimulatedMachine target, Duration delay) {
     extraDelayNanosByLink.put(getLinkKey(source, target), delay.toNanos());
+  }
+
+  /**
+   * Passes everything that {@code machines} send or receive through one unbounded queue, which
+   * forwards {@code packetsPerSecond} packets of up to 1,500 bytes.
+   */
+  public void setBottleneck(Collection<SimulatedMachine> machines, int packetsPerSecond) {
+    bottleneckMachines = Set.copyOf(machines);
+    bottleneckPacketNanos = Duration.ofSeconds(1).toNanos() / packetsPerSecond;
   }
 
   /**
@@ -159,6 +173,17 @@ public final class SimulatedNetwork {
     return extraDelayNanosByLink.isEmpty()
         ? delayNanos
         : delayNanos + extraDelayNanosByLink.getOrDefault(getLinkKey(source, target), 0L);
+  }
+
+  /** Queues a segment at the bottleneck if it is on the path, and returns the resulting delay. */
+  long reserveBottleneck(SimulatedMachine source, SimulatedMachine target, int byteCount) {
+    if (!bottleneckMachines.contains(source) && !bottleneckMachines.contains(target)) {
+      return 0;
+    }
+    bottleneckFreeNanos =
+        Math.max(bottleneckFreeNanos, simulation.getNanos())
+            + bottleneckPacketNanos * (1 + byteCount / PACKET_BYTES);
+    return bottleneckFreeNanos - simulation.getNanos();
   }
 
   boolean drawReset() {

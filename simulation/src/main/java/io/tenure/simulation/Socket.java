@@ -108,7 +108,7 @@ final class Socket {
     simulation.addToTrace(
         Integer.toUnsignedLong(Checksums.computeChecksum(frames, 0, frames.length)));
     unreadBytes += frames.length;
-    transmit(() -> getPeer().receive(frames));
+    transmit(frames.length, () -> getPeer().receive(frames));
     if (network.drawReset()) {
       abort();
       getConnection().receiveClose(CloseReason.RESET);
@@ -171,7 +171,14 @@ final class Socket {
   }
 
   private void transmit(Runnable delivery) {
-    long arrivalNanos = simulation.getNanos() + network.drawDelayNanos(localMachine, remoteMachine);
+    transmit(0, delivery);
+  }
+
+  private void transmit(int byteCount, Runnable delivery) {
+    long arrivalNanos =
+        simulation.getNanos()
+            + network.drawDelayNanos(localMachine, remoteMachine)
+            + network.reserveBottleneck(localMachine, remoteMachine, byteCount);
     if (segmentsInFlight.isEmpty()) {
       simulation.scheduleAt(arrivalNanos, this::deliverSegments);
     }

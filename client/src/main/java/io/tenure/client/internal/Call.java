@@ -51,6 +51,9 @@ final class Call {
   /** Replaces the client's own request id. */
   @Nullable IdempotencyKey idempotencyKey;
 
+  /** Whether the call has spent a watch credit of the {@link RecoveryBudget}. */
+  boolean watchAllowed;
+
   long sequence;
   @Nullable Call previous;
   @Nullable Call next;

@@ -111,7 +111,8 @@ final class CallDispatcher {
     Result result = response.result();
     if (awaited && !call.isLongPoll()) {
       long nowNanos = loop.getNanos();
-      stallThreshold.addResponseTime(nowNanos - call.dispatchNanos);
+      stallThreshold.addResponseTime(nowNanos - call.dispatchNanos, nowNanos);
+      links.getBudget().recordResponse(nowNanos - call.sendNanos, calls.getSize());
       if (Errors.hasCode(result, ErrorCode.OVERLOADED)) {
         link.getPacer().recordOverloadRefusal();
       } else {
@@ -146,9 +147,11 @@ final class CallDispatcher {
   }
 
   void handleRouteNotice(RouteNotice notice) {
-    routes.applyNotice(notice);
-    watcher.scheduleRefresh();
-    deferReroute();
+    if (routes.applyNotice(notice)) {
+      links.getBudget().recordNewRoute(calls.getSize());
+      watcher.scheduleRefresh();
+      deferReroute();
+    }
   }
 
   void handleRelayHint(RelayHint hint) {
@@ -269,7 +272,7 @@ final class CallDispatcher {
     NodeLink link = relay != null ? relay : links.getLink(address);
     link.closeIfBackedOff(nowNanos);
     link.sendCall(call, nowNanos);
-    if (link.isSuspected()) {
+    if (link.isSuspected() && links.getBudget().watches.isAvailable()) {
       watcher.watchPartition(call.partition, nowNanos);
     }
   }
@@ -337,8 +340,8 @@ final class CallDispatcher {
             ? !isRefusedForCapacity(call)
             : link.isSuspected()
                 || (!call.isLongPoll()
-                    && nowNanos - call.dispatchNanos >= stallThreshold.getNanos());
-    if (stalled) {
+                    && nowNanos - call.dispatchNanos >= stallThreshold.getNanos(nowNanos));
+    if (stalled && acquireWatch(call, nowNanos)) {
       // Calls come oldest first, but a long poll never counts as a long stall.
       watchedPartitions.set(call.partition, !call.isLongPoll());
       watcher.watchPartition(call.partition, nowNanos);
@@ -346,6 +349,15 @@ final class CallDispatcher {
         watcher.watchAnyNode(nowNanos);
       }
     }
+  }
+
+  /** Renewals and releases need no credit, because they are few and have a deadline. */
+  private boolean acquireWatch(Call call, long nowNanos) {
+    call.watchAllowed =
+        call.watchAllowed
+            || call.priority == Call.Priority.URGENT
+            || links.getBudget().watches.tryAcquire(nowNanos);
+    return call.watchAllowed;
   }
 
   private static boolean isRefusedForCapacity(Call call) {

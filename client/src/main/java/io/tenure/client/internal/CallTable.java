@@ -94,6 +94,10 @@ final class CallTable {
     return firstWrite == null ? nextSequence - 1 : firstWrite.sequence;
   }
 
+  int getSize() {
+    return size;
+  }
+
   boolean isEmpty() {
     return size == 0;
   }

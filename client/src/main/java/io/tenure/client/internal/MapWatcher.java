@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class MapWatcher {
   private static final long MIN_REFRESH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_REFRESH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SUSPECTED_FALLBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** How long a poll is not repeated while its delta may be queued in a congested network. */
+  private static final long CONGESTED_POLL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /**
    * The ticks between checks of a secondary that holds a watch. Every client may watch a hot
@@ -40,6 +45,8 @@ final class MapWatcher {
   private long fallbackChangeNanos;
   private boolean fallbackPolled;
   private boolean refreshScheduled;
+  private long refreshBaseVersion;
+  private long refreshNanos;
 
   MapWatcher(EventLoop loop, RouteTable routes, NodeLinks links, List<Address> endpoints) {
     this.loop = loop;
@@ -78,8 +85,7 @@ final class MapWatcher {
    * slowly, because the node may be cut off from the managers.
    */
   void watchAnyNode(long nowNanos) {
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - fallbackChangeNanos);
-    if (fallbackLink == null || ageMillis >= (fallbackLink.isSuspected() ? 100 : 2_000)) {
+    if (fallbackLink == null || nowNanos - fallbackChangeNanos >= getFallbackNanos(fallbackLink)) {
       List<Address> candidates = new ArrayList<>(endpoints);
       candidates.addAll(routes.getAddresses());
       fallbackLink = links.getLink(candidates.get(loop.getRandom().nextInt(candidates.size())));
@@ -93,6 +99,13 @@ final class MapWatcher {
     if (fallbackLink.isMapRequested()) {
       polledLinks.add(fallbackLink);
     }
+  }
+
+  private long getFallbackNanos(NodeLink link) {
+    if (link.isMapRequested() && !links.getBudget().watches.isAvailable()) {
+      return CONGESTED_POLL_NANOS;
+    }
+    return link.isSuspected() ? SUSPECTED_FALLBACK_NANOS : FALLBACK_NANOS;
   }
 
   /** Like {@link #watchAnyNode}, but also polls a node that has answered. */
@@ -113,11 +126,19 @@ final class MapWatcher {
 
   private void fetchDelta() {
     refreshScheduled = false;
+    long nowNanos = loop.getNanos();
+    if (routes.getVersion() == refreshBaseVersion
+        && nowNanos - refreshNanos < CONGESTED_POLL_NANOS
+        && !links.getBudget().watches.isAvailable()) {
+      return;
+    }
     List<NodeLink> candidates = links.listHealthyLinks();
     if (!candidates.isEmpty()) {
+      refreshBaseVersion = routes.getVersion();
+      refreshNanos = nowNanos;
       candidates
           .get(loop.getRandom().nextInt(candidates.size()))
-          .requestMap(routes.getVersion(), loop.getNanos());
+          .requestMap(refreshBaseVersion, nowNanos);
     }
   }
 

@@ -20,6 +20,7 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.ArrayDeque;
@@ -46,7 +47,6 @@ final class NodeLink implements ConnectionHandler {
   private static final int PROBE_TICKS = 3;
   private static final int SUSPICION_TICKS = 5;
   private static final int DISCONNECT_TICKS = 20;
-  private static final int MAX_DISCONNECT_DOUBLINGS = 3;
 
   /** Receives the events of links. */
   interface Listener {
@@ -70,6 +70,7 @@ final class NodeLink implements ConnectionHandler {
   private final ArrayDeque<Call> backlog = new ArrayDeque<>(0);
   private final Map<Integer, RouteWatch> watchesByPartition = new HashMap<>();
   private final RequestPacer pacer;
+  private final GrowingTimeout disconnectTimeout = new GrowingTimeout();
   private Address address;
   private @Nullable Connection connection;
   private @Nullable NodeClock clock;
@@ -86,7 +87,6 @@ final class NodeLink implements ConnectionHandler {
   private long reconnectTurnNanos;
   private long lastTick;
   private int silentTicks;
-  private int silentDisconnectCount;
   private int failureCount;
   private boolean unreachable;
   private ErrorCode failureCode = ErrorCode.UNAVAILABLE;
@@ -222,19 +222,26 @@ final class NodeLink implements ConnectionHandler {
     backlog.removeIf(call -> !isQueuedHere(call));
     if (connection == null) {
       openConnectionInTurn(nowNanos);
-    } else if (++silentTicks
-        >= DISCONNECT_TICKS << Math.min(silentDisconnectCount, MAX_DISCONNECT_DOUBLINGS)) {
-      // The limit doubles, because a slow link is silent while it carries a large frame.
-      silentDisconnectCount++;
-      failConnection(ErrorCode.UNAVAILABLE, "no response", false);
-    } else if (silentTicks >= PROBE_TICKS) {
+      return;
+    }
+    if (silentTicks + 1 >= PROBE_TICKS && clock != null && !probePending) {
+      if (!pool.getBudget().probes.tryAcquire(nowNanos)) {
+        return; // Without a probe, further silence is no evidence of a failure.
+      }
       sendProbe(nowNanos);
+    }
+    // The limit doubles, because a slow link is silent while it carries a large frame.
+    if (disconnectTimeout.checkExpiry(++silentTicks, DISCONNECT_TICKS)) {
+      failConnection(ErrorCode.UNAVAILABLE, "no response", false);
     }
   }
 
   /** Opens the connection now, or once fewer handshakes are in progress. */
   void openConnectionInTurn(long nowNanos) {
-    if (connection == null && canConnect(nowNanos) && pool.tryStartHandshake(this, nowNanos)) {
+    if (connection == null
+        && canConnect(nowNanos)
+        && (failureCount <= 1 || pool.getBudget().tryReconnect(nowNanos))
+        && pool.tryStartHandshake(this, nowNanos)) {
       openConnection(nowNanos);
     }
   }
@@ -291,7 +298,7 @@ final class NodeLink implements ConnectionHandler {
       failureCount = 0;
       switch (type) {
         case FrameTypes.RESPONSE -> {
-          silentDisconnectCount = 0;
+          disconnectTimeout.reset();
           pool.getListener().onResponse(this, Response.decode(body));
         }
         case FrameTypes.MAP_UPDATE -> {
@@ -307,6 +314,7 @@ final class NodeLink implements ConnectionHandler {
         case FrameTypes.RELAY_HINT -> pool.getListener().onRelayHint(RelayHint.decode(body));
         case FrameTypes.CLOCK_PROBE -> {
           probePending = false;
+          pool.getBudget().recordRoundTrip(loop.getNanos() - probeNanos);
           clock.addSample(ClockProbe.decode(body).nodeNanos(), loop.getNanos());
           startSending();
         }
@@ -361,6 +369,7 @@ final class NodeLink implements ConnectionHandler {
     if (failureCount > 1) {
       pool.clearReconnectTurns();
     }
+    pool.getBudget().recordRoundTrip(nowNanos - probeNanos);
     pool.endHandshake();
     pool.countConnection(address, replacesFailedConnection);
     replacesFailedConnection = false;

@@ -99,11 +99,13 @@ public final class RouteTable {
     return true;
   }
 
-  /** Applies {@code notice}, and takes its address unless a later primary is known. */
-  void applyNotice(RouteNotice notice) {
-    if (applyRedirect(notice.config()) || findAddress(notice.primary().id()) == null) {
+  /** Applies {@code notice} and returns true if it has a new primary epoch or a missing address. */
+  boolean applyNotice(RouteNotice notice) {
+    boolean changed = applyRedirect(notice.config()) || findAddress(notice.primary().id()) == null;
+    if (changed) {
       storeAddress(notice.primary());
     }
+    return changed;
   }
 
   private void storeAddress(NodeInfo node) {

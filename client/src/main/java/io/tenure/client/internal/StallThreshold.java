@@ -15,13 +15,21 @@ final class StallThreshold {
   /** Each sample moves the estimate of the median by this fraction of it. */
   private static final int STEP_DIVISOR = 8;
 
-  private long thresholdNanos = MIN_NANOS;
+  /**
+   * The threshold falls by this multiple of the time since the last response. A congested client
+   * keeps receiving responses, whereas the end of a burst leaves only the calls to failed nodes.
+   */
+  private static final int SILENCE_MULTIPLE = 2;
 
-  long getNanos() {
-    return thresholdNanos;
+  private long thresholdNanos = MIN_NANOS;
+  private long lastResponseNanos;
+
+  long getNanos(long nowNanos) {
+    return Math.max(MIN_NANOS, thresholdNanos - SILENCE_MULTIPLE * (nowNanos - lastResponseNanos));
   }
 
-  void addResponseTime(long responseNanos) {
+  void addResponseTime(long responseNanos, long nowNanos) {
+    lastResponseNanos = nowNanos;
     long stepNanos = thresholdNanos / STEP_DIVISOR;
     thresholdNanos =
         responseNanos * MEDIAN_MULTIPLE > thresholdNanos

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.TenureClient;
 import io.tenure.protocol.request.Result;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Slow calls must cause few extra packets, because thousands of clients have them at once. */
@@ -76,6 +79,35 @@ class RecoveryTrafficTest {
     }
     writeWithDelay(3, ofMillis(600));
     assertThat(cluster.nodes.get(4).routeWatches).hasSize(1);
+  }
+
+  @Test
+  void watchesSoonAfterSlowResponsesHaveEnded() {
+    for (int count = 0; count < 20; count++) {
+      writeWithDelay(0, ofMillis(600));
+    }
+    writeWithDelay(3, ofMillis(900));
+    assertThat(cluster.nodes.get(4).routeWatches).hasSize(1);
+  }
+
+  @Test
+  void limitsWatchesUntilTheyFindNewPrimaries() {
+    ScriptedCluster large = new ScriptedCluster(600);
+    large.placePartitions();
+    TenureClient largeClient = large.connect();
+    for (int partition = 0; partition < ScriptedCluster.NODE_COUNT; partition++) {
+      large.script = attempt -> new Result.Written(1, 0);
+      large.await(largeClient.putAsync(large.getKey(partition), "a"));
+    }
+    large.nodes.get(0).process.pause();
+    List<Integer> partitions = IntStream.range(0, 100).map(i -> 6 * i).boxed().toList();
+    var puts = partitions.stream().map(i -> largeClient.putAsync(large.getKey(i), "a")).toList();
+    large.simulation.runFor(ofSeconds(1));
+    assertThat(large.nodes.get(1).routeWatches).hasSizeBetween(1, 20);
+
+    partitions.forEach(partition -> large.promoteNode(partition, 1));
+    large.simulation.runFor(ofMillis(20));
+    assertThat(puts).allMatch(CompletableFuture::isDone);
   }
 
   private void writeWithDelay(int partition, Duration delay) {
