@@ -41,6 +41,12 @@ public interface Connection {
   default void prioritizeInput() {}
 
   /**
+   * Lets another thread do the socket calls and the encryption of an accepted connection with bulk
+   * output. Events still arrive on the event loop.
+   */
+  default void offloadSocket() {}
+
+  /**
    * Closes the connection with {@link CloseReason#MALFORMED} if a later frame announces more than
    * {@code maxFrameBytes}.
    */

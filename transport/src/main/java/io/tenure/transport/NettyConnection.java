@@ -14,6 +14,7 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.lang.invoke.MethodHandles;
@@ -36,6 +37,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int HTTP_RESPONSE_PREFIX = 0x48545450;
 
   private static final int PRIORITY_READS_PER_ITERATION = 32;
+
+  /** A shorter {@link EncodedFrame} is cheaper to copy than to write as a buffer of its own. */
+  private static final int MIN_SHARED_FRAME_BYTES = 4 << 10;
+
   private static final VarHandle LENGTH_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -64,8 +69,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean open = true;
   private boolean connected;
   private boolean reading = true;
+  private boolean unflushedWrites;
   private boolean writableEventDue;
   private boolean awaitingDrain;
+  private boolean offloadRequested;
+
+  /** Whether the channel is between two threads, so that it must not be used. */
+  private boolean moving;
 
   NettyConnection(
       NettyEventLoop loop, SharedBuffers buffers, Queue<NettyConnection> unflushedConnections) {
@@ -79,30 +89,39 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!open) {
       return;
     }
-    ByteWriter writer = outboundFrames;
-    if (writer == null) {
-      loop.checkInEventLoop();
-      writer = buffers.acquireWriter();
-      outboundFrames = writer;
+    if (message instanceof EncodedFrame frame
+        && frame.getBytes().length >= MIN_SHARED_FRAME_BYTES
+        && isChannelReady()) {
+      writeQueuedFrames();
+      Objects.requireNonNull(channel)
+          .write(Unpooled.wrappedBuffer(frame.getBytes()), channel.voidPromise());
+      unflushedWrites = true;
+      unflushedConnections.add(this);
+    } else {
+      if (outboundFrames == null) {
+        loop.checkInEventLoop();
+        outboundFrames = buffers.acquireWriter();
+        unflushedConnections.add(this);
+      }
+      EncodedFrame.writeFrame(message, outboundFrames);
+    }
+    noteWritability();
+  }
+
+  /** The queue of an offloaded socket can grow between two sends, when it is encrypted. */
+  @Override
+  public boolean isWritable() {
+    return noteWritability();
+  }
+
+  /** Returns whether the connection is writable, and otherwise schedules the event for that. */
+  private boolean noteWritability() {
+    boolean writable = Connection.super.isWritable();
+    if (!writable && !writableEventDue) {
+      writableEventDue = true;
       unflushedConnections.add(this);
     }
-    int frameOffset = writer.getSize();
-    try {
-      writer.writeInt(0);
-      writer.writeByte(message.getType());
-      message.encode(writer);
-      int frameBytes = writer.getSize() - frameOffset - LENGTH_BYTES;
-      if (frameBytes > MAX_FRAME_BYTES) {
-        throw new IllegalArgumentException(
-            "frame of type %d has %d bytes; the limit is %d"
-                .formatted(message.getType(), frameBytes, MAX_FRAME_BYTES));
-      }
-      writer.setInt(frameOffset, frameBytes);
-    } catch (RuntimeException | Error exception) {
-      writer.truncate(frameOffset);
-      throw exception;
-    }
-    writableEventDue |= !isWritable();
+    return writable;
   }
 
   @Override
@@ -134,6 +153,36 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void prioritizeInput() {
     readsPerIteration = PRIORITY_READS_PER_ITERATION;
     setReading(reading);
+  }
+
+  @Override
+  public void offloadSocket() {
+    if (!offloadRequested && Runtime.getRuntime().availableProcessors() > 1) {
+      offloadRequested = true;
+      loop.enqueueTask(this::startMove);
+    }
+  }
+
+  private void startMove() {
+    flushFrames();
+    if (open && channel != null) {
+      moving = true;
+      loop.getOffloadLoop().moveChannel(channel, this, this::completeMove);
+    }
+  }
+
+  private void completeMove(@Nullable Throwable failure) {
+    moving = false;
+    if (failure != null) {
+      closeAfterFailure(failure);
+      return;
+    }
+    flushFrames();
+    if (open) {
+      restoreReading();
+    } else {
+      closeChannel();
+    }
   }
 
   @Override
@@ -229,7 +278,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Applies the last {@link #setReading}, which does not affect a TLS handshake. */
   void restoreReading() {
-    if (open && channel != null) {
+    if (open && channel != null && !moving) {
       channel.config().setAutoRead(reading);
       channel
           .config()
@@ -266,17 +315,32 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Passes the queued frames to the socket in one write. */
   void flushFrames() {
-    ByteWriter writer = outboundFrames;
-    if (writer == null || channel == null || !connected) {
+    if (!isChannelReady()) {
       return;
     }
-    ByteBuf buffer = channel.alloc().directBuffer(writer.getSize());
-    buffer.writeBytes(writer.getArray(), 0, writer.getSize());
-    outboundFrames = null;
-    buffers.releaseWriter(writer);
-    channel.writeAndFlush(buffer, channel.voidPromise());
+    writeQueuedFrames();
+    if (unflushedWrites) {
+      unflushedWrites = false;
+      Objects.requireNonNull(channel).flush();
+    }
     if (writableEventDue || !isWritable()) {
       watchForDrain();
+    }
+  }
+
+  private boolean isChannelReady() {
+    return connected && !moving;
+  }
+
+  private void writeQueuedFrames() {
+    ByteWriter writer = outboundFrames;
+    if (writer != null && channel != null) {
+      ByteBuf buffer = channel.alloc().directBuffer(writer.getSize());
+      buffer.writeBytes(writer.getArray(), 0, writer.getSize());
+      outboundFrames = null;
+      buffers.releaseWriter(writer);
+      channel.write(buffer, channel.voidPromise());
+      unflushedWrites = true;
     }
   }
 
@@ -299,15 +363,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void closeChannel() {
     open = false;
     notifyFirstFrameOrClose();
-    outboundFrames = null;
     partialFrame = null;
-    if (channel != null) {
-      channel.close();
+    if (!moving) {
+      outboundFrames = null;
+      if (channel != null) {
+        channel.close();
+      }
     }
   }
 
   private void watchForDrain() {
-    if (open && channel != null && !awaitingDrain) {
+    if (open && channel != null && !moving && !awaitingDrain) {
       awaitingDrain = true;
       channel
           .writeAndFlush(Unpooled.EMPTY_BUFFER)

@@ -39,6 +39,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Consumer<Throwable> exceptionHandler;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
+  private final OffloadLoop offloadLoop;
   private final NettyNetwork network;
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -67,6 +68,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             return tasks.isEmpty();
           }
         };
+    offloadLoop = new OffloadLoop(this, backend, threadName.replaceFirst("(-loop)?$", "-offload"));
     network = new NettyNetwork(this, ioLoop, backend);
   }
 
@@ -218,6 +220,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     exceptionHandler.accept(exception);
   }
 
+  OffloadLoop getOffloadLoop() {
+    return offloadLoop;
+  }
+
   boolean isStopped() {
     return stopped;
   }
@@ -253,6 +259,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       while (!ioLoop.isTerminated()) {
         ioLoop.runNow();
       }
+      offloadLoop.close();
     } finally {
       termination.complete(null);
       rejectPendingResults();

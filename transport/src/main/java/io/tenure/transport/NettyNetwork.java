@@ -238,7 +238,7 @@ final class NettyNetwork implements Network {
         .config()
         .setRecvByteBufAllocator(
             tls == null
-                ? buffers.createReceiveAllocator()
+                ? buffers.createReceiveAllocator(loop)
                 : new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, SharedBuffers.READ_BYTES));
     connection.attachChannel(channel, tls != null);
     ioLoop.register(channel);

@@ -23,14 +23,15 @@ final class SharedBuffers {
   private int pooledBytes;
 
   /** Returns an allocator of the shared socket buffer, which holds one channel's read limit. */
-  DefaultMaxMessagesRecvByteBufAllocator createReceiveAllocator() {
+  DefaultMaxMessagesRecvByteBufAllocator createReceiveAllocator(NettyEventLoop loop) {
     return new DefaultMaxMessagesRecvByteBufAllocator() {
       @Override
       public ExtendedHandle newHandle() {
         return new MaxMessageHandle() {
           @Override
           public ByteBuf allocate(ByteBufAllocator allocator) {
-            return socketBuffer.clear();
+            // A channel keeps this handle when it moves to the OffloadLoop.
+            return loop.isInEventLoop() ? socketBuffer.clear() : allocator.ioBuffer(READ_BYTES);
           }
 
           @Override

@@ -9,6 +9,7 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import io.tenure.runtime.Worker;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -151,26 +153,84 @@ class NettyNetworkTest {
   }
 
   @Test
-  void reportsWritableOnlyAfterPeerResumesReading() throws Exception {
+  void exchangesFramesInOrderWhileSocketIsOffloaded() throws Exception {
     Connection connection = connectAndSend(List.of());
     Connection accepted = acceptedConnections.take();
+    List<Frame> frames =
+        IntStream.range(0, 200).mapToObj(type -> createFrame(type, 1 << (type % 15))).toList();
+    for (Frame frame : frames) {
+      runOnLoop(
+          () -> {
+            accepted.send(
+                frame.type() % 2 == 0 ? frame : new EncodedFrame(frame, new ByteWriter()));
+            connection.send(frame);
+            if (frame.type() == 20) {
+              accepted.offloadSocket();
+            }
+          });
+    }
+    for (Frame frame : frames) {
+      assertThat(client.events.take()).isEqualTo(frame);
+      assertThat(server.events.take()).isEqualTo(frame);
+    }
+    runOnLoop(connection::close);
+    assertThat(server.events.take()).isEqualTo(CloseReason.RESET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 1000})
+  void writesQueuedFramesOnCloseAtAnyStepOfOffloading(int iterationCount) throws Exception {
+    connectAndSend(List.of());
+    Connection accepted = acceptedConnections.take();
+    runOnLoop(
+        () -> {
+          accepted.offloadSocket();
+          runAfterIterations(
+              iterationCount,
+              () -> {
+                accepted.send(createFrame(1, 10));
+                accepted.close();
+              });
+        });
+    assertThat(client.events.take()).isEqualTo(createFrame(1, 10));
+    assertThat(client.events.take()).isEqualTo(CloseReason.RESET);
+  }
+
+  @Test
+  void closesOffloadedSocketWithTheLoop() throws Exception {
+    try (Socket socket = openSocket()) {
+      runOnLoop(acceptedConnections.take()::offloadSocket);
+      awaitPoll();
+      loop.close();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsWritableOnlyAfterPeerResumesReading(boolean offloaded) throws Exception {
+    Connection reader = connectAndSend(List.of());
+    Connection connection = acceptedConnections.take();
+    if (offloaded) {
+      runOnLoop(connection::offloadSocket);
+    }
     Frame frame = createFrame(1, 1 << 20);
     runOnLoop(
         () -> {
-          accepted.setReading(false);
+          reader.setReading(false);
           Collections.nCopies(64, frame).forEach(connection::send);
         });
     for (int i = 0; i < 1000; i++) {
       awaitPoll();
     }
     assertThat(loop.submit(connection::isWritable).join()).isFalse();
-    assertThat(client.events).isEmpty();
+    assertThat(server.events).isEmpty();
 
-    runOnLoop(() -> accepted.setReading(true));
-    assertThat(client.events.take()).isEqualTo(WRITABLE);
+    runOnLoop(() -> reader.setReading(true));
+    assertThat(server.events.take()).isEqualTo(WRITABLE);
     assertThat(loop.submit(connection::getQueuedBytes).join()).isZero();
     for (int i = 0; i < 64; i++) {
-      assertThat(server.events.take()).isEqualTo(frame);
+      assertThat(client.events.take()).isEqualTo(frame);
     }
   }
 
@@ -274,6 +334,14 @@ class NettyNetworkTest {
               return true;
             })
         .join();
+  }
+
+  private void runAfterIterations(int iterationCount, Runnable task) {
+    if (iterationCount == 0) {
+      task.run();
+    } else {
+      loop.execute(() -> runAfterIterations(iterationCount - 1, task));
+    }
   }
 
   private void awaitPoll() {

@@ -87,6 +87,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       connection.close();
     } else {
       connection.setMaxInboundFrameBytes(2 * Limits.MAX_KEY_BYTES);
+      connection.offloadSocket();
       streamsById.put(streamId, stream);
       scheduleTick();
     }

@@ -7,6 +7,7 @@ import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.runtime.Connection;
+import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -98,9 +99,9 @@ final class FeedStream {
         frame != null && frame.message != null && connection.isWritable();
         frame = queue.peek()) {
       queue.remove();
-      if (frame.message instanceof FeedChanges changes) {
+      if (frame.message instanceof EncodedFrame) {
         queuedBacklogBytes -= frame.shared ? 0 : frame.getRetainedBytes();
-        context.counters().add(Counters.Event.FEED_BYTES_SENT, changes.payload().length);
+        context.counters().add(Counters.Event.FEED_BYTES_SENT, frame.payloadBytes);
       } else {
         queuedNoticeCount--;
       }

@@ -11,6 +11,7 @@ import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.Worker;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ final class FrameEncoder {
           partition, records.getFirst().getIndex() - 1, records.getLast().getIndex(), changeCount);
     }
   }
+
+  private record EncodedChanges(List<IndexRange> ranges, int payloadBytes, EncodedFrame frame) {}
 
   private final Counters counters;
   private final Worker worker;
@@ -89,9 +92,10 @@ final class FrameEncoder {
     FeedFilter filter = streams.getFirst().getFilter();
     worker.submit(
         () -> encodeChanges(runs, filter),
-        message -> {
-          frame.message = message;
-          frame.ranges = message.ranges();
+        encoded -> {
+          frame.message = encoded.frame();
+          frame.ranges = encoded.ranges();
+          frame.payloadBytes = encoded.payloadBytes();
           frame.encoderOffset = encodedBytes;
           encodedBytes += frame.getRetainedBytes();
           counters.increment(Counters.Event.FEED_FRAMES_ENCODED);
@@ -100,7 +104,7 @@ final class FrameEncoder {
     return frame;
   }
 
-  private FeedChanges encodeChanges(List<RecordRun> runs, FeedFilter filter) {
+  private EncodedChanges encodeChanges(List<RecordRun> runs, FeedFilter filter) {
     byte[] prefix = filter.prefix().getBytes(StandardCharsets.UTF_8);
     List<IndexRange> ranges = new ArrayList<>(runs.size());
     changes.truncate(0);
@@ -124,6 +128,7 @@ final class FrameEncoder {
       }
       ranges.add(run.toRange(changeCount));
     }
-    return FeedChanges.create(ranges, changes);
+    FeedChanges message = FeedChanges.create(ranges, changes);
+    return new EncodedChanges(ranges, message.payload().length, new EncodedFrame(message, changes));
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.core.feed;
 
-import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.IndexRange;
+import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,11 @@ final class OutputFrame {
 
   List<IndexRange> ranges = List.of();
 
-  /** Null until the frame is encoded. */
+  /** A notice, or encoded changes. Null until those are encoded. */
   @Nullable Message message;
+
+  /** The size of the changes without their ranges. */
+  int payloadBytes;
 
   /** The bytes that this frame's encoder had produced before it. */
   long encoderOffset;
@@ -33,8 +36,8 @@ final class OutputFrame {
   }
 
   long getRetainedBytes() {
-    return message instanceof FeedChanges changes
-        ? changes.payload().length + OVERHEAD_BYTES * (changes.ranges().size() + 4L)
+    return message instanceof EncodedFrame changes
+        ? changes.getBytes().length + OVERHEAD_BYTES * (ranges.size() + 4L)
         : 0;
   }
 }

@@ -107,6 +107,11 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
   }
 
   @Override
+  public void offloadSocket() {
+    connection.offloadSocket();
+  }
+
+  @Override
   public void setHandler(ConnectionHandler handler) {
     this.handler = handler;
   }

@@ -1,0 +1,105 @@
+package io.tenure.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A second thread for the sockets with bulk output, which would otherwise take half of an event
+ * loop. It starts on first use. See journal/feed-fan-out.md.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through listeners.
+final class OffloadLoop {
+  private final NettyEventLoop loop;
+  private final IoBackend backend;
+  private final String threadName;
+  private @Nullable EventLoopGroup group;
+
+  OffloadLoop(NettyEventLoop loop, IoBackend backend, String threadName) {
+    this.loop = loop;
+    this.backend = backend;
+    this.threadName = threadName;
+  }
+
+  /**
+   * Moves {@code channel} to the second thread. Until {@code onMoved} runs on the event loop, with
+   * the failure if there was one, the channel must not be used.
+   */
+  void moveChannel(
+      Channel channel, NettyConnection connection, Consumer<@Nullable Throwable> onMoved) {
+    EventLoopGroup target = getGroup();
+    channel.config().setAutoRead(false);
+    channel
+        .deregister()
+        .addListener(
+            deregistration -> {
+              channel.pipeline().replace(connection, null, new EventForwarder(connection));
+              target
+                  .register(channel)
+                  .addListener(
+                      registration -> loop.enqueueTask(() -> onMoved.accept(registration.cause())));
+            });
+  }
+
+  /** Closes the moved sockets, and waits for that. */
+  void close() {
+    if (group != null) {
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  private EventLoopGroup getGroup() {
+    if (group == null) {
+      ThreadFactory factory =
+          task -> {
+            Thread thread = new FastThreadLocalThread(task, threadName);
+            thread.setDaemon(true);
+            return thread;
+          };
+      group = new MultiThreadIoEventLoopGroup(1, factory, backend.createHandlerFactory());
+    }
+    return group;
+  }
+
+  /** Passes a channel's events to the event loop. Reading pauses until that has taken the input. */
+  private final class EventForwarder extends ChannelInboundHandlerAdapter {
+    private final NettyConnection connection;
+
+    EventForwarder(NettyConnection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      context.channel().config().setAutoRead(false);
+      ByteBuf input = (ByteBuf) message;
+      ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(input));
+      input.release();
+      loop.enqueueTask(
+          () -> {
+            connection.channelRead(context, copy);
+            connection.restoreReading();
+          });
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      loop.enqueueTask(() -> connection.channelInactive(context));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      loop.enqueueTask(() -> connection.closeAfterFailure(cause));
+    }
+  }
+}
