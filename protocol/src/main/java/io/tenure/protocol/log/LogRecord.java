@@ -49,6 +49,13 @@ public final class LogRecord {
     writer.writeVarLong(timeMicros);
   }
 
+  /** Reads only the position of an encoded record. */
+  public static LogPosition decodePosition(ByteReader reader) {
+    reader.readEnum(KINDS);
+    long index = reader.readVarLong();
+    return new LogPosition(reader.readVarLong(), index);
+  }
+
   public Kind getKind() {
     return kind;
   }

@@ -1,6 +1,8 @@
 package io.tenure.storage.log;
 
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.DiskFile;
@@ -91,17 +93,18 @@ final class ArchiveWriter {
     previousLocation = chainLocation;
   }
 
-  void addRecord(LogRecord record) throws IOException {
+  void addRecord(byte[] array, int offset, int length) throws IOException {
+    LogPosition position = LogRecord.decodePosition(new ByteReader(array, offset, length));
     // With one epoch per block, retention finds the epoch of a new base in the file's index.
-    if (record.getPrimaryEpoch() != primaryEpoch
-        || rawBlock.getSize() + record.getSize() > BLOCK_BYTES) {
+    if (position.primaryEpoch() != primaryEpoch || rawBlock.getSize() + length > BLOCK_BYTES) {
       finishBlock();
     }
     if (recordCount++ == 0) {
-      primaryEpoch = record.getPrimaryEpoch();
-      firstIndex = record.getIndex();
+      primaryEpoch = position.primaryEpoch();
+      firstIndex = position.index();
     }
-    record.encode(rawBlock);
+    rawBlock.writeVarInt(length);
+    rawBlock.writeRaw(array, offset, length);
   }
 
   private void finishBlock() throws IOException {

@@ -174,8 +174,9 @@ final class Archiver {
     for (SegmentPart part : parts) {
       writer.startPartition(part.partition, part.resetCount, part.chainLocation);
       for (int index = 0; index < part.records.getCount(); index++) {
-        writer.addRecord(
-            part.records.extractRecord(index, segment, segmentBuffer, segment.startPosition));
+        int offset =
+            part.records.verifyRecord(index, segment, segmentBuffer, segment.startPosition);
+        writer.addRecord(segmentBuffer, offset, part.records.getLength(index));
       }
     }
   }
@@ -218,7 +219,7 @@ final class Archiver {
     for (HistoryBuffer.Chunk chunk : chunks) {
       writer.startPartition(chunk.log().partition, chunk.resetCount(), ArchiveBlock.NO_LOCATION);
       for (LogRecord record : chunk.records()) {
-        writer.addRecord(record);
+        writer.addRecord(record.getBytes(), 0, record.getSize());
       }
     }
   }

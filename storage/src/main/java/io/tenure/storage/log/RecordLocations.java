@@ -107,20 +107,27 @@ final class RecordLocations {
     return records;
   }
 
+  private LogRecord extractRecord(
+      int index, JournalSegment segment, byte[] content, long contentPosition)
+      throws DataDamagedException {
+    int offset = verifyRecord(index, segment, content, contentPosition);
+    return new LogRecord(Arrays.copyOfRange(content, offset, offset + getLength(index)));
+  }
+
   /**
-   * Verifies and copies a record from {@code content}, which holds the bytes of {@code segment}
-   * from {@code contentPosition}.
+   * Verifies a record in {@code content}, which holds the bytes of {@code segment} from {@code
+   * contentPosition}, and returns its offset there.
    */
-  LogRecord extractRecord(int index, JournalSegment segment, byte[] content, long contentPosition)
+  int verifyRecord(int index, JournalSegment segment, byte[] content, long contentPosition)
       throws DataDamagedException {
     int offset = (int) (getPosition(index) - contentPosition);
-    byte[] bytes = Arrays.copyOfRange(content, offset, offset + getLength(index));
-    if (Checksums.computeChecksum(bytes, 0, bytes.length) != (int) elements[2 * index + 1]) {
+    if (Checksums.computeChecksum(content, offset, getLength(index))
+        != (int) elements[2 * index + 1]) {
       throw new DataDamagedException(
           "file %s: the record at offset %d fails its checksum"
               .formatted(segment.name, segment.toOffset(getPosition(index))));
     }
-    return new LogRecord(bytes);
+    return offset;
   }
 
   private long getEndPosition(int index) {
