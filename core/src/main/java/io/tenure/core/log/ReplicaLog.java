@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * ahead of the stored log.
  */
 public final class ReplicaLog {
+  private static final int MIN_PREFETCH_RECORDS = 3;
+  private static final int MAX_PREFETCH_RECORDS = 24;
+
   /** Receives the log's progress. */
   public interface Listener {
     default void onSynced() {}
@@ -246,13 +249,12 @@ public final class ReplicaLog {
   }
 
   /**
-   * Notes that {@code record} is durable, and returns whether a call of {@link #reportSync} has
-   * become due.
+   * Notes that {@code record}, at {@code index}, is durable, and returns whether a call of {@link
+   * #reportSync} has become due.
    */
   @SuppressWarnings(
       "ReferenceEquality") // An equal record that was appended again is not durable yet.
-  boolean markSynced(LogRecord record) {
-    long index = record.getIndex();
+  boolean markSynced(LogRecord record, long index) {
     if (index <= tailBaseIndex || index > getLastIndex() || getRecord(index) != record) {
       return false;
     }
@@ -295,13 +297,26 @@ public final class ReplicaLog {
       return;
     }
     store.markCommitted(partition, targetIndex);
+    long prefetchedIndex = 0;
     while (appliedIndex < targetIndex) {
+      if (appliedIndex >= prefetchedIndex && targetIndex - appliedIndex >= MIN_PREFETCH_RECORDS) {
+        prefetchedIndex = Math.min(targetIndex, appliedIndex + MAX_PREFETCH_RECORDS);
+        prefetchRows(prefetchedIndex);
+      }
       LogRecord record = getRecord(++appliedIndex);
       state.applyRecord(record);
       logs.countAppliedBytes(record.getSize());
       listener.onApplied(record);
     }
     trimTail();
+  }
+
+  private void prefetchRows(long lastIndex) {
+    LogRecord[] records = new LogRecord[(int) (lastIndex - appliedIndex)];
+    for (int i = 0; i < records.length; i++) {
+      records[i] = getRecord(appliedIndex + 1 + i);
+    }
+    state.prefetchRows(records);
   }
 
   private void trimTail() {

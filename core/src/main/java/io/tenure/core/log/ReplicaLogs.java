@@ -18,7 +18,9 @@ import java.util.concurrent.TimeUnit;
 public final class ReplicaLogs {
   private static final long LATENCY_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record UnsyncedRecord(ReplicaLog log, LogRecord record, long sequence) {}
+  /** It repeats the index and size, because the record has left the CPU's cache after a sync. */
+  private record UnsyncedRecord(
+      ReplicaLog log, LogRecord record, long index, int byteCount, long sequence) {}
 
   private final NodeContext node;
   private final LogStore store;
@@ -86,7 +88,8 @@ public final class ReplicaLogs {
     if (unsyncedRecords.isEmpty()) {
       syncStartNanos = node.loop().getNanos();
     }
-    unsyncedRecords.add(new UnsyncedRecord(log, record, sequence));
+    unsyncedRecords.add(
+        new UnsyncedRecord(log, record, record.getIndex(), record.getSize(), sequence));
     unsyncedBytes += record.getSize();
     node.counters().increment(Counters.Event.RECORDS_APPENDED);
     node.counters().add(Counters.Event.BYTES_APPENDED, record.getSize());
@@ -103,8 +106,8 @@ public final class ReplicaLogs {
     syncStartNanos = nowNanos;
     while (hasSyncedRecord(syncedSequence)) {
       UnsyncedRecord entry = unsyncedRecords.remove();
-      unsyncedBytes -= entry.record.getSize();
-      if (entry.log.markSynced(entry.record)) {
+      unsyncedBytes -= entry.byteCount;
+      if (entry.log.markSynced(entry.record, entry.index)) {
         syncedLogs.add(entry.log);
       }
     }

@@ -63,6 +63,10 @@ final class CacheEntry extends EntryMap.Entry<CacheEntry> {
     return Arrays.copyOf(keyAndValue, keyLength);
   }
 
+  int prefetchArray() {
+    return RowPrefetcher.loadArray(keyAndValue);
+  }
+
   int getByteCount() {
     return OVERHEAD_BYTES + keyAndValue.length;
   }

@@ -43,14 +43,19 @@ final class EntryMap<E extends EntryMap.Entry<E>> {
   }
 
   int computeHash(byte[] key) {
-    long hash = mixBits(hashSeed + key.length);
-    int offset = 0;
-    for (; offset + Long.BYTES <= key.length; offset += Long.BYTES) {
-      hash = mixBits(hash ^ (long) LONG_VIEW.get(key, offset));
+    return computeHash(key, 0, key.length);
+  }
+
+  int computeHash(byte[] array, int keyOffset, int keyLength) {
+    long hash = mixBits(hashSeed + keyLength);
+    int endOffset = keyOffset + keyLength;
+    int offset = keyOffset;
+    for (; offset + Long.BYTES <= endOffset; offset += Long.BYTES) {
+      hash = mixBits(hash ^ (long) LONG_VIEW.get(array, offset));
     }
     long remainder = 0;
-    for (; offset < key.length; offset++) {
-      remainder = (remainder << Byte.SIZE) | (key[offset] & 0xFF);
+    for (; offset < endOffset; offset++) {
+      remainder = (remainder << Byte.SIZE) | (array[offset] & 0xFF);
     }
     return Long.hashCode(mixBits(hash ^ remainder));
   }

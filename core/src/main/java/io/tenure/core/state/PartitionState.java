@@ -20,6 +20,9 @@ public interface PartitionState {
    */
   void applyRecord(LogRecord record);
 
+  /** Announces the next records to apply. It affects only the speed. */
+  void prefetchRows(LogRecord[] records);
+
   /**
    * Starts to evaluate requests and to expire leases and keys. Every record of {@code log} has been
    * applied.

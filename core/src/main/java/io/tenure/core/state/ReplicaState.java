@@ -57,6 +57,11 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public void prefetchRows(LogRecord[] records) {
+    resources.prefetcher.prefetchRows(committed.rows, records);
+  }
+
+  @Override
   public void startServing(PrimaryLog log) {
     checkNotServing();
     primary = new PrimaryState(resources, committed, log);

@@ -21,9 +21,10 @@ final class RowTable {
   }
 
   final Keyspace keyspace;
+  final EntryMap<CacheEntry> entries;
   private final PartitionHeader header;
   private final RowCache cache;
-  private final EntryMap<CacheEntry> entries;
+
   private List<CacheEntry> dirtyEntries = new ArrayList<>();
   private long dirtyBytes;
 

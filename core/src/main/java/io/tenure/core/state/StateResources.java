@@ -13,6 +13,7 @@ final class StateResources {
   final EventLoop loop;
   final Counters counters;
   final RowCache cache;
+  final RowPrefetcher prefetcher = new RowPrefetcher();
   final RowLoader loader;
   final StoreWriter writer;
   final RefusalTable refusals;
