@@ -21,9 +21,9 @@ inside a transaction.
 
 | Finding | Found by | Fix |
 | --- | --- | --- |
-| One `acquireLock` without a wait was granted twice: its first grant expired before the reply arrived, and the client acquired again. Exclusion held, but P2 did not. `tenure check` excuses such grants | The first run of the audit's checker: 1 of 227,000 calls | Only a wait acquires again. Otherwise the call reports `OUTCOME_UNKNOWN` |
+| One `acquireLock` without a wait was granted twice: its first grant expired before the reply arrived, and the client acquired again. Exclusion held, but P2 did not. `tenure check` excused such grants until [a later change](history-checking.md#grants-that-no-call-returned) | The first run of the audit's checker: 1 of 227,000 calls | Only a wait acquires again. Otherwise the call reports `OUTCOME_UNKNOWN` |
 | A node exited when its disk filled up while it was starting | `all-faults.yaml`, seed 90417, on cores shared with a build, so that a start took 9 s | The start-up waits for space |
-| `tenure check` reported a lock as 245 ms late. The expiry had the next index on time, but a full disk stalled commits for 0.8 s while reads of other keys stayed prompt, and the checker took such a read as a witness | `all-faults.yaml --audit`, seed 55102 | The checker was wrong. That kind of witness no longer counts while a write is stalled; the other kinds are unchanged |
+| `tenure check` reported a lock as 245 ms late. The expiry had the next index on time, but a full disk stalled commits for 0.8 s while reads of other keys stayed prompt, and the checker took such a read as a witness | `all-faults.yaml --audit`, seed 55102 | The checker was wrong. That kind of witness [no longer counts](history-checking.md#a-read-of-another-key-is-no-witness) |
 | The audit's HTTP feed reader hung from the first power loss on. A dead machine closes no connection, and a reader sends nothing that would draw a reset. The local harness hides this, because its proxies deliver the close late | The second run on several machines | The recorder followed the documentation, which named no timeout. Both now resume after 15 s of silence |
 | The recorder reported a replaced consumer's refused commit as an undocumented error | `all-faults.yaml --audit`, seed 1187882169 | The recorder was wrong |
 

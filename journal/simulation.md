@@ -68,7 +68,10 @@ appeared every 15,000 or so.
 | A partition stalls | A primary without a manager link missed the last change of the previous leader |
 | A false late expiry | The history checker combined two readers' coverage |
 
-The second and fifth have no named test; only their seeds showed the fixes. The simulated operator now also recovers a partition whose only
+Three fixes had no named test at first. `rebuildsDamagedReplicaThatRefusedStaleDiscardOrder`, `countsOutageByReplicaThatRestartedRightAfterSnapshotInstall`
+and `replacesUnlinkedPrimaryThatMissedChangeOfEarlierLeader` each fail with their fix reverted.
+
+The simulated operator now also recovers a partition whose only
 running member cannot be copied. At first any damage on that node sufficed, which could hide another partition's stall. Now the node must still
 store a row of that partition that the simulator altered. Damage that sets a whole node aside ends its process, so it never reaches this rule.
 
@@ -76,7 +79,18 @@ store a row of that partition that the simulator altered. Damage that sets a who
 reused a file whose extension had a failed sync, and trusted its size. It now writes the last byte again. A first test of this guess passed without the fix, because
 it stopped before the journal reached that segment; `FailedSyncTest` now goes on.
 
-Once, seven seeds in flight ran out of a shared 14 GiB heap. Each passed alone in 3 GiB or less, and so did the 550 around them; the cause is unknown.
+## A campaign that ran out of memory
+
+At `fdbceef`, seven seeds between 368,947 and 369,121 ran out of a shared 14 GiB heap, and the campaign then continued. **The cause was not found.**
+
+| Guess | Result |
+| --- | --- |
+| A leak across seeds | No. The live heap was 21 MB both 40 s and 150 s into a campaign, about 2,000 seeds apart, with one cluster per thread |
+| One of the seven, or an earlier seed that was still running | Not on a replay at that commit. Of seeds 365,000 to 369,149, and the long or large-value seeds from 361,000 on, none allocated more than 4.6 GiB in total. The largest of the seven kept about 0.5 GiB |
+
+The runner could have hidden the culprit: an `OutOfMemoryError` outside a simulated process ended that worker thread without a message, and a
+seed that never finished was never printed. Each seed now has its own thread. One that fails by an error or runs for five minutes is a failure,
+and a failure for lack of memory lists the running seeds by their allocation.
 
 ## Known limit
 
