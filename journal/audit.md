@@ -64,5 +64,5 @@ tokens, with correct clocks.
 | Take every forced recovery's index from the clock | Each would depend on a clock that may step |
 | Limit it to the clock's count, only in a restored cluster and only if the count exceeds every reported index | **Chosen** |
 
-The last option was first rejected together with the one before it, which was wrong. A clock that is ahead or far behind changes nothing. To repeat a
-token, it must read a time within N microseconds of the reported index, where N is the number of lost records.
+The last option was first rejected together with the one before it, which was wrong. A clock that is ahead or far behind changes nothing. A review added a
+least margin of 2^24 records, for a clock that has stepped back to just above the reported index.

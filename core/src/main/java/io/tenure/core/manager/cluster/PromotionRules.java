@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * The rules by which the manager replaces a primary (R4, R7, R15), for the duration of one command.
  */
 public final class PromotionRules {
+  /** Covers the lost records if the clock has stepped back. It equals 17 s of the clock index. */
+  private static final long MIN_SKIPPED_INDEXES = 1L << 24;
+
   /** The number of reports that outvote one rolled-back disk (R7). */
   public static final int MIN_REPORT_COUNT = 2;
 
@@ -146,7 +149,7 @@ public final class PromotionRules {
             + Math.ceilDiv(highestIndex - config.baseIndex() + step / 2, step) * step;
     boolean restored = state.getSettings().getBaseIndex() > 0;
     return restored && recovery.getClockIndex() > highestIndex
-        ? Math.min(baseIndex, recovery.getClockIndex())
+        ? Math.clamp(recovery.getClockIndex(), highestIndex + MIN_SKIPPED_INDEXES, baseIndex)
         : baseIndex;
   }
 

@@ -24,6 +24,12 @@ final class RecoveryBaseIndexTest {
   }
 
   @Test
+  void keepsAMarginIfTheClockIsJustAboveAReportedIndex() {
+    long highestIndex = RESTORE_INDEX + RECORD_COUNT;
+    assertThat(forceRecovery(RESTORE_INDEX, highestIndex + 1)).isEqualTo(highestIndex + (1L << 24));
+  }
+
+  @Test
   void ignoresAClockThatIsBehindAReportedIndexOrAheadOfTheStep() {
     for (long clockIndex : List.of(-1L, RESTORE_INDEX + RECORD_COUNT, RESTORE_INDEX + 5 * STEP)) {
       assertThat(forceRecovery(RESTORE_INDEX, clockIndex)).isEqualTo(RESTORE_INDEX + STEP);
