@@ -15,7 +15,7 @@ public interface Connection {
   int WRITABLE_LIMIT_BYTES = 1 << 20;
 
   /**
-   * Encodes {@code message} now and writes it at the end of the iteration. Does nothing once
+   * Encodes {@code message} now and writes it by the end of the iteration. Does nothing once
    * closed.
    */
   void send(Message message);

@@ -41,6 +41,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** A shorter {@link EncodedFrame} is cheaper to copy than to write as a buffer of its own. */
   private static final int MIN_SHARED_FRAME_BYTES = 4 << 10;
 
+  /** More output is written at once, so that the peer works on a burst while it is produced. */
+  private static final int EARLY_FLUSH_BYTES = 64 << 10;
+
   private static final VarHandle LENGTH_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -103,7 +106,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         outboundFrames = buffers.acquireWriter();
         unflushedConnections.add(this);
       }
+      int queuedBytes = outboundFrames.getSize();
       EncodedFrame.writeFrame(message, outboundFrames);
+      if (queuedBytes >= EARLY_FLUSH_BYTES) {
+        flushFrames();
+      }
     }
     noteWritability();
   }

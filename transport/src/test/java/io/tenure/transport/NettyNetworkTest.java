@@ -115,6 +115,19 @@ class NettyNetworkTest {
   }
 
   @Test
+  void writesBurstBeforeTheIterationEnds() throws Exception {
+    try (Socket socket = openSocket()) {
+      Connection connection = acceptedConnections.take();
+      socket.setSoTimeout(10_000);
+      runOnLoop(
+          () -> {
+            Collections.nCopies(100, createFrame(1, 1_000)).forEach(connection::send);
+            assertThat(socket.getInputStream().readNBytes(1_000)).hasSize(1_000);
+          });
+    }
+  }
+
+  @Test
   void resolvesHostName() throws Exception {
     Address namedAddress = new Address("localhost", address.port());
     loop.execute(() -> loop.getNetwork().connect(namedAddress, client).send(createFrame(1, 1)));
