@@ -19,19 +19,13 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Routes clients' calls to the serving primaries. A call for a primary that is about to serve is
  * parked; any other is redirected.
  */
 final class ClientGateway implements Acceptor.Service {
-  private static final long MAX_PARKED_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** Request ids are kept for longer than this, so that they outlive every attempt (R10). */
   private static final long MAX_DEADLINE_MILLIS = 2 * Limits.MAX_CALL_TIMEOUT_MILLIS;
 
@@ -51,11 +45,9 @@ final class ClientGateway implements Acceptor.Service {
   private final HotKeyDetector hotKeys;
   private final GetRelay relay;
   private final long[] requestCounts;
-  private final Map<Integer, ArrayDeque<ParkedCall>> parkedCalls = new TreeMap<>();
+  private final ParkedCalls<PendingCall> parkedCalls;
   private long pendingBytes;
   private long tickCount;
-
-  private record ParkedCall(PendingCall call, long parkedNanos) {}
 
   ClientGateway(NodeContext context, Member self, Replicas replicas, ManagerLink manager) {
     this.context = context;
@@ -65,6 +57,7 @@ final class ClientGateway implements Acceptor.Service {
     this.map = replicas.getMap();
     this.mapRequests = new MapRequests(map);
     this.scheduler = new CallScheduler<>(context.loop(), this::routeCall);
+    this.parkedCalls = new ParkedCalls<>(context.loop(), this::dispatchCall, this::refuseCall);
     this.routeWatches = new RouteWatches(context.loop(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
     this.relay = new GetRelay(context, self, map);
@@ -142,9 +135,10 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   private void routeCall(PendingCall call) {
-    if (!call.hasPriority() && replicas.isStalled(call.getRequest().partition())) {
+    int partition = call.getRequest().partition();
+    if (!call.hasPriority() && replicas.isStalled(partition)) {
       refuseCall(call);
-    } else if (!dispatchCall(call)) {
+    } else if (parkedCalls.isResuming(partition) || !dispatchCall(call)) {
       parkCall(call);
     }
   }
@@ -165,29 +159,20 @@ final class ClientGateway implements Acceptor.Service {
       parkCall(call);
     }
     if (unansweredCalls.isEmpty()) {
-      dispatchParkedCalls(partition);
+      parkedCalls.resumeCalls(partition);
     }
   }
 
   void handleMapUpdate(MapUpdate update) {
     mapRequests.answerRequests();
     update.configs().forEach(config -> routeWatches.handleConfigChange(config.partition()));
-    update.configs().forEach(config -> dispatchParkedCalls(config.partition()));
+    update.configs().forEach(config -> parkedCalls.resumeCalls(config.partition()));
   }
 
   void handleTick(long nowNanos) {
     tickCount++;
     relay.handleTick(nowNanos);
-    parkedCalls
-        .values()
-        .removeIf(
-            calls -> {
-              while (!calls.isEmpty()
-                  && nowNanos - calls.element().parkedNanos > MAX_PARKED_NANOS) {
-                refuseCall(calls.remove().call);
-              }
-              return calls.isEmpty();
-            });
+    parkedCalls.refuseExpiredCalls(nowNanos);
   }
 
   /** Evaluates or redirects {@code call}, and returns false if it must wait. */
@@ -227,15 +212,6 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   private void parkCall(PendingCall call) {
-    parkedCalls
-        .computeIfAbsent(call.getRequest().partition(), _ -> new ArrayDeque<>())
-        .add(new ParkedCall(call, context.loop().getNanos()));
-  }
-
-  private void dispatchParkedCalls(int partition) {
-    ArrayDeque<ParkedCall> calls = parkedCalls.get(partition);
-    if (calls != null) {
-      calls.removeIf(parked -> dispatchCall(parked.call));
-    }
+    parkedCalls.parkCall(call.getRequest().partition(), call);
   }
 }

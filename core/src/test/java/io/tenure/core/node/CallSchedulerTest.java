@@ -2,13 +2,8 @@ package io.tenure.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.runtime.EventLoop;
-import io.tenure.runtime.ScheduledTask;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,42 +50,5 @@ class CallSchedulerTest {
       loop.runIteration();
     }
     assertThat(busyQueue.isOverloaded()).isFalse();
-  }
-
-  /** A loop whose clock, unlike the simulator's, can advance during a task. */
-  private static final class ManualLoop implements EventLoop {
-    final Queue<Runnable> tasks = new ArrayDeque<>();
-    long nowNanos;
-
-    void runIteration() {
-      for (int count = tasks.size(); count > 0; count--) {
-        tasks.remove().run();
-      }
-    }
-
-    @Override
-    public long getNanos() {
-      return nowNanos;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public void defer(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public ScheduledTask schedule(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      throw new UnsupportedOperationException();
-    }
   }
 }
