@@ -25,6 +25,9 @@ public final class NodeHistory {
    */
   private static final long RECOVERY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(90);
 
+  /** Primaries return to a node over this multiple of {@code primary_balance_delay}. */
+  private static final int RAMP_FACTOR = 4;
+
   private static final int MIN_OUTAGE_HOST_COUNT = 5;
   private static final double MIN_OUTAGE_FRACTION = 0.1;
 
@@ -125,9 +128,25 @@ public final class NodeHistory {
 
   /** Returns whether the node has been up for long enough to be given primaries. */
   boolean acceptsPrimaries(int nodeId, long nowNanos) {
-    return state.isUp(nodeId)
-        && nowNanos - Math.max(changeNanos[nodeId], failureNanos[nodeId])
-            >= settings.primaryBalanceDelay.toNanos() * getBackoffFactor(nodeId);
+    return state.isUp(nodeId) && getAcceptingNanos(nodeId, nowNanos) >= 0;
+  }
+
+  /**
+   * Returns the multiple of the mean weight up to which balancing gives the node primaries. It
+   * rises slowly after a failure, because a restarted JVM must compile a primary's code first.
+   */
+  double getWeightLimit(int nodeId, long nowNanos) {
+    long rampNanos = RAMP_FACTOR * settings.primaryBalanceDelay.toNanos();
+    long acceptingNanos = getAcceptingNanos(nodeId, nowNanos);
+    return backoffFactors[nodeId] == 0 || acceptingNanos >= rampNanos
+        ? Double.POSITIVE_INFINITY
+        : (double) acceptingNanos / rampNanos;
+  }
+
+  private long getAcceptingNanos(int nodeId, long nowNanos) {
+    return nowNanos
+        - Math.max(changeNanos[nodeId], failureNanos[nodeId])
+        - settings.primaryBalanceDelay.toNanos() * getBackoffFactor(nodeId);
   }
 
   /** Counts a failure, unless the node is already waiting out an earlier one. */

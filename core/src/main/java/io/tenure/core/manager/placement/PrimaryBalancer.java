@@ -187,7 +187,8 @@ final class PrimaryBalancer {
     private boolean improvesBalance(PartitionConfig config, int targetId) {
       double donorWeight = nodeWeights[config.primary().nodeId()];
       double receiverWeight = nodeWeights[targetId];
-      return donorWeight - receiverWeight
+      return receiverWeight <= history.getWeightLimit(targetId, nowNanos) * meanWeight
+          && donorWeight - receiverWeight
               >= MIN_DIFFERENCE_RATIO * weights.getWeight(config.partition())
           && (donorWeight > MAX_WEIGHT_FRACTION * meanWeight
               || receiverWeight < MIN_WEIGHT_FRACTION * meanWeight);

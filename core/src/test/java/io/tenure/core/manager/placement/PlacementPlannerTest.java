@@ -197,6 +197,17 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void returnsPrimariesGradually() {
+    PlannerFixture fixture = createFixture(64, 3);
+    fixture.setLiveness(0, Liveness.DOWN);
+    fixture.setLiveness(0, Liveness.UP);
+    fixture.runFor(Duration.ofSeconds(15));
+    assertThat(fixture.state.getPrimaryCount(0)).isBetween(10, 12);
+    fixture.runFor(Duration.ofSeconds(11));
+    assertThat(fixture.state.getPrimaryCount(0)).isEqualTo(21);
+  }
+
+  @Test
   void cancelsHandoverThatPrimaryDoesNotPerform() {
     PlannerFixture fixture = createFixture(64, 3);
     fixture.completesHandovers = false;
