@@ -2,6 +2,7 @@ package io.tenure.cli;
 
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.OutputException;
 import io.tenure.client.TenureException;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.server.raft.GroupException;
@@ -49,6 +50,9 @@ final class ErrorReporter {
             || failure instanceof ExecutionException
             || failure instanceof UncheckedIOException)) {
       return reportFailure(failure.getCause(), errorWriter);
+    }
+    if (failure instanceof OutputException output && output.isBrokenPipe()) {
+      return ExitCodes.BROKEN_PIPE;
     }
     errorWriter.println("error: " + describeFailure(failure));
     return switch (failure) {

@@ -14,5 +14,8 @@ public final class ExitCodes {
 
   public static final int NOT_AUTHORIZED = 4;
 
+  /** The reader of standard output has exited. A shell reports the same code for SIGPIPE. */
+  public static final int BROKEN_PIPE = 141;
+
   private ExitCodes() {}
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.cli.common.OutputException;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.KeyValue;
 import io.tenure.client.TenureClient;
@@ -62,7 +63,7 @@ abstract class ClientCommand implements Callable<Integer> {
     PrintWriter writer = spec.commandLine().getOut();
     writer.println(line);
     if (writer.checkError()) {
-      throw new IOException("cannot write to standard output");
+      throw new OutputException();
     }
   }
 

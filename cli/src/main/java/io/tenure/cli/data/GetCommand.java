@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.OutputException;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.KeyValue;
 import io.tenure.client.TenureClient;
@@ -26,7 +27,7 @@ public final class GetCommand extends ClientCommand {
       System.out.println();
     }
     if (System.out.checkError()) {
-      throw new IOException("cannot write to standard output");
+      throw new OutputException();
     }
     return ExitCodes.SUCCESS;
   }

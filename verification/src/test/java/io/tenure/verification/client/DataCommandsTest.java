@@ -12,6 +12,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.runtime.Address;
 import io.tenure.testing.JavaProcesses;
 import io.tenure.verification.ClusterExtension;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -65,6 +66,19 @@ class DataCommandsTest {
     assertThat(runCommand(1, "put existing b --if-absent")).contains("existing");
     assertThat(runCommand(2, "lock acquire short --ttl 10ms")).contains("ttl", "10", "1000");
     assertThat(runCommand(2, "put existing b --token 3")).contains("--lock");
+  }
+
+  @Test
+  void reportsFailedOutputUnlessItsReaderHasExited() throws Exception {
+    client.put("piped", "a");
+    Process piped = createCommand("scan piped").start();
+    piped.getInputStream().close();
+    assertThat(piped.getErrorStream()).isEmpty();
+    assertThat(piped.waitFor()).isEqualTo(141);
+
+    Process full = createCommand("scan piped").redirectOutput(new File("/dev/full")).start();
+    assertThat(full.getErrorStream()).hasContent("error: cannot write to standard output");
+    assertThat(full.waitFor()).isEqualTo(3);
   }
 
   @Test
@@ -166,13 +180,17 @@ class DataCommandsTest {
   }
 
   private Process startCommand(String arguments, String... unsplitArguments) throws IOException {
+    Process process = createCommand(arguments, unsplitArguments).redirectErrorStream(true).start();
+    processes.add(process);
+    return process;
+  }
+
+  private static ProcessBuilder createCommand(String arguments, String... unsplitArguments) {
     ProcessBuilder builder = JavaProcesses.createBuilder(TenureCommand.class);
     Collections.addAll(builder.command(), arguments.split(" ", -1));
     Collections.addAll(builder.command(), unsplitArguments);
     builder.environment().put("TENURE_ENDPOINTS", CLUSTER.getCluster().getEndpoints());
     builder.environment().put("LC_ALL", "C.UTF-8");
-    Process process = builder.redirectErrorStream(true).start();
-    processes.add(process);
-    return process;
+    return builder;
   }
 }
