@@ -8,21 +8,27 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.http.server.Json;
 import io.tenure.protocol.map.NodeInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.stream.IntStream;
 
 /** Collects the samples of one scrape. Each name gets the prefix {@code tenure_}. */
 final class MetricList {
   private static final String PREFIX = "tenure_";
+  private static final Properties HELP_TEXTS = loadHelpTexts();
 
   private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
   private final Map<String, GaugeSnapshot.Builder> gaugesByName = new HashMap<>();
@@ -30,7 +36,7 @@ final class MetricList {
   /** Adds a sample, whose {@code labels} alternate between names and values. */
   void addGauge(String name, Number value, String... labels) {
     gaugesByName
-        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name))
+        .computeIfAbsent(name, _ -> describeMetric(GaugeSnapshot.builder(), name))
         .dataPoint(
             GaugeDataPointSnapshot.builder()
                 .value(value.doubleValue())
@@ -73,8 +79,7 @@ final class MetricList {
         .forEach(
             (event, count) ->
                 snapshots.metricSnapshot(
-                    CounterSnapshot.builder()
-                        .name(PREFIX + Json.formatConstant(event))
+                    describeMetric(CounterSnapshot.builder(), Json.formatConstant(event))
                         .dataPoint(
                             CounterDataPointSnapshot.builder().value(count.doubleValue()).build())
                         .build()));
@@ -91,8 +96,9 @@ final class MetricList {
                                   : (Counters.FIRST_BUCKET_NANOS << i) / 1e9)
                       .toArray();
               snapshots.metricSnapshot(
-                  HistogramSnapshot.builder()
-                      .name(PREFIX + Json.formatConstant(latency) + "_duration_seconds")
+                  describeMetric(
+                          HistogramSnapshot.builder(),
+                          Json.formatConstant(latency) + "_duration_seconds")
                       .dataPoint(
                           HistogramDataPointSnapshot.builder()
                               .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
@@ -105,5 +111,20 @@ final class MetricList {
   MetricSnapshots toSnapshots() {
     gaugesByName.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     return snapshots.build();
+  }
+
+  private static <T extends MetricSnapshot.Builder<T>> T describeMetric(T builder, String name) {
+    return builder.name(PREFIX + name).help(HELP_TEXTS.getProperty(name));
+  }
+
+  private static Properties loadHelpTexts() {
+    Properties texts = new Properties();
+    try (InputStream input =
+        MetricList.class.getResourceAsStream("/io/tenure/http/metrics.properties")) {
+      texts.load(input);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return texts;
   }
 }

@@ -66,15 +66,12 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
         .computeIfAbsent(
             new TimerKey(method, routePath, status),
             key ->
-                getRegistry()
-                    .timer(
-                        "tenure.http.requests",
-                        "method",
-                        key.method,
-                        "route",
-                        key.path,
-                        "status",
-                        Integer.toString(key.status)))
+                Timer.builder("tenure.http.requests")
+                    .description("The time from an HTTP request to its response.")
+                    .tag("method", key.method)
+                    .tag("route", key.path)
+                    .tag("status", Integer.toString(key.status))
+                    .register(getRegistry()))
         .record(Duration.ofNanos(durationNanos));
   }
 

@@ -79,6 +79,16 @@ class MonitoringTest {
   }
 
   @Test
+  void everyMetricHasHelpText() throws Exception {
+    waitUntil(() -> scrapeAllProcesses().contains("tenure_consumer_at_risk{"));
+    String text = scrapeAllProcesses();
+    assertThat(text.lines().filter(line -> line.startsWith("# TYPE tenure_")))
+        .isNotEmpty()
+        .allSatisfy(
+            line -> assertThat(text).containsPattern("# HELP " + line.split(" ", -1)[2] + " \\w"));
+  }
+
+  @Test
   void reportsProbesAndRequestLatency() throws Exception {
     for (ApiClient server : List.of(node, CLUSTER.getManager())) {
       server.getJson("/healthz");
