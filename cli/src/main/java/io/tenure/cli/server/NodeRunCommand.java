@@ -9,7 +9,7 @@ import io.tenure.server.process.HugePages;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.server.settings.SettingsBinder;
-import io.tenure.storage.state.RocksNativeLibrary;
+import io.tenure.storage.state.NativeLibraries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,7 +107,7 @@ final class NodeRunCommand implements Callable<Integer> {
             settings);
     Optional<HttpConfig> http = httpOptions.toConfig(listenAddress, securityOptions.toConfig());
     HugePages.startCollapsingHeap();
-    RocksNativeLibrary.loadLibrary();
+    NativeLibraries.loadLibraries();
     NodeProcess process = NodeProcess.start(config, securityOptions.toConfig());
     CpuReservation.startReservingCpu(process);
     return ForegroundServer.runUntilTerminated(
