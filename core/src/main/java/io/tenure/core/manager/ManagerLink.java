@@ -52,5 +52,10 @@ public interface ManagerLink {
 
     /** Returns how many requests this process has received for {@code partition}. */
     long getRequestCount(int partition);
+
+    /** Returns whether this node has found its replica of {@code partition} damaged. */
+    boolean isStateDamaged(int partition);
+
+    boolean isDiskNearlyFull();
   }
 }

@@ -165,5 +165,15 @@ public final class Node {
     public long getRequestCount(int partition) {
       return getServices().gateway.getRequestCount(partition);
     }
+
+    @Override
+    public boolean isStateDamaged(int partition) {
+      return getServices().replicas.isStateDamaged(partition);
+    }
+
+    @Override
+    public boolean isDiskNearlyFull() {
+      return logs.getStore().isNearlyFull();
+    }
   }
 }

@@ -174,6 +174,10 @@ public final class Replicas implements CommittedLogs {
     return replica.getRebuild().isReplacing() ? null : replica.getLog().getLastPosition();
   }
 
+  public boolean isStateDamaged(int partition) {
+    return getReplica(partition).isDivergent();
+  }
+
   @Override
   public int getNodeId() {
     return context.self.nodeId();

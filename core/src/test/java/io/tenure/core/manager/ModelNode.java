@@ -114,6 +114,16 @@ final class ModelNode implements ManagerLink.Listener {
   }
 
   @Override
+  public boolean isStateDamaged(int partition) {
+    return false;
+  }
+
+  @Override
+  public boolean isDiskNearlyFull() {
+    return false;
+  }
+
+  @Override
   public LogPosition getLastPosition(int partition) {
     return lastPosition;
   }

@@ -183,6 +183,27 @@ class LatentDamageTest {
     assertThat(cluster.awaitResult(client.getAsync(damagedKey))).isEmpty();
   }
 
+  @Test
+  void refusalOfRecoveryNamesTheDamageOfTheLastRunningReplica() {
+    cluster = SimulatedCluster.startCluster(1, spec -> spec.nodeSettings.retentionBytes = 1024);
+    writePartitions();
+    SimulatedNode primary = cluster.getPrimary(0);
+    assertThat(primary.alterStoredValue(keys.get(1))).isTrue();
+    cluster.awaitResult(client.putAsync("cause of a checkpoint", "value"));
+    cluster.runFor(cluster.getSpec().nodeSettings.checkpointInterval.multipliedBy(2));
+    List<SimulatedNode> secondaries = cluster.getSecondaries(0);
+    secondaries.forEach(SimulatedNode::kill);
+    secondaries.forEach(SimulatedNode::wipeDisk);
+    secondaries.forEach(SimulatedNode::start);
+    cluster.runFor(SETTLE_TIME);
+    assertThat(
+            cluster
+                .awaitResult(cluster.getOperator().recoverPartition(0, /* holdersStopped= */ true))
+                .getError()
+                .getMessage())
+        .contains("on node '%s', has damaged state".formatted(primary.getName()));
+  }
+
   /** The simulated operator relies on this to leave other stalls to the liveness check. */
   @Test
   void attributesAlteredRowToItsPartitionUntilRebuild() {

@@ -84,7 +84,9 @@ public final class Leader {
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     recovery = new PartitionRecovery(state, links, publisher, queue, loop.getNanos());
-    planner = new PlacementPlanner(state, settings, history, links::isLinked, loop.getRandom());
+    planner =
+        new PlacementPlanner(
+            state, settings, history, links::isLinked, links::acceptsReplicas, loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
     adminHandler = new AdminHandler(loop, state, links, queue, recovery, this::getStatus);
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
@@ -206,6 +208,10 @@ public final class Leader {
       deferEvaluation();
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
+    session.acceptsReplicas = heartbeat.getAcceptsReplicas();
+    if (heartbeat.hasLoad()) {
+      session.damagedPartitions = heartbeat.getLoad().getDamagedPartitionsList();
+    }
     planner.recordLoad(member, heartbeat.getLoad());
     session.sendMessage(
         LinkMessage.newBuilder().setHeartbeatReply(HeartbeatReply.getDefaultInstance()));

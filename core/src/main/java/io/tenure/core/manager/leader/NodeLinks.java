@@ -82,6 +82,11 @@ final class NodeLinks {
     return findLinkedSession(nodeId) != null;
   }
 
+  boolean acceptsReplicas(int nodeId) {
+    NodeSession session = findSession(nodeId);
+    return session != null && session.acceptsReplicas;
+  }
+
   boolean isLinkLost(int nodeId) {
     return !isLinked(nodeId) && !isInGracePeriod();
   }

@@ -26,6 +26,8 @@ public final class NodeSession {
   long sentMapVersion;
   List<MemberId> suspects = List.of();
   boolean stopping;
+  boolean acceptsReplicas;
+  List<Integer> damagedPartitions = List.of();
   int unansweredPositionRequests;
 
   public NodeSession(

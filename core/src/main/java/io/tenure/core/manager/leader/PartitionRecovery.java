@@ -137,6 +137,17 @@ final class PartitionRecovery {
     return config.inSync().stream().anyMatch(this::isReachable);
   }
 
+  /** Returns whether the primary is the only reachable member, and has reported damaged state. */
+  boolean isLastMemberDamaged(PartitionConfig config) {
+    NodeSession session = links.findSession(config.primary().nodeId());
+    return session != null
+        && session.damagedPartitions.contains(config.partition())
+        && config.inSync().stream()
+            .filter(this::isReachable)
+            .toList()
+            .equals(List.of(config.primary()));
+  }
+
   /** Returns the running nodes whose reports R7 counts. */
   List<Integer> getReporterIds(PartitionConfig config) {
     return config.assigned().stream()

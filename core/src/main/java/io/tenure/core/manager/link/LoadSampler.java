@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Turns a node's request counts into the request rates of its primaries. */
+/** Reports the request rates of a node's primaries, and which of them are damaged. */
 final class LoadSampler {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -31,6 +31,9 @@ final class LoadSampler {
       PartitionConfig config = map.findConfig(partition);
       if (config == null || !config.primary().equals(self)) {
         continue;
+      }
+      if (listener.isStateDamaged(partition)) {
+        report.addDamagedPartitions(partition);
       }
       long count = listener.getRequestCount(partition);
       newCounts.put(partition, count);

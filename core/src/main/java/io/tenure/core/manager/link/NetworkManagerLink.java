@@ -197,7 +197,10 @@ public final class NetworkManagerLink implements ManagerLink {
     if (!attached || self == null || map == null || listener == null) {
       return;
     }
-    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setStopping(stopping);
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setStopping(stopping)
+            .setAcceptsReplicas(!listener.isDiskNearlyFull());
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
     for (PrimaryProposal proposal : proposalsByPartition.values()) {
       if (!sentProposals.get(proposal.getPartition())) {

@@ -57,6 +57,7 @@ public final class PlacementPlanner {
   private final ManagerSettings settings;
   private final NodeHistory history;
   private final IntPredicate isLinked;
+  private final IntPredicate acceptsReplicas;
   private final RandomGenerator random;
   private final PartitionWeights weights;
   private final JoinProgress joinProgress;
@@ -70,11 +71,13 @@ public final class PlacementPlanner {
       ManagerSettings settings,
       NodeHistory history,
       IntPredicate isLinked,
+      IntPredicate acceptsReplicas,
       RandomGenerator random) {
     this.state = state;
     this.settings = settings;
     this.history = history;
     this.isLinked = isLinked;
+    this.acceptsReplicas = acceptsReplicas;
     this.random = random;
     weights =
         new PartitionWeights(
@@ -182,7 +185,8 @@ public final class PlacementPlanner {
           nodeId, expired || state.getNode(nodeId).getLifecycle() != NodeLifecycle.ACTIVE);
     }
     ReplicaMoves moves =
-        new ReplicaMoves(state, plan, Math.max(1, settings.maxRebuildsPerNode / slowdown));
+        new ReplicaMoves(
+            state, plan, acceptsReplicas, Math.max(1, settings.maxRebuildsPerNode / slowdown));
     BitSet stalledNodeIds =
         joinProgress.findStalledNodes(slowdown * settings.rebuildDelay.toNanos(), nowNanos);
     new RepairPlanner(state, plan, moves, leavingNodeIds, awaitedNodeIds, stalledNodeIds)

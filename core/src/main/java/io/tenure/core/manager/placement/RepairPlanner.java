@@ -18,6 +18,9 @@ final class RepairPlanner {
   /** The fraction of the mean replica count that one unit of scatter cost outweighs. */
   private static final double SCATTER_COST_WEIGHT = 0.08;
 
+  /** Ranks a nearly full node last. It is then used only if the partition is blocked. */
+  private static final double FULL_DISK_COST = 1e9;
+
   private final ClusterState state;
   private final Plan plan;
   private final ReplicaMoves moves;
@@ -151,7 +154,8 @@ final class RepairPlanner {
             plan.getReplicaCount(nodeId)
                 + SCATTER_COST_WEIGHT
                     * moves.getMeanReplicaCount()
-                    * moves.getScatterCost(config, index, nodeId);
+                    * moves.getScatterCost(config, index, nodeId)
+                + (moves.hasDiskSpace(nodeId) ? 0 : FULL_DISK_COST);
         if (cost < bestCost) {
           bestId = nodeId;
           bestCost = cost;

@@ -6,6 +6,7 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Rates, throttles and starts the replica moves of one planning round. A move replaces the target
@@ -17,6 +18,7 @@ final class ReplicaMoves {
 
   private final Plan plan;
   private final FailureDomains domains;
+  private final IntPredicate acceptsReplicas;
   private final int maxMovesPerNode;
 
   /** Zero if the cluster is too small for the setting to matter. */
@@ -26,7 +28,8 @@ final class ReplicaMoves {
   private final int[] incomingCounts;
   private final int[] outgoingCounts;
 
-  ReplicaMoves(ClusterState state, Plan plan, int maxMovesPerNode) {
+  ReplicaMoves(ClusterState state, Plan plan, IntPredicate acceptsReplicas, int maxMovesPerNode) {
+    this.acceptsReplicas = acceptsReplicas;
     this.plan = plan;
     this.maxMovesPerNode = maxMovesPerNode;
     int[] availableNodeIds = plan.getAvailableNodeIds();
@@ -72,7 +75,11 @@ final class ReplicaMoves {
   }
 
   boolean canReceive(int nodeId) {
-    return incomingCounts[nodeId] < maxMovesPerNode;
+    return incomingCounts[nodeId] < maxMovesPerNode && hasDiskSpace(nodeId);
+  }
+
+  boolean hasDiskSpace(int nodeId) {
+    return acceptsReplicas.test(nodeId);
   }
 
   /**

@@ -148,6 +148,26 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void rebuildsOnNearlyFullNodeOnlyIfPartitionIsBlocked() {
+    PlannerFixture fixture = new PlannerFixture(new ClusterSettings(64, 3), 1, 1);
+    fixture.fullNodeIds.addAll(List.of(3, 4));
+    fixture.addNodes(2);
+    fixture.setLiveness(0, Liveness.DOWN);
+    fixture.runFor(Duration.ofMinutes(5));
+    assertThat(fixture.copyCount).isZero();
+
+    fixture.fullNodeIds.remove(4);
+    fixture.runUntilStable();
+    assertThat(countAssigned(fixture, 3)).isZero();
+    assertThat(countAssigned(fixture, 4)).isEqualTo(64);
+
+    fixture.setLiveness(1, Liveness.DOWN);
+    fixture.setLiveness(4, Liveness.DOWN);
+    fixture.runFor(Duration.ofMinutes(1));
+    assertThat(countAssigned(fixture, 3)).isPositive();
+  }
+
+  @Test
   void reversesMoveWhenNewTargetFails() {
     PlannerFixture fixture = createFixture(64, 3);
     fixture.completesJoins = false;

@@ -34,6 +34,7 @@ final class PlannerFixture {
   final ClusterState state;
   final ManagerSettings settings = new ManagerSettings();
   final double[] requestRates;
+  final Set<Integer> fullNodeIds = new HashSet<>();
   boolean completesJoins = true;
   boolean completesHandovers = true;
   int copyCount;
@@ -59,7 +60,9 @@ final class PlannerFixture {
 
   void replaceLeader() {
     history = new NodeHistory(state, settings, nowNanos);
-    planner = new PlacementPlanner(state, settings, history, state::isUp, random);
+    planner =
+        new PlacementPlanner(
+            state, settings, history, state::isUp, nodeId -> !fullNodeIds.contains(nodeId), random);
   }
 
   void addNodes(int count) {
