@@ -4,11 +4,12 @@ import io.tenure.cli.local.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** A client command in its own JVM, with its output in a file. */
+/** A command in its own JVM, with its output in a file. */
 final class TenureProcess implements AutoCloseable {
   private final Process process;
   private final Path outputFile;
@@ -48,12 +49,19 @@ final class TenureProcess implements AutoCloseable {
     }
   }
 
+  Duration getCpuTime() {
+    return process
+        .info()
+        .totalCpuDuration()
+        .orElseThrow(() -> new IllegalStateException("a command has exited; see " + outputFile));
+  }
+
   List<String> readOutput() throws IOException {
     return Files.readAllLines(outputFile);
   }
 
   @Override
   public void close() {
-    process.destroyForcibly();
+    process.destroyForcibly().onExit().join();
   }
 }
