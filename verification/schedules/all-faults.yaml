@@ -13,6 +13,7 @@ settings:
   state_memory_bytes: 64MiB
   scrub_interval: 30s
   rebuild_delay: 10s
+  hot_key_gets_per_second: 0
 
 random_gap: 3s
 random_faults:
