@@ -258,6 +258,9 @@ final class CallDispatcher {
 
   private void dispatchCall(Call call, long nowNanos) {
     call.dispatchNanos = nowNanos;
+    if (call.link != null && call.state == Call.State.SENT) {
+      call.link.markDown();
+    }
     call.link = null;
     Address address = routes.findAddress(routes.getPrimary(call.partition));
     if (address == null) {
@@ -398,7 +401,7 @@ final class CallDispatcher {
     BitSet watchedPartitions = new BitSet(0);
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
       if (call.relayed && call.link != null) {
-        if (call.link.isSuspected()) {
+        if (call.link.isSuspected() || nowNanos - call.dispatchNanos >= call.timeoutNanos / 4) {
           dispatchCall(call, nowNanos);
         }
         continue;
@@ -423,6 +426,9 @@ final class CallDispatcher {
   }
 
   private void reportTimeout(Call call) {
+    if (call.relayed) {
+      relays.removeRoute(call.operation);
+    }
     Result.Failure refusal = call.lastRefusal;
     String cause =
         call.link != null

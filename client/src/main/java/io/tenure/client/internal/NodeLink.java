@@ -246,7 +246,7 @@ final class NodeLink implements ConnectionHandler {
     }
   }
 
-  /** Notes that the map shows the node as down. */
+  /** Notes that the map shows the node as down, or that a call has gone to another node instead. */
   void markDown() {
     downSinceLastFrame = ready;
   }

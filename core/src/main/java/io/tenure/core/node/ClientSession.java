@@ -66,9 +66,7 @@ final class ClientSession implements ConnectionHandler {
     switch (type) {
       case FrameTypes.REQUEST -> {
         int frameBytes = body.getRemaining();
-        Request request = Request.decode(body);
-        sendHintIfHot(request);
-        handleRequest(request, frameBytes, /* relayed= */ false);
+        handleRequest(Request.decode(body), frameBytes, /* relayed= */ false);
       }
       case FrameTypes.RELAYED_GET -> {
         int frameBytes = body.getRemaining();
@@ -104,6 +102,9 @@ final class ClientSession implements ConnectionHandler {
   private void handleRequest(Request request, int frameBytes, boolean relayed) {
     String denial = authorizer.findDenial(request.operation());
     if (denial == null) {
+      if (!relayed) {
+        sendHintIfHot(request);
+      }
       gateway.admitCall(
           new PendingCall(
               loop, gateway, connection, principal, scopeRequestId(request), frameBytes),

@@ -24,6 +24,7 @@ abstract class Download implements ConnectionHandler {
   private final int sourceNodeId;
   private @Nullable Connection connection;
   private @Nullable ScheduledTask failureTimer;
+  private long nextRequestNanos;
   private boolean urgent;
   private boolean ended;
 
@@ -65,6 +66,15 @@ abstract class Download implements ConnectionHandler {
   }
 
   final void requestChunk() {
+    long delayNanos = nextRequestNanos - context.loop.getNanos();
+    if (delayNanos > 0) {
+      context.loop.schedule(delayNanos, this::sendRequest);
+    } else {
+      sendRequest();
+    }
+  }
+
+  private void sendRequest() {
     if (connection != null) {
       connection.send(createRequest());
       scheduleFailure(CHUNK_TIMEOUT_NANOS);
@@ -84,6 +94,12 @@ abstract class Download implements ConnectionHandler {
   @Override
   public final void onFrame(int type, ByteReader body) {
     if (type == FrameTypes.TRANSFER_CHUNK) {
+      if (!urgent) {
+        long nowNanos = context.loop.getNanos();
+        nextRequestNanos =
+            context.downloads.reserveNextRequest(
+                body.getRemaining(), context.logs.getSyncLatencyNanos(nowNanos), nowNanos);
+      }
       TransferChunk chunk = TransferChunk.decode(body);
       cancelFailureTimer();
       handleChunk(chunk);

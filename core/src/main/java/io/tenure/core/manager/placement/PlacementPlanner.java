@@ -192,10 +192,10 @@ public final class PlacementPlanner {
     new RepairPlanner(state, plan, moves, leavingNodeIds, awaitedNodeIds, stalledNodeIds)
         .planRepairs(random.nextInt(state.getPartitionCount()));
     weights.updateWeights(nowNanos);
-    primaryBalancer.planHandovers(plan, nowNanos);
     if (!history.isOutage(nowNanos)) {
       replicaBalancer.planMoves(plan, moves, nowNanos);
     }
+    primaryBalancer.planHandovers(plan, moves, nowNanos);
     return plan.getAssignments();
   }
 

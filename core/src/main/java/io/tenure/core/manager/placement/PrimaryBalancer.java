@@ -45,9 +45,9 @@ final class PrimaryBalancer {
     this.weights = weights;
   }
 
-  void planHandovers(Plan plan, long nowNanos) {
+  void planHandovers(Plan plan, ReplicaMoves moves, long nowNanos) {
     cancelStalledHandovers(plan, nowNanos);
-    Round round = new Round(plan, nowNanos);
+    Round round = new Round(plan, moves, nowNanos);
     // Donors above the mean go first, which saves handovers that would have to be passed on.
     if (!round.addHandovers(round.meanWeight) && startNanosByHandover.isEmpty()) {
       round.addHandovers(0);
@@ -77,6 +77,7 @@ final class PrimaryBalancer {
 
   private final class Round {
     private final Plan plan;
+    private final ReplicaMoves moves;
     private final long nowNanos;
 
     /** Each node's weight once the pending handovers are complete. */
@@ -86,8 +87,9 @@ final class PrimaryBalancer {
     private final int pendingLimit;
     final double meanWeight;
 
-    Round(Plan plan, long nowNanos) {
+    Round(Plan plan, ReplicaMoves moves, long nowNanos) {
       this.plan = plan;
+      this.moves = moves;
       this.nowNanos = nowNanos;
       for (int partition = 0; partition < state.getPartitionCount(); partition++) {
         PartitionConfig config = state.getConfig(partition);
@@ -174,7 +176,7 @@ final class PrimaryBalancer {
       for (int index = 0; index < ClusterSettings.REPLICA_COUNT; index++) {
         int nodeId = config.assigned().get(index);
         if (nodeId != config.primary().nodeId()
-            && (bestId == PartitionConfig.NO_NODE || nodeWeights[nodeId] < nodeWeights[bestId])
+            && (bestId == PartitionConfig.NO_NODE || isBetterTarget(nodeId, bestId))
             && plan.isAvailable(nodeId)
             && state.isHealthyInSync(config, nodeId)
             && history.acceptsPrimaries(nodeId, nowNanos)) {
@@ -184,10 +186,18 @@ final class PrimaryBalancer {
       return bestId;
     }
 
+    /** A node that receives replicas is busy with their rows, and may still have a cold JIT. */
+    private boolean isBetterTarget(int nodeId, int otherId) {
+      return moves.isReceiving(nodeId) == moves.isReceiving(otherId)
+          ? nodeWeights[nodeId] < nodeWeights[otherId]
+          : moves.isReceiving(otherId);
+    }
+
     private boolean improvesBalance(PartitionConfig config, int targetId) {
       double donorWeight = nodeWeights[config.primary().nodeId()];
       double receiverWeight = nodeWeights[targetId];
-      return receiverWeight <= history.getWeightLimit(targetId, nowNanos) * meanWeight
+      return !moves.isReceiving(targetId)
+          && receiverWeight <= history.getWeightLimit(targetId, nowNanos) * meanWeight
           && donorWeight - receiverWeight
               >= MIN_DIFFERENCE_RATIO * weights.getWeight(config.partition())
           && (donorWeight > MAX_WEIGHT_FRACTION * meanWeight

@@ -74,6 +74,10 @@ final class ReplicaMoves {
     return outgoingCounts[config.primary().nodeId()] < maxMovesPerNode;
   }
 
+  boolean isReceiving(int nodeId) {
+    return incomingCounts[nodeId] > 0;
+  }
+
   boolean canReceive(int nodeId) {
     return incomingCounts[nodeId] < maxMovesPerNode && hasDiskSpace(nodeId);
   }

@@ -86,6 +86,15 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void givesNewNodeNoPrimaryWhileItReceivesReplicas() {
+    PlannerFixture fixture = createFixture(1024, 6);
+    fixture.addNodes(1);
+    fixture.runFor(Duration.ofSeconds(20));
+    assertThat(countAssigned(fixture, 6)).isBetween(50L, 400L);
+    assertThat(fixture.state.getPrimaryCount(6)).isZero();
+  }
+
+  @Test
   void waitsForNodesDuringOutageBeforeRepairingBlockedPartitions() {
     PlannerFixture fixture = createFixture(512, 20);
     for (int nodeId = 0; nodeId < 10; nodeId++) {

@@ -12,12 +12,15 @@ import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gets of a hot key, which clients send through another node. */
 class GetRelayTest {
@@ -32,7 +35,7 @@ class GetRelayTest {
           });
   private final SimulatedNode primary = cluster.getPrimary(0);
   private final List<SimulatedClient> clients =
-      Stream.generate(cluster::connectClient).limit(40).toList();
+      new ArrayList<>(Stream.generate(cluster::connectClient).limit(40).toList());
 
   @Test
   void takesMostGetsOffPrimaryWhileKeyIsHot() {
@@ -94,6 +97,28 @@ class GetRelayTest {
   void bypassesRelayThatCannotReachPrimary() {
     cluster.blockLink(heatKey(), primary);
     assertThat(readWithEveryClient("old")).isLessThan(ofSeconds(3));
+  }
+
+  @ParameterizedTest(name = "callTimeoutMillis={0}")
+  @CsvSource({"100,true", "400,false"})
+  void dropsRelayWhoseTimeoutIsLongerThanCallTimeout(
+      int callTimeoutMillis, boolean firstGetMayFail) {
+    SimulatedClient client =
+        cluster.startClient(cluster.createClientOptions().callTimeout(ofMillis(callTimeoutMillis)));
+    cluster.awaitResult(client.getConnection());
+    clients.add(client);
+    heatKey();
+    cluster
+        .getFrameRules()
+        .holdFrames(
+            frame ->
+                frame.type() == FrameTypes.REQUEST
+                    && cluster.getNodes().stream()
+                        .anyMatch(node -> node.getMachine().equals(frame.source())));
+    var firstGet = client.getApi().getAsync(KEY);
+    cluster.runUntil(firstGet::isDone);
+    assertThat(firstGetMayFail || !firstGet.isCompletedExceptionally()).isTrue();
+    assertValues(List.of(client.getApi().getAsync(KEY)), "old");
   }
 
   /** Reads until most clients have a relay, and returns the busiest relay. */
