@@ -182,9 +182,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     moving = false;
     if (failure != null) {
       closeAfterFailure(failure);
-      return;
+    } else {
+      unflushedWrites = true; // The channel may hold output from before the move.
+      flushFrames();
     }
-    flushFrames();
     if (open) {
       restoreReading();
     } else {
@@ -329,6 +330,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (unflushedWrites) {
       unflushedWrites = false;
       Objects.requireNonNull(channel).flush();
+      if (offloadRequested) {
+        loop.getOffloadLoop().noteOutput();
+      }
     }
     if (writableEventDue || !isWritable()) {
       watchForDrain();

@@ -291,6 +291,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     if (!stopped) {
       network.flushConnections();
+      offloadLoop.pauseIfBehind();
     }
   }
 }

@@ -9,8 +9,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +22,17 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through listeners.
 final class OffloadLoop {
+  /** The second thread is behind if it has not started a task that is this old. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final NettyEventLoop loop;
   private final IoBackend backend;
   private final String threadName;
   private @Nullable EventLoopGroup group;
+  private long probeStartNanos;
+  private volatile boolean probePending;
 
   OffloadLoop(NettyEventLoop loop, IoBackend backend, String threadName) {
     this.loop = loop;
@@ -43,12 +52,36 @@ final class OffloadLoop {
         .deregister()
         .addListener(
             deregistration -> {
+              if (!channel.isOpen()) {
+                loop.enqueueTask(() -> onMoved.accept(new ClosedChannelException()));
+                return;
+              }
               channel.pipeline().replace(connection, null, new EventForwarder(connection));
               target
                   .register(channel)
                   .addListener(
                       registration -> loop.enqueueTask(() -> onMoved.accept(registration.cause())));
             });
+  }
+
+  /** Notes that a moved channel has new output. */
+  void noteOutput() {
+    if (!probePending) {
+      probePending = true;
+      probeStartNanos = System.nanoTime();
+      getGroup().execute(() -> probePending = false);
+    }
+  }
+
+  /**
+   * Leaves the event loop's CPU to the second thread while that is behind. Otherwise a saturated
+   * node would commit more than it can send to its readers. A slow reader does not delay that
+   * thread.
+   */
+  void pauseIfBehind() {
+    if (probePending && System.nanoTime() - probeStartNanos > MAX_DELAY_NANOS) {
+      LockSupport.parkNanos(PAUSE_NANOS);
+    }
   }
 
   /** Closes the moved sockets, and waits for that. */

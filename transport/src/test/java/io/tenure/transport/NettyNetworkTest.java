@@ -210,6 +210,22 @@ class NettyNetworkTest {
   }
 
   @Test
+  void reportsCloseByPeerDuringOffloading() throws Exception {
+    Socket socket = openSocket();
+    Connection accepted = acceptedConnections.take();
+    runOnLoop(
+        () -> {
+          socket.close();
+          accepted.offloadSocket();
+          accepted.send(createFrame(1, 1));
+        });
+    assertThat(server.events.take()).isEqualTo(CloseReason.RESET);
+    while (loop.submit(accepted::getQueuedBytes).join() > 0) {
+      awaitPoll();
+    }
+  }
+
+  @Test
   void closesOffloadedSocketWithTheLoop() throws Exception {
     try (Socket socket = openSocket()) {
       runOnLoop(acceptedConnections.take()::offloadSocket);
@@ -224,14 +240,15 @@ class NettyNetworkTest {
   void reportsWritableOnlyAfterPeerResumesReading(boolean offloaded) throws Exception {
     Connection reader = connectAndSend(List.of());
     Connection connection = acceptedConnections.take();
-    if (offloaded) {
-      runOnLoop(connection::offloadSocket);
-    }
+
     Frame frame = createFrame(1, 1 << 20);
     runOnLoop(
         () -> {
           reader.setReading(false);
           Collections.nCopies(64, frame).forEach(connection::send);
+          if (offloaded) {
+            connection.offloadSocket();
+          }
         });
     for (int i = 0; i < 1000; i++) {
       awaitPoll();
