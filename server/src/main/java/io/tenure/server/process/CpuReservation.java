@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,13 @@ public final class CpuReservation {
   private static final double MAX_QUEUE_LENGTH_TO_KEEP = 1.5;
   private static final double MAX_QUEUE_LENGTH_TO_START = 0.75;
 
-  private Map<LinuxThread, Long> runQueueNanosByThread = Map.of();
+  /** A loop that is runnable for more than this fraction of the time has no CPU to spare. */
+  private static final double BUSY_LOOP_FRACTION = 0.75;
+
+  /** A busy loop multiplies the limits by this, so that it keeps its CPU through a compaction. */
+  private static final double BUSY_LOOP_FACTOR = 2;
+
+  private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
   private long lastUpdateNanos = System.nanoTime();
   private boolean reserved;
 
@@ -78,9 +85,25 @@ public final class CpuReservation {
 
   void updateAffinities(
       BitSet allowedCpus, @Nullable LinuxThread loop, List<LinuxThread> otherThreads) {
-    double maxQueueLength = reserved ? MAX_QUEUE_LENGTH_TO_KEEP : MAX_QUEUE_LENGTH_TO_START;
+    Map<LinuxThread, LinuxThread.Times> previousTimes = timesByThread;
+    timesByThread = readTimes(loop, otherThreads);
+    long elapsedNanos = System.nanoTime() - lastUpdateNanos;
+    lastUpdateNanos += elapsedNanos;
+    List<LinuxThread.Times> otherTimes = subtractTimes(otherThreads, previousTimes);
+    double queueLength =
+        otherTimes.stream().mapToDouble(LinuxThread.Times::queueNanos).sum() / elapsedNanos;
+    boolean loopBusy =
+        loop != null
+            && subtractTimes(List.of(loop), previousTimes).stream()
+                .anyMatch(
+                    times ->
+                        times.runNanos() + times.queueNanos() > BUSY_LOOP_FRACTION * elapsedNanos);
+    double maxQueueLength =
+        (reserved ? MAX_QUEUE_LENGTH_TO_KEEP : MAX_QUEUE_LENGTH_TO_START)
+            * (loopBusy ? BUSY_LOOP_FACTOR : 1);
     reserved =
-        measureQueueLength(otherThreads) <= maxQueueLength
+        !otherTimes.isEmpty()
+            && queueLength <= maxQueueLength
             && allowedCpus.cardinality() == CPU_COUNT
             && loop != null;
     BitSet otherCpus = reserved ? allowedCpus.get(0, allowedCpus.length() - 1) : allowedCpus;
@@ -91,23 +114,28 @@ public final class CpuReservation {
     otherThreads.forEach(thread -> thread.setAffinity(otherCpus));
   }
 
-  /** Returns the mean since the last call, or infinity without two samples of any thread. */
-  private double measureQueueLength(List<LinuxThread> threads) {
-    Map<LinuxThread, Long> previousNanosByThread = runQueueNanosByThread;
-    runQueueNanosByThread = new HashMap<>();
-    long waitNanos = 0;
-    boolean measured = false;
+  private static Map<LinuxThread, LinuxThread.Times> readTimes(
+      @Nullable LinuxThread loop, List<LinuxThread> otherThreads) {
+    Map<LinuxThread, LinuxThread.Times> times = new HashMap<>();
+    Stream.concat(Stream.ofNullable(loop), otherThreads.stream())
+        .forEach(thread -> times.computeIfAbsent(thread, LinuxThread::readTimes));
+    return times;
+  }
+
+  /** Returns the times since the last update, of those {@code threads} that have two samples. */
+  private List<LinuxThread.Times> subtractTimes(
+      List<LinuxThread> threads, Map<LinuxThread, LinuxThread.Times> previousTimes) {
+    List<LinuxThread.Times> differences = new ArrayList<>();
     for (LinuxThread thread : threads) {
-      long totalNanos = thread.readRunQueueNanos();
-      if (totalNanos >= 0) {
-        runQueueNanosByThread.put(thread, totalNanos);
-        Long previousNanos = previousNanosByThread.get(thread);
-        waitNanos += previousNanos == null ? 0 : totalNanos - previousNanos;
-        measured |= previousNanos != null;
+      LinuxThread.Times current = timesByThread.get(thread);
+      LinuxThread.Times previous = previousTimes.get(thread);
+      if (current != null && previous != null) {
+        differences.add(
+            new LinuxThread.Times(
+                current.runNanos() - previous.runNanos(),
+                current.queueNanos() - previous.queueNanos()));
       }
     }
-    long elapsedNanos = System.nanoTime() - lastUpdateNanos;
-    lastUpdateNanos += elapsedNanos;
-    return measured ? (double) waitNanos / elapsedNanos : Double.POSITIVE_INFINITY;
+    return differences;
   }
 }

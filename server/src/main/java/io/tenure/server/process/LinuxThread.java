@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A kernel thread of this process. It may exit at any time, which no method treats as an error. */
 record LinuxThread(int threadId) {
@@ -47,13 +48,17 @@ record LinuxThread(int threadId) {
     invokeWithCpus(SET_AFFINITY, cpus);
   }
 
-  /** Returns how long the thread has been runnable without running, or -1 if that is unknown. */
-  long readRunQueueNanos() {
+  /** How long a thread has run, and how long it has been runnable without running. */
+  record Times(long runNanos, long queueNanos) {}
+
+  /** Returns null if the times are unknown. */
+  @Nullable Times readTimes() {
     try {
-      String statistics = Files.readString(THREADS_DIRECTORY.resolve(threadId + "/schedstat"));
-      return Long.parseLong(statistics.split(" ", -1)[1]);
+      String[] fields =
+          Files.readString(THREADS_DIRECTORY.resolve(threadId + "/schedstat")).split(" ", -1);
+      return new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     } catch (IOException exception) {
-      return -1;
+      return null;
     }
   }
 
