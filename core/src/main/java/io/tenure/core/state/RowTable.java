@@ -1,6 +1,5 @@
 package io.tenure.core.state;
 
-import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowTable {
   private record DirtyRow(CacheEntry entry, Row row, long storedDeadlineMicros) {
-    int compareByKey(DirtyRow other) {
-      return Arrays.compareUnsigned(
-          row.array(), 0, row.valueOffset(), other.row.array(), 0, other.row.valueOffset());
+    byte[] copyKey() {
+      return Arrays.copyOf(row.array(), row.valueOffset());
     }
   }
 
@@ -139,30 +137,29 @@ final class RowTable {
     unpinEntry(dirtyRow.entry());
   }
 
-  /** Runs on the writer. The store inserts rows faster in key order. */
+  /** Runs on the writer. */
   private void writeRows(List<DirtyRow> dirtyRows, StateStore.Batch batch) {
-    ByteWriter value = new ByteWriter();
-    for (DirtyRow dirtyRow : dirtyRows.stream().sorted(DirtyRow::compareByKey).toList()) {
+    SortedRows presentRows = new SortedRows(dirtyRows.size());
+    for (DirtyRow dirtyRow : dirtyRows) {
       Row row = dirtyRow.row();
-      byte[] key = Arrays.copyOf(row.array(), row.valueOffset());
       if (row.isPresent()) {
-        value.truncate(0);
-        row.encode(value);
-        batch.put(keyspace.createKey(Keyspace.KEYS, key), value.getArray(), 0, value.getSize());
+        presentRows.addRow(row);
       } else {
-        batch.delete(keyspace.createKey(Keyspace.KEYS, key));
+        batch.delete(keyspace.createKey(Keyspace.KEYS, dirtyRow.copyKey()));
       }
       if (dirtyRow.storedDeadlineMicros() != 0) {
         batch.delete(
-            keyspace.createOrderedKey(Keyspace.DEADLINES, dirtyRow.storedDeadlineMicros(), key));
+            keyspace.createOrderedKey(
+                Keyspace.DEADLINES, dirtyRow.storedDeadlineMicros(), dirtyRow.copyKey()));
       }
       if (row.deadlineMicros() != 0) {
         batch.put(
-            keyspace.createOrderedKey(Keyspace.DEADLINES, row.deadlineMicros(), key),
-            value.getArray(),
+            keyspace.createOrderedKey(Keyspace.DEADLINES, row.deadlineMicros(), dirtyRow.copyKey()),
+            row.array(),
             0,
             0);
       }
     }
+    presentRows.writeRows(keyspace, batch);
   }
 }
