@@ -53,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   static final List<String> NODE_JAVA_OPTIONS =
       List.of(
           "-XX:+UseZGC",
+          "-XX:MaxTenuringThreshold=1",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+AlwaysPreTouch",
           "-XX:InitialRAMPercentage=2",
