@@ -81,7 +81,7 @@ it stopped before the journal reached that segment; `FailedSyncTest` now goes on
 
 ## A campaign that ran out of memory
 
-At `fdbceef`, seven seeds between 368,947 and 369,121 ran out of a shared 14 GiB heap, and the campaign then continued. **The cause was not found.**
+At `fdbceef`, seven seeds between 368,947 and 369,121 ran out of a shared 14 GiB heap, and the campaign then continued. Two guesses failed:
 
 | Guess | Result |
 | --- | --- |
@@ -91,6 +91,12 @@ At `fdbceef`, seven seeds between 368,947 and 369,121 ran out of a shared 14 GiB
 The runner could have hidden the culprit: an `OutOfMemoryError` outside a simulated process ended that worker thread without a message, and a
 seed that never finished was never printed. Each seed now has its own thread. One that fails by an error or runs for five minutes is a failure,
 and a failure for lack of memory lists the running seeds by their allocation.
+
+Seed 807400 at `5bd2277` then ran out of memory alone, from **an unbounded queue in the product**. A primary asked a learner for an acknowledgement
+whenever its clock sample was too old for a join (R11), and each acknowledgement caused a review of all learners. With two learners behind a slow link,
+each answer therefore caused two requests. Few events carried ever more frames, so the event limit never applied. A stream now asks at most once per
+heartbeat interval; without that, `limitsClockRequestsToTwoDistantLearners` counts 83,997 appends in 10 s. This probably also caused the first
+incident, but no seed of that campaign has shown it.
 
 ## Known limit
 

@@ -45,6 +45,7 @@ final class FollowerStream {
   private long sentCommitIndex;
   private long syncedIndex;
   private long inFlightReadIndex = Long.MAX_VALUE;
+  private long nextSampleRequestNanos = Long.MIN_VALUE;
   private @Nullable Acknowledgement lastAcknowledgement;
   private boolean divergent;
 
@@ -121,7 +122,19 @@ final class FollowerStream {
     }
   }
 
-  void requestAcknowledgement() {
+  /**
+   * Asks for an acknowledgement, at most once per heartbeat interval. Each answer causes a review
+   * of every learner, so with two learners a request per review would double with each round trip.
+   */
+  void requestClockSample() {
+    long nowNanos = context.loop.getNanos();
+    if (nowNanos >= nextSampleRequestNanos) {
+      nextSampleRequestNanos = nowNanos + context.settings.heartbeatInterval.toNanos();
+      requestAcknowledgement();
+    }
+  }
+
+  private void requestAcknowledgement() {
     sendAppend(Append.Order.APPEND, List.of());
   }
 

@@ -188,7 +188,7 @@ final class MembershipPolicy {
     if (TimeUnit.MICROSECONDS.toNanos(primary.getTimeMicros() - acknowledgement.timeMicros())
         > context.settings.failureTimeout.toNanos() / 2) {
       // R11: joining requires a fresh clock sample.
-      learner.requestAcknowledgement();
+      learner.requestClockSample();
       return false;
     }
     if (learner.getSyncedIndex() >= log.getCommitIndex()) {

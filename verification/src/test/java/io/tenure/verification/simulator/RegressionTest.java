@@ -55,6 +55,34 @@ class RegressionTest {
             IdempotencyKey.fromHash(new byte[16], deadlineNanos));
   }
 
+  /** A delay of 300 ms makes every clock sample too old for a join (R11). */
+  @Test
+  void limitsClockRequestsToTwoDistantLearners() {
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+    SimulatedNode primary = cluster.getPrimary(0);
+    List<SimulatedNode> learners = cluster.getSecondaries(0);
+    for (SimulatedNode learner : learners) {
+      setDelay(cluster, primary, learner, Duration.ofMillis(300));
+      learner.restart();
+    }
+    FrameRules.Rule appends =
+        cluster.getFrameRules().countFrames(frame -> frame.type() == FrameTypes.APPEND);
+
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(appends.getMatchCount()).isBetween(10, 200);
+    for (SimulatedNode learner : learners) {
+      setDelay(cluster, primary, learner, Duration.ZERO);
+    }
+    cluster.awaitHealthy();
+  }
+
+  private static void setDelay(
+      SimulatedCluster cluster, SimulatedNode first, SimulatedNode second, Duration delay) {
+    cluster.getNetwork().setExtraDelay(first.getMachine(), second.getMachine(), delay);
+    cluster.getNetwork().setExtraDelay(second.getMachine(), first.getMachine(), delay);
+  }
+
   @Test
   void resumesHistoryDownloadAfterRestartOfLearner() {
     SimulatedCluster cluster =
