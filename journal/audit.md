@@ -26,6 +26,8 @@ inside a transaction.
 | `tenure check` reported a lock as 245 ms late. The expiry had the next index on time, but a full disk stalled commits for 0.8 s while reads of other keys stayed prompt, and the checker took such a read as a witness | `all-faults.yaml --audit`, seed 55102 | The checker was wrong. That kind of witness [no longer counts](history-checking.md#a-read-of-another-key-is-no-witness) |
 | The audit's HTTP feed reader hung from the first power loss on. A dead machine closes no connection, and a reader sends nothing that would draw a reset. The local harness hides this, because its proxies deliver the close late | The second run on several machines | The recorder followed the documentation, which named no timeout. Both now resume after 15 s of silence |
 | The recorder reported a replaced consumer's refused commit as an undocumented error | `all-faults.yaml --audit`, seed 1187882169 | The recorder was wrong |
+| `all-faults.yaml` never relayed a get, because its load is far below the threshold | Reading the schedule | It sets `hot_key_gets_per_second: 0`. Busy connections still read directly |
+| Moving a feed socket to its second thread threw if the reader had just left: 93 stack traces in five minutes, and no wrong answer | The servers' logs of seed 1781671430 | The move ends if the channel is closed |
 
 ## Findings from reading
 
@@ -38,6 +40,7 @@ inside a transaction.
 | A transaction of 17 releases, or a snapshot with many request ids, exceeded the frame limit and ended the primary. Pipelined map requests and delayed pages had no memory limit | Each is bounded |
 | An undecodable record reached the journal, and an unknown enum value ended a manager | Frames are validated before they are stored |
 | Every probe and scrape stayed on the heap | Completed tasks are released |
+| A relay that was cut off from the primary refused after 2 s. A client with a shorter timeout never saw that, kept the route, and failed every get of the key for up to a minute | A relayed get goes to the primary after a quarter of its timeout |
 
 [Library assumptions](library-assumptions.md) has the sources behind some of these.
 
@@ -49,6 +52,22 @@ Java API says so.
 **Expiry is late if the only replica that kept power returns after the partition serves again.** The two that rebooted cannot tell this
 from a power cut of all three. The late replica's bound holds only for deadlines from before the outage; adopting it would end newer
 leases early, and exclusion outranks prompt expiry.
+
+**A fenced write in another partition can starve.** It repeats three calls until the key stays unchanged for their duration. On four
+saturated cores, with round trips of 0.1 to 0.2 s, such writes of the three hottest keys took 11 to 30 s and held back the same client's later
+writes of those keys. The last one was refused without effect. A server-side fence would need a token stored with every key.
+
+## Changes to tests and checkers
+
+The auditor reviewed each change to an existing check since `91207e9`.
+
+| Change | Verdict |
+| --- | --- |
+| `68a1674`: the simulated operator recovers only a partition whose primary stores an altered row | Stricter. It adds a condition to an exemption from the liveness check |
+| `083f975`: unreported grants are matched with calls | Stricter and sound. Each call that could not exempt a lock before has an allowance of zero now. A refused wait stays ahead of later acquires in the queue, so its token limit is valid |
+| `083f975`: a read of another key is no witness of late expiry | Accepted. The old witness accused a correct history, so no sound check can keep all of its detections. The new one subtracts a whole period from a deadline that was discounted, which errs early. It applies only if the next holder never renews; `verification/audit` polls the lock itself every 50 ms, and is unchanged |
+| `083f975`: two histories in `HistoryChecksTest` | As strict. The faulty history of the restarted period is identical. The other test keeps its limit, and gains the index that proves lateness |
+| `719f4a3`: the writability test of `NettyNetworkTest` sends from the accepted side | As strict: the same assertions, also for a moved socket |
 
 ## Token order after a restore
 
@@ -66,3 +85,7 @@ tokens, with correct clocks.
 
 The last option was first rejected together with the one before it, which was wrong. A clock that is ahead or far behind changes nothing. A review added a
 least margin of 2^24 records, for a clock that has stepped back to just above the reported index.
+
+On real processes at `db0ba48`, one lock's tokens rose through a backup (6), a forced recovery (1,099,511,627,778), a restore
+(32,180,254,845,216), a forced recovery (32,180,277,573,224), another one, and a second restore of the same backup 7 s later (32,180,301,039,259).
+Old cursors were refused, and without `--holders-stopped` so was a lock.
