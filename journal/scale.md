@@ -65,7 +65,7 @@ ordinary call gives up a silent connection after 8 s instead of 2.
 
 The threshold has a cost too, found afterwards. In `LargeClusterTest` at 1,000 nodes, a burst of 16,384 puts takes 278 ms and raises
 it, so a silent node delays the burst to 1,225 ms. With the threshold fixed at 250 ms it took 413 ms; that run then failed the next
-limit, with 3.6 s against 3 s for a silent zone. A cap below the present 2 s was not tried on real machines.
+limit, with 3.6 s against 3 s for a silent zone. [Both are fixed](large-clusters.md#a-burst-at-1000-nodes).
 
 The hot node still fell behind each time the rate first reached its peak. Not built: reads from secondaries, and weighing
 primaries by host. Draining the hot node's neighbor, which approximates the second, lowered put p99 from 110 to about 80 ms.
@@ -93,9 +93,8 @@ released within the clock error of the other's grant. The check now allows exact
 ## Power loss on 178 nodes
 
 The manager leader was elected 8 s after the power loss, and 81 nodes registered in the next 20 s. The others logged no leader
-and no error for 37 s, and then registered within 4 s. A node abandons a manager connection that is 2 s old. The likely cause
-is that the cold leader answered new connections later than that, so that it served only abandoned ones. This was not
-confirmed, and a growing timeout was not tried. With 15 nodes every partition served within 18 s.
+and no error for 37 s, and then registered within 4 s. The leader accepted [one connection per loop iteration](large-clusters.md#nodes-that-never-reach-the-leader).
+With 15 nodes every partition served within 18 s.
 
 ## Runs that measured nothing
 
