@@ -96,7 +96,7 @@ Seed 807400 at `5bd2277` then ran out of memory alone, from **an unbounded queue
 whenever its clock sample was too old for a join (R11), and each acknowledgement caused a review of all learners. With two learners behind a slow link,
 each answer therefore caused two requests. Few events carried ever more frames, so the event limit never applied. A stream now asks at most once per
 heartbeat interval; without that, `limitsClockRequestsToTwoDistantLearners` counts 83,997 appends in 10 s. This probably also caused the first
-incident, but no seed of that campaign has shown it.
+incident, but no seed of that campaign has shown it. `TrafficIsBounded` now fails seed 807400 on that commit within seconds.
 
 ## Known limit
 

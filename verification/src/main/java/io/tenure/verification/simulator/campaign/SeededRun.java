@@ -9,6 +9,7 @@ import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.fault.FaultInjector;
 import io.tenure.verification.simulator.invariant.DeposedPrimariesCannotRead;
+import io.tenure.verification.simulator.invariant.TrafficIsBounded;
 import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.Locale;
@@ -20,6 +21,9 @@ import java.util.Locale;
 public final class SeededRun {
   /** Far above any correct run, so that a livelock fails and does not hang. */
   private static final long MAX_EVENT_COUNT = 30_000_000;
+
+  /** Far above the few thousand frames of a correct run's busiest second. */
+  private static final int MAX_FRAMES_PER_SECOND = 200_000;
 
   private final RunPlan plan;
   private final SimulatedCluster cluster;
@@ -74,6 +78,9 @@ public final class SeededRun {
             });
     cluster.getNetwork().setDelay(Duration.ofNanos(50_000), plan.maxNetworkDelay());
     cluster.getMonitor().addObserver(new DeposedPrimariesCannotRead(cluster));
+    cluster
+        .getFrameRules()
+        .addListener(new TrafficIsBounded(cluster, MAX_FRAMES_PER_SECOND)::countFrame);
     cluster.start();
     Workload workload = new Workload(cluster, plan.workload());
     workload.start();
