@@ -59,7 +59,7 @@ final class ForegroundServer {
   }
 
   private static void stopOnSignal(ServerProcess server) {
-    if (server.getTermination().isDone()) {
+    if (server.isTerminated()) {
       return;
     }
     LOG.info("Shutting down");

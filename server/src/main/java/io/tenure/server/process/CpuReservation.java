@@ -60,7 +60,7 @@ public final class CpuReservation {
   private void runUpdates(NodeProcess process) throws IOException, InterruptedException {
     // The main thread is never confined, so it shows the CPUs that the operator allows.
     LinuxThread mainThread = new LinuxThread(Math.toIntExact(ProcessHandle.current().pid()));
-    while (!process.getTermination().isDone()) {
+    while (!process.isTerminated()) {
       Thread.sleep(UPDATE_INTERVAL);
       BitSet allowedCpus = mainThread.getAffinity();
       if (reserved || allowedCpus.cardinality() == CPU_COUNT) {

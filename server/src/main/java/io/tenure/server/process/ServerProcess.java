@@ -39,6 +39,11 @@ public abstract class ServerProcess implements AutoCloseable {
     return termination.copy();
   }
 
+  /** Suits polling, unlike {@link #getTermination}, whose futures stay reachable until the end. */
+  public final boolean isTerminated() {
+    return termination.isDone();
+  }
+
   public final boolean isStopping() {
     return stopRequest.isDone();
   }
