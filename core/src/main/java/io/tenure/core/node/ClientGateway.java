@@ -57,7 +57,9 @@ final class ClientGateway implements Acceptor.Service {
     this.map = replicas.getMap();
     this.mapRequests = new MapRequests(map);
     this.scheduler = new CallScheduler<>(context.loop(), this::routeCall);
-    this.parkedCalls = new ParkedCalls<>(context.loop(), this::dispatchCall, this::refuseCall);
+    this.parkedCalls =
+        new ParkedCalls<>(
+            context.loop(), this::dispatchCall, this::refuseCall, PendingCall::canOvertake);
     this.routeWatches = new RouteWatches(context.loop(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
     this.relay = new GetRelay(context, self, map);
@@ -123,8 +125,7 @@ final class ClientGateway implements Acceptor.Service {
               "the node's pending requests exceed " + maxPendingBytes + " bytes"));
     } else if (relayed && relay.canRelay(partition)) {
       relay.addCall(call);
-    } else if (call.getRequest().operation() instanceof Operation.RenewLease) {
-      // Only renewals skip the queue: a release must not overtake its holder's fenced writes.
+    } else if (call.canOvertake()) {
       routeCall(call);
     } else if (queue.isOverloaded() && !call.hasPriority()) {
       context.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
@@ -138,8 +139,8 @@ final class ClientGateway implements Acceptor.Service {
     int partition = call.getRequest().partition();
     if (!call.hasPriority() && replicas.isStalled(partition)) {
       refuseCall(call);
-    } else if (parkedCalls.isResuming(partition) || !dispatchCall(call)) {
-      parkCall(call);
+    } else {
+      parkedCalls.dispatchOrParkCall(partition, call);
     }
   }
 
@@ -156,7 +157,7 @@ final class ClientGateway implements Acceptor.Service {
     for (ClientCall unanswered : unansweredCalls) {
       PendingCall call = (PendingCall) unanswered;
       call.markEvaluated();
-      parkCall(call);
+      parkedCalls.parkCall(partition, call);
     }
     if (unansweredCalls.isEmpty()) {
       parkedCalls.resumeCalls(partition);
@@ -209,9 +210,5 @@ final class ClientGateway implements Acceptor.Service {
             : new Result.Failure(
                 ErrorCode.UNAVAILABLE,
                 "partition " + partition + " is waiting for its replicas or for a new primary"));
-  }
-
-  private void parkCall(PendingCall call) {
-    parkedCalls.parkCall(call.getRequest().partition(), call);
   }
 }

@@ -25,6 +25,7 @@ final class ParkedCalls<T> {
   private final EventLoop loop;
   private final Predicate<T> dispatcher;
   private final Consumer<T> refuser;
+  private final Predicate<T> canOvertake;
   private final Map<Integer, PartitionQueue<T>> queuesByPartition = new TreeMap<>();
   private final ArrayDeque<PartitionQueue<T>> resumingQueues = new ArrayDeque<>();
   private final BitSet resumingPartitions = new BitSet();
@@ -41,15 +42,24 @@ final class ParkedCalls<T> {
   /**
    * @param dispatcher evaluates or redirects a call, and returns false if it must wait
    * @param refuser answers a call that has waited for too long
+   * @param canOvertake selects the calls that resume ahead of the others
    */
-  ParkedCalls(EventLoop loop, Predicate<T> dispatcher, Consumer<T> refuser) {
+  ParkedCalls(
+      EventLoop loop, Predicate<T> dispatcher, Consumer<T> refuser, Predicate<T> canOvertake) {
+    this.canOvertake = canOvertake;
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.refuser = refuser;
   }
 
-  /** Returns whether a new call of {@code partition} must be parked to keep its order. */
-  boolean isResuming(int partition) {
+  /** Dispatches a new call, unless it must wait or keep its order behind parked ones. */
+  void dispatchOrParkCall(int partition, T call) {
+    if ((isResuming(partition) && !canOvertake.test(call)) || !dispatcher.test(call)) {
+      parkCall(partition, call);
+    }
+  }
+
+  private boolean isResuming(int partition) {
     return resumingPartitions.get(partition);
   }
 
@@ -65,6 +75,7 @@ final class ParkedCalls<T> {
     if (queue == null || isResuming(partition)) {
       return;
     }
+    queue.calls.removeIf(parked -> canOvertake.test(parked.call) && dispatcher.test(parked.call));
     if (resumingQueues.isEmpty()) {
       lastSliceEndNanos = loop.getNanos();
       loop.defer(this::runSlice);

@@ -3,6 +3,7 @@ package io.tenure.core.node;
 import io.tenure.core.state.ClientCall;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -99,6 +100,11 @@ final class PendingCall implements ClientCall {
   /** Returns whether the call keeps or ends a hold, so that it goes ahead of bulk traffic. */
   boolean hasPriority() {
     return request.operation().isUrgent();
+  }
+
+  /** Only renewals skip queues: a release must not overtake its holder's fenced writes. */
+  boolean canOvertake() {
+    return request.operation() instanceof Operation.RenewLease;
   }
 
   /**

@@ -37,6 +37,7 @@ final class PeerHealth {
     this.name = name;
     this.localHealth = localHealth;
     this.lastHeardNanos = localHealth.getRunningNanos();
+    endGrace();
   }
 
   void recordActivity() {
@@ -99,6 +100,13 @@ final class PeerHealth {
       localHealth.requestReview();
     }
     laggingUntilNanos = runningNanos + backoffNanos;
+    endGrace();
+  }
+
+  /** A peer that has just started or failed is more likely unfit than busy. */
+  private void endGrace() {
+    usedGraceNanos = maxGraceNanos;
+    lastOverdueNanos = localHealth.getRunningNanos();
   }
 
   boolean isLagging() {

@@ -10,12 +10,13 @@ import org.junit.jupiter.api.Test;
 class ParkedCallsTest {
   private static final long CALL_NANOS = 10_000;
   private static final int BLOCKED_CALL = -1;
+  private static final int RENEWAL = -2;
 
   private final ManualLoop loop = new ManualLoop();
   private final List<Integer> dispatchedCalls = new ArrayList<>();
   private final List<Integer> refusedCalls = new ArrayList<>();
   private final ParkedCalls<Integer> parkedCalls =
-      new ParkedCalls<>(loop, this::dispatchCall, refusedCalls::add);
+      new ParkedCalls<>(loop, this::dispatchCall, refusedCalls::add, call -> call == RENEWAL);
 
   @Test
   void resumesOldestCallsOfEveryPartitionFirst() {
@@ -24,14 +25,22 @@ class ParkedCallsTest {
     parkedCalls.resumeCalls(1);
     loop.runIteration();
     assertThat(dispatchedCalls).contains(0, 1).hasSizeLessThan(300);
-    assertThat(parkedCalls.isResuming(0)).isTrue();
 
-    parkedCalls.parkCall(0, 10_000);
+    parkedCalls.dispatchOrParkCall(0, 10_000);
     while (!loop.tasks.isEmpty()) {
       loop.runIteration();
     }
     assertThat(dispatchedCalls.stream().filter(call -> call % 2 == 0)).hasSize(5_001).isSorted();
-    assertThat(parkedCalls.isResuming(0)).isFalse();
+    parkedCalls.dispatchOrParkCall(0, 10_002);
+    assertThat(dispatchedCalls).endsWith(10_002);
+  }
+
+  @Test
+  void dispatchesRenewalsAheadOfTheBacklog() {
+    List.of(1, 2, RENEWAL).forEach(call -> parkedCalls.parkCall(0, call));
+    parkedCalls.resumeCalls(0);
+    parkedCalls.dispatchOrParkCall(0, RENEWAL);
+    assertThat(dispatchedCalls).containsExactly(RENEWAL, RENEWAL);
   }
 
   @Test
@@ -40,7 +49,6 @@ class ParkedCallsTest {
     parkedCalls.resumeCalls(0);
     loop.runIteration();
     assertThat(dispatchedCalls).containsExactly(1, 2);
-    assertThat(parkedCalls.isResuming(0)).isFalse();
     parkedCalls.refuseExpiredCalls(loop.nowNanos + ParkedCalls.MAX_PARKED_NANOS);
     assertThat(refusedCalls).containsExactly(BLOCKED_CALL);
   }

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** Which slow replica is evicted, with production timeouts. */
 class EvictionTest {
+  private static final Duration GRACE_REFILL_TIME = Duration.ofSeconds(13);
+
   private final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
   private final TenureClient client = cluster.connectClient().getApi();
   private final SimulatedNode primary = cluster.getPrimary(0);
@@ -50,6 +52,7 @@ class EvictionTest {
 
   @Test
   void keepsSecondaryThatWorksThroughBacklog() {
+    cluster.runFor(GRACE_REFILL_TIME);
     raiseSecondaryDelay();
     writeWithSecondaryDelay(0, 100);
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
@@ -57,13 +60,27 @@ class EvictionTest {
 
   @Test
   void evictsSecondaryThatStaysBehindDespiteProgress() {
+    cluster.runFor(GRACE_REFILL_TIME);
     raiseSecondaryDelay();
     writeWithSecondaryDelay(500, 500);
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isPositive();
   }
 
   @Test
+  void grantsLittleGraceToSecondaryThatHasJustRejoined() {
+    cluster.runFor(GRACE_REFILL_TIME);
+    secondary.pause();
+    assertWriteEvictsSecondary();
+    secondary.resume();
+    cluster.awaitHealthy();
+    raiseSecondaryDelay();
+    writeWithSecondaryDelay(500, 120);
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isEqualTo(2);
+  }
+
+  @Test
   void toleratesSlowSyncAfterLargeWrites() {
+    cluster.runFor(GRACE_REFILL_TIME);
     writeLargeValues();
     secondary.getDisk().setSyncStuck(true);
     CompletableFuture<Long> write = client.putAsync("key", "value");
@@ -75,6 +92,7 @@ class EvictionTest {
 
   @Test
   void evictsPausedSecondaryAfterLargeWrites() {
+    cluster.runFor(GRACE_REFILL_TIME);
     writeLargeValues();
     cluster.runFor(Duration.ofMillis(120)); // A heartbeat reports the allowance.
     secondary.pause();
