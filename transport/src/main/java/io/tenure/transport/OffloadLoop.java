@@ -25,7 +25,9 @@ final class OffloadLoop {
   /** The second thread is behind if it has not started a task that is this old. */
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  // A shorter pause per iteration only makes the batches larger.
+  private static final int MAX_PAUSE_STEPS = 16;
+  private static final long PAUSE_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   private final NettyEventLoop loop;
   private final IoBackend backend;
@@ -80,7 +82,9 @@ final class OffloadLoop {
    */
   void pauseIfBehind() {
     if (probePending && System.nanoTime() - probeStartNanos > MAX_DELAY_NANOS) {
-      LockSupport.parkNanos(PAUSE_NANOS);
+      for (int step = 0; step < MAX_PAUSE_STEPS && probePending; step++) {
+        LockSupport.parkNanos(PAUSE_STEP_NANOS);
+      }
     }
   }
 
