@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /** An {@link EventLoop} and its {@link Network} on one daemon thread. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  /** The thread of the offloaded sockets. Linux keeps 15 characters of a name. */
+  public static final String OFFLOAD_THREAD_NAME = "socket-offload";
+
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
   private static final int MAX_TASKS_PER_ITERATION = 8192;
@@ -68,7 +71,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             return tasks.isEmpty();
           }
         };
-    offloadLoop = new OffloadLoop(this, backend, threadName.replaceFirst("(-loop)?$", "-offload"));
+    offloadLoop = new OffloadLoop(this, backend);
     network = new NettyNetwork(this, ioLoop, backend);
   }
 

@@ -31,15 +31,14 @@ final class OffloadLoop {
 
   private final NettyEventLoop loop;
   private final IoBackend backend;
-  private final String threadName;
+
   private @Nullable EventLoopGroup group;
   private long probeStartNanos;
   private volatile boolean probePending;
 
-  OffloadLoop(NettyEventLoop loop, IoBackend backend, String threadName) {
+  OffloadLoop(NettyEventLoop loop, IoBackend backend) {
     this.loop = loop;
     this.backend = backend;
-    this.threadName = threadName;
   }
 
   /**
@@ -99,7 +98,7 @@ final class OffloadLoop {
     if (group == null) {
       ThreadFactory factory =
           task -> {
-            Thread thread = new FastThreadLocalThread(task, threadName);
+            Thread thread = new FastThreadLocalThread(task, NettyEventLoop.OFFLOAD_THREAD_NAME);
             thread.setDaemon(true);
             return thread;
           };

@@ -1,5 +1,6 @@
 package io.tenure.server.process;
 
+import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,10 @@ public final class CpuReservation {
 
   /** A busy loop multiplies the limits by this, so that it keeps its CPU through a compaction. */
   private static final double BUSY_LOOP_FACTOR = 2;
+
+  // A busy thread of the feed's sockets may use the time that the loop leaves.
+  private static final double BUSY_OFFLOAD_FRACTION = 0.4;
+  private static final double MAX_SHARING_LOOP_FRACTION = 0.85;
 
   private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
   private long lastUpdateNanos = System.nanoTime();
@@ -93,11 +98,7 @@ public final class CpuReservation {
     double queueLength =
         otherTimes.stream().mapToDouble(LinuxThread.Times::queueNanos).sum() / elapsedNanos;
     boolean loopBusy =
-        loop != null
-            && subtractTimes(List.of(loop), previousTimes).stream()
-                .anyMatch(
-                    times ->
-                        times.runNanos() + times.queueNanos() > BUSY_LOOP_FRACTION * elapsedNanos);
+        loop != null && isRunnableFor(loop, previousTimes, BUSY_LOOP_FRACTION * elapsedNanos);
     double maxQueueLength =
         (reserved ? MAX_QUEUE_LENGTH_TO_KEEP : MAX_QUEUE_LENGTH_TO_START)
             * (loopBusy ? BUSY_LOOP_FACTOR : 1);
@@ -111,7 +112,23 @@ public final class CpuReservation {
       // A new loop inherits the affinity of the thread that starts it.
       loop.setAffinity(allowedCpus);
     }
-    otherThreads.forEach(thread -> thread.setAffinity(otherCpus));
+    boolean loopHasSpareTime =
+        loop != null
+            && subtractTimes(List.of(loop), previousTimes).stream()
+                .anyMatch(times -> times.runNanos() < MAX_SHARING_LOOP_FRACTION * elapsedNanos);
+    for (LinuxThread thread : otherThreads) {
+      boolean sharesLoopCpu =
+          loopHasSpareTime
+              && isRunnableFor(thread, previousTimes, BUSY_OFFLOAD_FRACTION * elapsedNanos)
+              && thread.hasName(NettyEventLoop.OFFLOAD_THREAD_NAME);
+      thread.setAffinity(sharesLoopCpu ? allowedCpus : otherCpus);
+    }
+  }
+
+  private boolean isRunnableFor(
+      LinuxThread thread, Map<LinuxThread, LinuxThread.Times> previousTimes, double nanos) {
+    return subtractTimes(List.of(thread), previousTimes).stream()
+        .anyMatch(times -> times.runNanos() + times.queueNanos() > nanos);
   }
 
   private static Map<LinuxThread, LinuxThread.Times> readTimes(

@@ -48,6 +48,14 @@ record LinuxThread(int threadId) {
     invokeWithCpus(SET_AFFINITY, cpus);
   }
 
+  boolean hasName(String name) {
+    try {
+      return Files.readString(THREADS_DIRECTORY.resolve(threadId + "/comm")).strip().equals(name);
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
   /** How long a thread has run, and how long it has been runnable without running. */
   record Times(long runNanos, long queueNanos) {}
 

@@ -4,6 +4,7 @@ import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -55,6 +56,24 @@ class CpuReservationTest {
     updateUntilWorkersHave(firstCpu);
     executors.forEach(executor -> executor.execute(CpuReservationTest::spinUntilInterrupted));
     updateUntilWorkersHave(twoCpus);
+  }
+
+  @Test
+  void letsABusyOffloadThreadShareTheCpuOfAnIdleLoop() {
+    updateUntilWorkersHave(firstCpu);
+    executors
+        .getFirst()
+        .execute(
+            () -> {
+              Thread.currentThread().setName(NettyEventLoop.OFFLOAD_THREAD_NAME);
+              spinUntilInterrupted();
+            });
+    waitUntil(
+        () -> {
+          reservation.updateAffinities(twoCpus, loop, workers);
+          return workers.getFirst().getAffinity().equals(twoCpus)
+              && workers.getLast().getAffinity().equals(firstCpu);
+        });
   }
 
   @Test
