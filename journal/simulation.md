@@ -67,6 +67,7 @@ appeared every 15,000 or so.
 | A drain never ends | A node was avoided for ever after it had failed to join ([placement](placement.md)) |
 | A partition stalls | A primary without a manager link missed the last change of the previous leader |
 | A false late expiry | The history checker combined two readers' coverage |
+| A call fails although only a node without replicas is cut off (seed 848556) | That node had a stale map, and the client drew it three times in a row as the one to ask. It now draws without replacement |
 
 Three fixes had no named test at first. `rebuildsDamagedReplicaThatRefusedStaleDiscardOrder`, `countsOutageByReplicaThatRestartedRightAfterSnapshotInstall`
 and `replacesUnlinkedPrimaryThatMissedChangeOfEarlierLeader` each fail with their fix reverted.

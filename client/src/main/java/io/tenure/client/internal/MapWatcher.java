@@ -4,10 +4,13 @@ import io.tenure.protocol.map.RouteWatch;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ final class MapWatcher {
   /** The links that got a watch since the last tick. */
   private final Set<NodeLink> watchedLinks = new LinkedHashSet<>();
 
+  private final Set<Address> triedFallbacks = new HashSet<>();
   private @Nullable NodeLink fallbackLink;
   private long fallbackChangeNanos;
   private boolean fallbackPolled;
@@ -86,9 +90,7 @@ final class MapWatcher {
    */
   void watchAnyNode(long nowNanos) {
     if (fallbackLink == null || nowNanos - fallbackChangeNanos >= getFallbackNanos(fallbackLink)) {
-      List<Address> candidates = new ArrayList<>(endpoints);
-      candidates.addAll(routes.getAddresses());
-      fallbackLink = links.getLink(candidates.get(loop.getRandom().nextInt(candidates.size())));
+      fallbackLink = links.getLink(selectFallback());
       fallbackChangeNanos = nowNanos;
       fallbackPolled = false;
     }
@@ -99,6 +101,24 @@ final class MapWatcher {
     if (fallbackLink.isMapRequested()) {
       polledLinks.add(fallbackLink);
     }
+  }
+
+  /** Returns a random address, and none a second time until all have been tried. */
+  private Address selectFallback() {
+    List<Address> candidates =
+        Stream.concat(endpoints.stream(), routes.getAddresses().stream())
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (triedFallbacks.containsAll(candidates)) {
+      triedFallbacks.clear();
+      if (fallbackLink != null && candidates.size() > 1) {
+        candidates.remove(fallbackLink.getAddress());
+      }
+    }
+    candidates.removeAll(triedFallbacks);
+    Address address = candidates.get(loop.getRandom().nextInt(candidates.size()));
+    triedFallbacks.add(address);
+    return address;
   }
 
   private long getFallbackNanos(NodeLink link) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,19 @@ class RoutingTest {
     }
     assertThat(puts.stream().map(cluster::await).toList()).isSorted();
     assertThat(client.getStatistics().redirects()).isPositive();
+  }
+
+  @Test
+  void doesNotPollANodeWithAStaleMapTwiceInARow() {
+    ScriptedCluster unplaced = new ScriptedCluster(4);
+    unplaced.script = attempt -> new Result.Written(7, 0);
+    List<TenureClient> clients = Stream.generate(unplaced::connect).limit(300).toList();
+    unplaced.nodes.get(0).cutOffFromManagers = true;
+    unplaced.placePartitions();
+    List<CompletableFuture<Long>> puts =
+        clients.stream().map(client -> client.putAsync(unplaced.getKey(1), "a")).toList();
+    unplaced.simulation.runFor(ofMillis(2_500));
+    assertThat(puts).allMatch(put -> put.getNow(0L) == 7);
   }
 
   @Test

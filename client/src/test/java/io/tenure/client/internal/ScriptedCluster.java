@@ -67,6 +67,7 @@ final class ScriptedCluster {
     final List<Connection> connections = new ArrayList<>();
     SimulatedProcess process;
     int probeCount;
+    boolean cutOffFromManagers;
 
     Node(int id) {
       this.id = id;
@@ -93,6 +94,9 @@ final class ScriptedCluster {
     }
 
     void answerMapRequests() {
+      if (cutOffFromManagers) {
+        return;
+      }
       routeWatches.removeIf(
           watch -> {
             var notice = watch.getValue().findNotice(map);

@@ -182,10 +182,10 @@ final class AdminHandler {
       return ManagerMessages.createErrorReply(
           ErrorCode.CONDITION_FAILED,
           ("the only running in-sync replica of partition %d, on node '%s', has damaged state, so"
-               + " no other can be built from it. Start another in-sync replica if one has its"
-               + " data. Otherwise restart that node and repeat this command, which deletes the"
-               + " damaged keys. If the damage remains after that, a whole block is unreadable:"
-               + " restore a backup")
+                  + " no other can be built from it. Start another in-sync replica if one has its"
+                  + " data. Otherwise restart that node and repeat this command, which deletes the"
+                  + " damaged keys. If the damage remains after that, a whole block is unreadable:"
+                  + " restore a backup")
               .formatted(partition, state.getNodeName(config.primary().nodeId())));
     }
     String reason;
