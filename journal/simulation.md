@@ -99,6 +99,12 @@ each answer therefore caused two requests. Few events carried ever more frames, 
 heartbeat interval; without that, `limitsClockRequestsToTwoDistantLearners` counts 83,997 appends in 10 s. This probably also caused the first
 incident, but no seed of that campaign has shown it. `TrafficIsBounded` now fails seed 807400 on that commit within seconds.
 
+## A deaf node that deposed both of its peers
+
+In seed 727083 at `76a6dda` one node heard nobody, while the manager leader stopped hearing the two others. That made two witnesses against each,
+and the deaf node became the primary. The others were relayed 0.25 s later, but its reports delayed their readmission by 3.2 s, and its own failover then
+waited 1.5 s for confirmation: more than the 5 s that the probe allows. A reporter that two linked nodes suspect, even down ones, now delays no readmission.
+
 ## Known limit
 
 When R7 promotes a replica whose machine lost power, the time it was off does not count, even if another

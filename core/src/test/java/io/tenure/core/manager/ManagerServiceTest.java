@@ -92,6 +92,21 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void readmitsNodesWithoutDelayIfBothSuspectTheirOnlyReporter() {
+    nodeA.reportSuspects(nodeB, nodeC);
+    simulation.getNetwork().isolate(nodeB.machine);
+    simulation.getNetwork().isolate(nodeC.machine);
+    simulation.runUntil(() -> countPrimaries(getMap(), nodeA) == 12, TIMEOUT);
+    nodeB.reportSuspects(nodeA);
+    nodeC.reportSuspects(nodeA);
+    simulation.getNetwork().heal();
+
+    simulation.runUntil(() -> countPrimaries(getMap(), nodeA) == 0, Duration.ofSeconds(3));
+
+    assertMapStaysAt(getMap().getVersion());
+  }
+
+  @Test
   void keepsUnlinkedPrimaryUntilItNeedsConfigurationChange() {
     group.managers.forEach(
         manager -> simulation.getNetwork().blockLink(nodeA.machine, manager.process.getMachine()));

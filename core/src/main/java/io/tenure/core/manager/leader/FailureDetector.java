@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,12 @@ final class FailureDetector {
   /** The nodes with an uncommitted change. They are not judged, and are not witnesses. */
   private final BitSet pendingNodeIds = new BitSet();
 
+  /**
+   * The nodes that linked nodes on two hosts suspect, even if those are down. Such a node probably
+   * hears nobody, so its reports delay no readmission.
+   */
+  private final BitSet outvotedNodeIds = new BitSet();
+
   FailureDetector(ClusterState state, NodeLinks links, NodeHistory history, ChangeQueue queue) {
     this.state = state;
     this.links = links;
@@ -71,6 +78,13 @@ final class FailureDetector {
 
   void evaluateNodes(long nowNanos) {
     Map<Integer, List<Integer>> reportersBySuspect = collectReports();
+    outvotedNodeIds.clear();
+    reportersBySuspect.forEach(
+        (nodeId, reporterIds) -> {
+          outvotedNodeIds.set(nodeId, countHosts(reporterIds.stream()) >= MIN_WITNESS_COUNT);
+          reporterIds.removeIf(reporterId -> !state.isUp(reporterId));
+        });
+    reportersBySuspect.values().removeIf(List::isEmpty);
     // The most suspected node goes first, so that its own reports no longer count.
     List<Map.Entry<Integer, List<Integer>>> suspects =
         new ArrayList<>(reportersBySuspect.entrySet());
@@ -85,11 +99,12 @@ final class FailureDetector {
     }
   }
 
+  /** Returns the reports of all linked nodes, whether or not they are up. */
   private Map<Integer, List<Integer>> collectReports() {
     Map<Integer, List<Integer>> reportersBySuspect = new TreeMap<>();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       NodeSession session = links.findLinkedSession(nodeId);
-      if (session == null || !state.isUp(nodeId)) {
+      if (session == null) {
         continue;
       }
       for (MemberId suspect : session.suspects) {
@@ -112,11 +127,8 @@ final class FailureDetector {
     long hostCount =
         reporterIds.isEmpty()
             ? 0
-            : reporterIds.stream()
-                .filter(reporterId -> !pendingNodeIds.get(reporterId))
-                .map(reporterId -> state.getNode(reporterId).getProcess().getHost())
-                .distinct()
-                .count();
+            : countHosts(
+                reporterIds.stream().filter(reporterId -> !pendingNodeIds.get(reporterId)));
     boolean linkLost = links.isLinkLost(nodeId);
     boolean failed = hostCount + (linkLost ? 1 : 0) >= MIN_WITNESS_COUNT;
     boolean confirmed = confirmFailure(nodeId, failed, nowNanos);
@@ -132,7 +144,7 @@ final class FailureDetector {
     } else {
       long clearedNanos = nowNanos - clearedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos);
       next =
-          clearedNanos >= getReadmissionFactor(nodeId, hostCount > 0) * READMISSION_DELAY_NANOS
+          clearedNanos >= getReadmissionFactor(nodeId, reporterIds) * READMISSION_DELAY_NANOS
               ? Liveness.UP
               : Liveness.DOWN;
     }
@@ -153,6 +165,10 @@ final class FailureDetector {
                       .setLiveness(next)),
           _ -> pendingNodeIds.clear(nodeId));
     }
+  }
+
+  private long countHosts(Stream<Integer> nodeIds) {
+    return nodeIds.map(nodeId -> state.getNode(nodeId).getProcess().getHost()).distinct().count();
   }
 
   private long getToleranceNanos(int nodeId, long nowNanos) {
@@ -190,8 +206,10 @@ final class FailureDetector {
         && !isInAnyInSyncSet(nodeId);
   }
 
-  private int getReadmissionFactor(int nodeId, boolean suspected) {
-    if (suspected) {
+  private int getReadmissionFactor(int nodeId, List<Integer> reporterIds) {
+    if (reporterIds.stream()
+        .anyMatch(
+            reporterId -> !pendingNodeIds.get(reporterId) && !outvotedNodeIds.get(reporterId))) {
       // One reporter may itself be at fault, so it delays the readmission but cannot prevent it.
       return MAX_READMISSION_FACTOR;
     }
