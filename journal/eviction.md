@@ -34,8 +34,25 @@ congested, so the earlier rules did not apply. 606769c adds a rule for the sync 
 run each, on a disk that other benchmarks shared: 106 evictions before, in two rounds, and 43 after, in one. A later run had 84, so the rule's gain is not established. The first late sync
 still evicts, because nothing precedes it.
 
-Not built: a longer timeout whenever the primary has a backlog and the secondary makes progress. In the one overload eviction that was
-examined, the secondary had been silent for 222 ms, so it showed no progress either. That rule would also let a slow link throttle
-a busy primary.
+## Busy secondaries
 
-Open: the rule for persistently slow syncs compares a node with its peers' median, so a long compaction during a bulk load can trigger it.
+The rules above need evidence about two nodes, so they miss a secondary that is alone in being busy. fd32b8d adds evidence about that one node.
+
+| Evidence | Why a faulty node lacks it |
+| --- | --- |
+| It has synced records of any partition within `replica_timeout` | A paused or stuck node syncs nothing |
+| It answers, and reports a sync allowance: it has just written so much that its archive and state store occupy the disk | A paused node is silent. Below 31 MB/s, which includes `factory` at its peak, the allowance is shorter than the timeout |
+
+The earlier objection was that such a rule lets a slow link throttle a busy primary. So the grace is a budget: 1.25 s, which builds up at a
+tenth of the time. A link that stays 500 ms behind is evicted within seconds. 76a6dda empties the budget at a start or an eviction, as a precaution:
+the stalls after a node's return that prompted it turned out to be [starved fenced writes](overload.md#wrong-guesses-and-open-points).
+
+The cost: above 31 MB/s, a secondary that answers but cannot sync stalls writes for up to 1.5 s instead of 250 ms. From outside, it cannot be told
+from a healthy sync that waits behind a flush.
+
+A third cause was the rule for persistently slow syncs. The event loop measures a sync, so an overloaded node reported 200 ms for a healthy
+disk and was evicted from 42 partitions. A node whose loop explains the latency now reports none.
+
+The three changes were measured together; [the results](../docs/performance.md#overload) have the runs.
+
+Open: that rule compares a node with its peers' median, so a long compaction during a bulk load can still trigger it.

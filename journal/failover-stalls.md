@@ -31,6 +31,39 @@ The wrong guess was that deoptimization explains most of the remainder. Without 
 
 Shorter timeouts would meet the targets by definition. They were left alone, because [false evictions](eviction.md) are already the larger problem.
 
+## At the peak
+
+`factory --scale 0.43` on an otherwise idle 32-core machine, with two clusters side by side and ten cores for each generator. Two runs each, in ms:
+
+| Version | Killed | The restarted node's return | Silent | Secondary |
+| --- | --- | --- | --- | --- |
+| e42ee6a | 210, 235 | 879, 1,059 | 815, 925 | 417, 434 |
+| 73b5daa | 244, 418 | 231, 292 | 835, 946 | 357, 357 |
+| 73b5daa without speculation on untaken branches | 167, 189 | 111, 259 | 684, 770 | 335, 386 |
+
+73b5daa has three changes, which affect different columns:
+
+| Commit | Change | Gain |
+| --- | --- | --- |
+| c826f1a | A connection writes after 64 KiB. After an eviction, the oldest reply had waited until 40,000 others were encoded | Secondary: 60 to 75 ms |
+| e693373 | A new primary evaluates parked calls in slices of 2 ms, so that the oldest commit first | **None measured.** In a trace the nodes' iterations stayed under 20 ms, but the clients' took 40 to 130 ms |
+| 73b5daa | Primaries return over 20 s instead of one, so the restarted JVM compiles under a light load | The return: 600 to 800 ms |
+
+At this load, turning speculation off (`--node-java-option=-XX:PerMethodTrapLimit=0` and `-XX:PerBytecodeTrapLimit=0`) does shorten the stalls, by
+about 100 ms. It was not adopted, because it costs throughput all the time. In three side-by-side pairs on a disturbed host, `mixed` fell by 5 to 9%,
+`lock` by 1 to 17%, and `put` changed by -7 to +3%.
+
+A trace of one silent failure at 60,000 operations/s, before these changes, in ms after the fault:
+
+| Marked down | Map at the nodes | Clients resend | Primaries serve | Oldest get answered | Oldest put answered |
+| --- | --- | --- | --- | --- | --- |
+| 499 | 522 to 526 | 534 to 545 | 553 to 588 | 570 to 601 | 627 to 639 |
+
+Timer granularity is not the limit: in the runs at the peak a silent node was marked down after 486 to 506 ms, and a secondary after 263 to 283 ms. A finer tick could
+gain about 15 ms for the secondary only, and was not built. The readers' resubscription was left as it is.
+
+Two sets of runs measured only their host: while the virtual CPUs waited for 20 to 60% of their running time, this load overloaded the cluster before the fault.
+
 ## Earlier changes
 
 The measurements of these were lost, so their separate gains are unknown. Before them, one noisy run each gave 309 ms (killed),
@@ -43,5 +76,6 @@ The measurements of these were lost, so their separate gains are unknown. Before
 
 ## Open
 
-With 4,096 partitions on three nodes, one failure moves 1,400 primaries and 82,000 subscriptions, and stalls are two to three times as
-long. The longest came when primaries returned to the restarted node, whose code was not compiled yet. That was not profiled.
+With 4,096 partitions on three nodes, one failure changes 2,700 configurations and then moves 1,400 primaries. In a trace at 42,000 operations/s, each
+batch of 1,400 took 15 to 50 ms on a manager and 40 to 70 ms on a node, in code that was not compiled yet. The primaries served at 620 to 655 ms, and
+the longest call took 799 ms. Clients learned the new primaries one partition at a time until after 900 ms. No single step dominates, and nothing was changed.

@@ -4,7 +4,7 @@
 ran other benchmarks on its other cores and on the same disk. Versions were not alternated.
 
 Overload has to become refusals before it becomes delay, because a delayed heartbeat is a failover and a delayed renewal is a lost
-lease. Four places turned it into delay.
+lease. These places turned it into delay.
 
 ## The event loop (6db4c2b)
 
@@ -49,6 +49,34 @@ In a burst of `factory` that saturated the generator, the clients lost 1,238 of 
 renewed a route watch for each of its 65,536 stalled calls, and its responses got no more of the event loop than one of the feed streams.
 With one watch per partition and priority for responses it lost none. The two changes were measured together.
 
+## 2,000 clients
+
+`overload-2000` still lost 31 to 64 leases. The guess was that refusals cost too many packets, and that clients should refuse locally.
+A temporary log of each node's backlog and tick intervals showed that a renewal could wait for over 6 s while the whole backlog was
+worth 1 s. Four causes were found, and only the first had been guessed.
+
+| Cause | Change | Commit |
+| --- | --- | --- |
+| A packet costs more than the calls in it | `RequestPacer` collects a client's calls for half of the node's response time | 42275ec |
+| One quiet interval lifted the limit of `CommitBacklog`, and the backlog then grew to 38 MB, or 3 s | The limit stays until the backlog is below a quarter of it | 826f87b |
+| A saturated link to a peer resumed its streams in a fixed order, so the last partitions starved | Blocked streams wait in a queue | fd32b8d |
+| With epoll, Netty accepted one connection per loop iteration, not the configured 256. Calls on new connections to a busy node waited for 10 s | `respectMaybeMoreData(false)`. The managers had the same fault | 5171b1c |
+
+One run each of 232,000 puts/s for 12 s, on cold nodes with one core:
+
+| Version | Goodput, puts/s | Leases lost | Evictions | Renewal p99 | Longest call of the warm-up |
+| --- | --- | --- | --- | --- | --- |
+| Pacing alone | 47,700 | 15 | 42 | 3.6 s, and some failed | 10.7 s |
+| All four, and [the eviction changes](eviction.md#busy-secondaries) | 58,000 | 0 | 0 | 2.4 s | 1.4 s, but 1,615 calls were refused |
+
+So pacing alone was not enough, and its own gain is not established. The other three were measured together; each has a test that fails without it.
+
+Holding calls back was chosen over refusing them locally. It adds no refusal, so R10 is untouched, and it also works where the queue is in the
+network and the node refuses nothing. One fast response ends it, and 16 held calls are sent at once, so a blocked partition or a
+pipelining client is hardly affected. A renewal or release sends the held calls ahead of itself.
+
+Not built: a node that stops reading sockets, because a renewal arrives on the same socket as the bulk calls.
+
 ## Wrong guesses and open points
 
 - **The first runs measured the generator.** With 2,000 clients on two event loops it saturated before nodes with two cores did, and with
@@ -56,6 +84,8 @@ With one watch per partition and priority for responses it lost none. The two ch
 - **Allocation stalls were not reproduced.** On many machines a bulk load [stalled ZGC for 0.5 s](scale.md#preload). Here it caused no
   stall on two cores, and one of 48 ms in three runs on one core. But the heap was up to 89% full with the collector running continuously, so the margin is
   small. Refusing bulk writes when the heap is nearly full was not built, because nothing here could have tested it.
-- **A refusal is not free.** With one request per packet it costs the node a read and a write, and renewals took up to 6 s in the run of the
-  table's third row. That run offered 3.0 times the peak; the three published runs offered 3.7 to 4.1 times on a busier host, and each lost
-  leases. Clients that refuse locally after a node's refusals would remove that cost; they were not built.
+- **Renewals still wait behind the commit backlog,** for up to about 3 s on a node with one core, of which the collector and the compiler take up to half.
+  A lease with a period below about 5 s would be lost there.
+- **Fenced writes to hot keys starve.** A fenced write outside its lock's partition retries until the key is unchanged for a round trip, and
+  the client's later writes of that key wait behind it. Whenever latency is raised, a few `factory` calls therefore take seconds, up to their
+  timeout. The longest put then equals the longest remote fenced put. A cure needs a condition that only fenced writes break, and so a new row format.
