@@ -104,6 +104,9 @@ incident, but no seed of that campaign has shown it. `TrafficIsBounded` now fail
 In seed 727083 at `76a6dda` one node heard nobody, while the manager leader stopped hearing the two others. That made two witnesses against each,
 and the deaf node became the primary. The others were relayed 0.25 s later, but its reports delayed their readmission by 3.2 s, and its own failover then
 waited 1.5 s for confirmation: more than the 5 s that the probe allows. A reporter that two linked nodes suspect, even down ones, now delays no readmission.
+The first version counted only down nodes, so the first readmission restored the delay of the second.
+
+This was the only failure in seeds 700,000 to 740,499, which ran on seven successive commits. The last 11,500 ran with the fix.
 
 ## Known limit
 
