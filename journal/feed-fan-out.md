@@ -62,5 +62,23 @@ The second run above alternated between 60 readers (2.4 million changes/s in all
 | Encoder thread | 0 | about 2 |
 | Process | 115, 104, 110 | 125, 115, 137, 110 |
 
-Not measured: a saturated node, skewed keys. Not tried: the transport copies a frame twice per reader
-before the kernel does, on the event loop. One shared direct buffer would remove both copies.
+## A second thread
+
+At saturation with 60 readers, sending the feed was about 45% of the event loop, while the node's other CPU was mostly idle. With TLS, the
+provider was already BoringSSL. Encryption with its copies is a third of the sending, and the kernel most of the rest.
+
+A frame is now encoded whole, once, and the loop passes a reference per reader to a second thread that owns the feed's sockets. A node with one CPU
+keeps them on the loop. `mixed-readers` on tmpfs, 16 cores of a machine whose other half ran another benchmark; three runs of 5 or 6 s each:
+
+| Version | Plaintext, k/s | Feed lag p99, ms | TLS, k/s | Feed lag p99, ms |
+| --- | --- | --- | --- | --- |
+| On the loop (1452231) | 213, 247, 242 | 65 to 73 | 188, 205, 207 | 73 to 79 |
+| A second thread (99a10fd, with the prefetch), alternated with the above | 233, 289, 274 | 406 to 881 | 249, 265, 290 | **2,100 to 3,750** |
+| The loop pauses 1 ms per iteration while that thread is 15 ms behind (41cb073, 24 cores) | | | 229, 151, 224 | **880 to 9,400** |
+| It pauses until the thread has caught up, at most about 5 ms (d8712ba) | 204, 306, 295 | 138 to 340 | 180, 169, 205 | 229 to 303 |
+| The thread may also use the loop's CPU while that has spare time (0fca919), alternated with the above | 292, 285, 311 | 104 to 108 | 229, 196, 218 | 114 to 133 |
+
+- **The first gain was partly false.** On the loop, sending had throttled the writes. Without that, the node committed more than it could send.
+- **Wrong guess: a short pause restores that.** A closed loop answered with larger batches.
+- **Wrong guess: a channel can change its read allocator.** Netty keeps the old one's handle, so both threads read into one buffer. A test of frame order caught it.
+- TLS gained about 6% and plaintext about 20%, so the relative cost of TLS did not fall. Both CPUs are now busy, and each reader's copy must be encrypted.

@@ -60,6 +60,18 @@ cycles/s, on 3.2 to 4 of its six cores. Ten times that many lock cycles would le
 three replicas; Tenure takes 34 µs. Its puts were also slower here (183,000/s) than on an idle machine (277,000/s). They were
 the first case after a cold start, on a shared disk; the two causes were not separated.
 
+## Warm-up
+
+That comparison warmed each case up for 2 s, which measured Tenure's compiler. Repeated for Valkey on an idle machine at 6adeb83, after
+[the third round of optimization](throughput.md#third-round-locks-inserts-and-4096-partitions), with `--cores 0-19 --warmup-seconds 9 --seconds 4`, alternately:
+
+| Case | Tenure | Valkey 9.1.0 | Ratio of medians |
+| --- | --- | --- | --- |
+| Puts, k/s | 287, 431, 462 | 167, 196, 201 | 2.2 |
+| 70% gets, 30% puts, k/s | 740, 648, 819 | 437, 544, 617 | 1.36 |
+| Lock cycles, k/s | 222, 224, 243 | 204, 184, 177 | 1.22 |
+| One client's put, p50 in ms | 0.68, 0.66, 0.65 | 1.33, 1.33, 1.39 | 0.50 |
+
 ## The command
 
 - Each trial has its own generator process, so that no client library's threads or JIT profile carry over.

@@ -95,10 +95,47 @@ That comparison covers three commits together. What is known of each alone:
 
 Wrong guess: that the first round's heap was the production one. `tenure dev` gave 1.5 GiB, so the row cache missed and the collector ran often.
 
+## Third round: locks, inserts and 4,096 partitions
+
+async-profiler on one node, with `-XX:+DebugNonSafepoints`. Each pair below alternated three times on ten cores of a machine whose other
+cores and disk were busy, with 5 to 16 s measured after 5 to 18 s of warm-up. CPU is per operation, over all three nodes.
+
+| Change | Workload | Before | After |
+| --- | --- | --- | --- |
+| Intrusive tables for locks and pending requests; sorted indexes only while read or large (59296f0) | `lock`, k/s | 207, 200, 213 | 280, 283, 287 |
+| | Loops, µs | 12.3, 12.7, 12.1 | 8.8, 8.5, 8.2 |
+| Prefetching the rows of up to 24 records (99a10fd) | `put`: loops, µs | 9.0, 9.0, 8.9 | 8.1, 8.3, 8.1 |
+| Archiving without a copy per record (b3f379b), in the same runs | `put`: archive thread, µs | 2.66, 2.53, 2.59 | 2.39, 2.35, 2.32 |
+| Those two together | `put`, k/s | 284, 276, 253 | 315, 287, 314 |
+| Sorting written rows by numbers made of key bytes (66cdb91) | `insert`: writer, µs | 4.7, 5.3, 6.6 | 2.2, 2.5, 2.6 |
+| | `insert`, k/s | 197, 191, 152 | 217, 202, 201 |
+| A busy loop keeps its CPU up to twice the queue length (9cf457b) | `factory`, 4,096 partitions, 4 readers, 126,000/s, with a compaction: put p50, ms | 12.0, 11.2, 6.0 | 4.8, 4.3, 4.4 |
+| | Put p99, ms | 436 (7,279 calls failed), 80, 95 | 87, 161, 52: the ranges overlap |
+| `-XX:MaxTenuringThreshold=1` (41cb073) | `insert`, k/s | 217, 202, 201 | 169, 211, 169: **no gain, perhaps a loss** |
+
+The last one was adopted on a single pair (129 against 185 k inserts/s), which the alternated runs did not confirm. What still speaks for it is that
+young collections cost `factory` with 4,096 partitions 0.44 to 0.66 µs per operation with it and 0.85 to 1.37 without, in runs that were not alternated.
+The second thread for the feed is in [feed fan-out](feed-fan-out.md#a-second-thread).
+
+- **A lock cycle** updated six general maps in each of four tables: three committed ones and the primary's copy. `HashMap` and `TreeMap`
+  were about 40% of the loops. Wrong guesses: timers, the write-back of ended locks, the feed and RocksDB. None of them is on that path.
+- **Much of the gap to Valkey was warm-up.** The comparison gave the lock code 2 s, and measured 105,000 cycles/s. The same code gave
+  about 200,000 after 12 to 16 s. Under load, moving the heap to huge pages also takes up to half a CPU for a node's first 25 s.
+- **The tail with 4,096 partitions** has no single cause. The loop has little reserve there, because a partition's objects are never in the CPU's cache. Samples per second
+  showed stalls of 100 ms and more when the loop waited for a CPU 20 to 37% of the time, after the reservation was lifted, and when a young collection
+  of the preloaded rows coincided with a checkpoint. Seconds with only a compaction had a p99 of 17 to 37 ms on the busy machine.
+
+| Tried once and dropped | Result |
+| --- | --- |
+| G1 with huge pages and a goal of 8 ms, `factory` with 4,096 partitions | Pauses of 35 to 111 ms every 1.3 s, put p99 438 ms against 170. The loops took 11% less |
+| No speculation on untaken branches, `put` and `lock` 2 s after `mixed` | 264 and 162 k/s, against 273 and 182 |
+| `-XX:MaxTenuringThreshold=0` | 131 k inserts/s |
+
 ## What remains
 
-- **TLS** costs 35% with 60 readers at saturation, because the loop encrypts each reader's copy. Moving feed connections to a second thread
-  was not built; on two cores it would compete with the journal.
-- **4,096 partitions** miss the limits when a compaction runs. The cause of the 118 ms run was not isolated. A candidate is the reservation being lifted.
-- **Inserts** stay near 160,000/s, with seconds whose p99 reaches 1 s. A 3 s run shows 410,000/s, because the write-back cache absorbs it. See [the roofline](roofline.md).
-- **One client's put** was not optimized. It had a p50 of 0.97 ms on a disk shared with other work.
+- **The loops' profile is flat.** Apart from syscalls (about 18% for puts), no method has over 7%, and most samples are on loads that miss the cache.
+  Prefetching across the requests of one read was not built; the prefetch above suggests 5 to 10%.
+- **Inserts** have seconds whose p99 reaches 0.5 to 1.5 s, with no eviction, refusal or allocation stall in the runs that were inspected. Both CPUs are then
+  saturated, mostly by collecting rows that nobody reads. Rows outside the heap would remove that; see [the roofline](roofline.md).
+- **One client's put** was not optimized. Over half of the loop's and the journal's samples are in wake-ups, sleeps and notifications of the disk.
+  Polling would shorten it, at the price of a busy core on an idle node.
