@@ -68,6 +68,7 @@ appeared every 15,000 or so.
 | A partition stalls | A primary without a manager link missed the last change of the previous leader |
 | A false late expiry | The history checker combined two readers' coverage |
 | A call fails although only a node without replicas is cut off (seed 848556) | That node had a stale map, and the client drew it three times in a row as the one to ask. It now draws without replacement |
+| A move never ends (seed 1037747) | All three targets had failed seven times, so the leaving primary waited out their backoff of over five minutes. A required handover now waits at most an eighth of that |
 
 Three fixes had no named test at first. `rebuildsDamagedReplicaThatRefusedStaleDiscardOrder`, `countsOutageByReplicaThatRestartedRightAfterSnapshotInstall`
 and `replacesUnlinkedPrimaryThatMissedChangeOfEarlierLeader` each fail with their fix reverted.

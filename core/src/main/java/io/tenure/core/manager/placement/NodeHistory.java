@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 /** When each node last changed and how often it has failed, as one leader observed it. */
 public final class NodeHistory {
   private static final int MAX_BACKOFF_FACTOR = 64;
+  private static final int MAX_REQUIRED_HANDOVER_BACKOFF_FACTOR = 8;
 
   /** A failure after this long without one starts the backoff again. */
   private static final long BACKOFF_RESET_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -128,7 +129,13 @@ public final class NodeHistory {
 
   /** Returns whether the node has been up for long enough to be given primaries. */
   boolean acceptsPrimaries(int nodeId, long nowNanos) {
-    return state.isUp(nodeId) && getAcceptingNanos(nodeId, nowNanos) >= 0;
+    return state.isUp(nodeId) && getAcceptingNanos(nodeId, MAX_BACKOFF_FACTOR, nowNanos) >= 0;
+  }
+
+  /** Like {@link #acceptsPrimaries}, with a shorter backoff, for a move or a drain that waits. */
+  boolean acceptsRequiredHandover(int nodeId, long nowNanos) {
+    return state.isUp(nodeId)
+        && getAcceptingNanos(nodeId, MAX_REQUIRED_HANDOVER_BACKOFF_FACTOR, nowNanos) >= 0;
   }
 
   /**
@@ -137,21 +144,22 @@ public final class NodeHistory {
    */
   double getWeightLimit(int nodeId, long nowNanos) {
     long rampNanos = RAMP_FACTOR * settings.primaryBalanceDelay.toNanos();
-    long acceptingNanos = getAcceptingNanos(nodeId, nowNanos);
+    long acceptingNanos = getAcceptingNanos(nodeId, MAX_BACKOFF_FACTOR, nowNanos);
     return backoffFactors[nodeId] == 0 || acceptingNanos >= rampNanos
         ? Double.POSITIVE_INFINITY
         : (double) acceptingNanos / rampNanos;
   }
 
-  private long getAcceptingNanos(int nodeId, long nowNanos) {
+  private long getAcceptingNanos(int nodeId, int maxBackoffFactor, long nowNanos) {
     return nowNanos
         - Math.max(changeNanos[nodeId], failureNanos[nodeId])
-        - settings.primaryBalanceDelay.toNanos() * getBackoffFactor(nodeId);
+        - settings.primaryBalanceDelay.toNanos()
+            * Math.min(getBackoffFactor(nodeId), maxBackoffFactor);
   }
 
   /** Counts a failure, unless the node is already waiting out an earlier one. */
   void delayPrimaries(int nodeId, long nowNanos) {
-    if (acceptsPrimaries(nodeId, nowNanos)) {
+    if (acceptsRequiredHandover(nodeId, nowNanos)) {
       recordFailure(nodeId, nowNanos);
     }
   }

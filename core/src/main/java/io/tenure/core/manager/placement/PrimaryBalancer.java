@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -149,7 +150,11 @@ final class PrimaryBalancer {
             || !plan.canChange(config)) {
           continue;
         }
-        int targetId = selectTarget(config);
+        int targetId = selectTarget(config, nodeId -> history.acceptsPrimaries(nodeId, nowNanos));
+        if (leaving && targetId == PartitionConfig.NO_NODE) {
+          targetId =
+              selectTarget(config, nodeId -> history.acceptsRequiredHandover(nodeId, nowNanos));
+        }
         if (targetId != PartitionConfig.NO_NODE
             && pendingCounts[targetId] < pendingLimit
             && (leaving ? isReadyToLeave(config) : improvesBalance(config, targetId))) {
@@ -171,7 +176,7 @@ final class PrimaryBalancer {
               .allMatch(nodeId -> state.isHealthyInSync(config, nodeId));
     }
 
-    private int selectTarget(PartitionConfig config) {
+    private int selectTarget(PartitionConfig config, IntPredicate acceptsPrimary) {
       int bestId = PartitionConfig.NO_NODE;
       for (int index = 0; index < ClusterSettings.REPLICA_COUNT; index++) {
         int nodeId = config.assigned().get(index);
@@ -179,7 +184,7 @@ final class PrimaryBalancer {
             && (bestId == PartitionConfig.NO_NODE || isBetterTarget(nodeId, bestId))
             && plan.isAvailable(nodeId)
             && state.isHealthyInSync(config, nodeId)
-            && history.acceptsPrimaries(nodeId, nowNanos)) {
+            && acceptsPrimary.test(nodeId)) {
           bestId = nodeId;
         }
       }

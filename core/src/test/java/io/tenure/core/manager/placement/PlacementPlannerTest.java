@@ -211,6 +211,21 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void drainsNodeWhilePeersAreInLongBackoff() {
+    PlannerFixture fixture = createFixture(64, 4);
+    for (int failureCount = 0; failureCount < 21; failureCount++) {
+      fixture.setLiveness(1 + failureCount % 3, Liveness.DOWN);
+      fixture.setLiveness(1 + failureCount % 3, Liveness.UP);
+      fixture.runFor(Duration.ofSeconds(1));
+    }
+    fixture.observeChange(fixture.cluster.setLifecycle(0, NodeLifecycle.DRAINING));
+    fixture.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.state.getPrimaryCount(0)).isPositive();
+    fixture.runFor(Duration.ofSeconds(60));
+    assertThat(countAssigned(fixture, 0)).isZero();
+  }
+
+  @Test
   void returnsPrimariesWithBackoff() {
     PlannerFixture fixture = createFixture(64, 3);
     for (int delaySeconds : List.of(5, 10, 20)) {
