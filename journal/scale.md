@@ -67,8 +67,8 @@ The threshold has a cost too, found afterwards. In `LargeClusterTest` at 1,000 n
 it, so a silent node delays the burst to 1,225 ms. With the threshold fixed at 250 ms it took 413 ms; that run then failed the next
 limit, with 3.6 s against 3 s for a silent zone. [Both are fixed](large-clusters.md#a-burst-at-1000-nodes).
 
-The hot node still fell behind each time the rate first reached its peak. Not built: reads from secondaries, and weighing
-primaries by host. Draining the hot node's neighbor, which approximates the second, lowered put p99 from 110 to about 80 ms.
+The hot node still fell behind each time the rate first reached its peak. Draining its neighbor lowered put p99 from 110 to about
+80 ms. [Relayed gets and weights by host](hot-keys.md) came of that.
 
 ## Snapshots that never finished
 
@@ -96,6 +96,53 @@ The manager leader was elected 8 s after the power loss, and 81 nodes registered
 and no error for 37 s, and then registered within 4 s. The leader accepted [one connection per loop iteration](large-clusters.md#nodes-that-never-reach-the-leader).
 With 15 nodes every partition served within 18 s.
 
+## Connections after an outage
+
+TCP doubles the delay of each retransmission. A connection with unacknowledged data therefore stays silent for up to the length of an outage after
+its end, and an ordinary call waits 8 s before it gives one up. That was inferred from the waits after a node's return; no socket was examined. A client now reopens
+a connection on its next use if a frame has been unanswered for 2 s, and the node was down or lost a primary meanwhile. The longest wait after a silent
+machine's return fell from 6.0 to 1.6 s, together with a faster accept loop. The first version relied on the map alone, and left waits of 6 s on 24 nodes.
+
+## Growth saturates the new nodes, and then the old ones
+
+Six nodes joined 24 under load, with replicas of 30 MB. The first run overlapped a rebuild and had more clients, so the rows compare only roughly.
+
+| Version | Failovers of new nodes | Degraded partitions in later samples | p99 of most seconds |
+| --- | --- | --- | --- |
+| Only senders are throttled, and a new node gets primaries at once | 3 | Up to 110 | 200 to 1,100 ms |
+| A receiver waits four sync latencies per MiB, and gets no primary for balance while it receives | 0 | Up to 23 | 200 to 500 ms |
+
+The two changes were measured together. The receivers still used 3.5 of 4 cores, so the pacing is weak. Ingesting sorted files instead of rows was not built.
+
+The wrong guess was that this covered the problem. With replicas of 120 MB on 150 nodes, every node that failed over in the rebuild and the growth was an old one, and most of those in the
+rebuild were in zones that received nothing. So senders stall, for 500 ms or more. The rehearsal's replicas took half a second to send, which hid it.
+Allocation stalls at 64 MiB/s are the suspect, as in the [preload](#preload), but no pause was recorded. A lower default was not adopted without a measurement.
+
+## The second run on 150 nodes
+
+The first run was at 8495394 with f1c7f8b and f91f794, and the second at ba4d385, on other machines. Many changes lie between them.
+
+| | First | Second |
+| --- | --- | --- |
+| Packets/s of the busiest server, and the mean | 70,000, 31,000 | 38,000, 31,000 |
+| Calm: put p99, p99.9 | 190, 2,327 ms | 124, 389 ms |
+| Calm: feed lag p99, p99.9 | 244, 2,146 ms | 358, 7,569 ms |
+| Calm: evictions | 248 | 58 |
+| Calm: leases lost, with the warm-up | 742, at the hottest server | 406, all at one generator machine |
+| An ordinary machine dies: longest wait | 0.8 and 1.0 s | 2.3 s |
+| A hot partition's machine is destroyed | No recovery under load, in a run before that one | 2.1 s, no lease lost |
+| A zone is cut off: leases lost, failed requests | 643, 2,900 | 731, 6,700 |
+| Power loss: every partition serves | 53 s, with 160 clients | 28 s, with 12,000 |
+
+The hottest machine is no longer special in a calm cluster. The zone cut is no better, although on 24 nodes the same fault, with the hottest primary in that zone, lost
+no lease. Three machines were congested: the hottest server at 64,000 packets/s, another at 60,000 and a generator at 82,000. The hypervisor took 0.56 to 0.75 cores
+from each, against a mean of 0.12 for servers and 0.26 for generators. Their extra packets were not classified; retransmissions were 5,000 to 13,000 per second.
+
+Why a dead machine's stall doubled is not known. A reader was catching up at 500 MB/s meanwhile, relays add up to 500 ms, and clients now ration their watches.
+The congested generator of the calm run also ran a round-trip probe of 200 requests/s. That machine generated no load in the fault run.
+
+A new manager leader starts without weights. For about 10 s it gave the hot nodes ordinary primaries again, and then took them back.
+
 ## Runs that measured nothing
 
 - One generator process per machine exceeded its limit of 20,000 open files, which looked like stalls of 8 s and lost
@@ -103,3 +150,4 @@ With 15 nodes every partition served within 18 s.
 - A closed loop of uniform keys without readers gave 323,000 operations/s on 15 nodes and 680,000 on 50. The run on 147
   nodes had stalls of 10 s at about 800,000 and was ended early; it used the 500 GB store, so it does not compare.
 - With a ramp-up of 20 s on cold JVMs, 50 nodes lost 19 leases. Later runs took 75 s or more.
+- Uniform keys with 60 readers on 16 nodes saturated the four generator machines at 75,000 operations/s.
