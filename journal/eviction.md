@@ -45,7 +45,7 @@ The rules above need evidence about two nodes, so they miss a secondary that is 
 
 The earlier objection was that such a rule lets a slow link throttle a busy primary. So the grace is a budget: 1.25 s, which builds up at a
 tenth of the time. A link that stays 500 ms behind is evicted within seconds. 76a6dda empties the budget at a start or an eviction, as a precaution:
-the stalls after a node's return that prompted it turned out to be [starved fenced writes](overload.md#wrong-guesses-and-open-points).
+the stalls of seconds after a node's return that prompted it were probably [starved fenced writes](overload.md#wrong-guesses-and-open-points), as they were in later runs.
 
 The cost: above 31 MB/s, a secondary that answers but cannot sync stalls writes for up to 1.5 s instead of 250 ms. From outside, it cannot be told
 from a healthy sync that waits behind a flush.
@@ -53,6 +53,7 @@ from a healthy sync that waits behind a flush.
 A third cause was the rule for persistently slow syncs. The event loop measures a sync, so an overloaded node reported 200 ms for a healthy
 disk and was evicted from 42 partitions. A node whose loop explains the latency now reports none.
 
-The three changes were measured together; [the results](../docs/performance.md#overload) have the runs.
+The three changes were measured together. In alternating runs of `value-1MiB`, 91207e9 had 123, 90 and 120 evictions, and 7dcac36 had none.
+The longest call took 594 to 766 ms before, and 473 to 823 ms after.
 
 Open: that rule compares a node with its peers' median, so a long compaction during a bulk load can still trigger it.

@@ -1,6 +1,6 @@
 # Failover stalls
 
-[The results](../docs/performance.md#failover-stalls) have the method. Figures here are single runs of `bench/stress` on ten cores of a
+[The results](../docs/performance.md#failover-stalls) have the method. Unless stated, figures here are single runs of `bench/stress` on ten cores of a
 machine that ran other benchmarks on its other cores. Runs of one version differ by 50 to 140 ms, so smaller differences mean nothing.
 
 ## Where the time goes
@@ -53,6 +53,8 @@ At this load, turning speculation off (`--node-java-option=-XX:PerMethodTrapLimi
 about 100 ms. It was not adopted, because it costs throughput all the time. In three side-by-side pairs on a disturbed host, `mixed` fell by 5 to 9%,
 `lock` by 1 to 17%, and `put` changed by -7 to +3%.
 
+The published runs gave the generator 18 cores and include later work on the data path. The earlier version was not run in that setting.
+
 A trace of one silent failure at 60,000 operations/s, before these changes, in ms after the fault:
 
 | Marked down | Map at the nodes | Clients resend | Primaries serve | Oldest get answered | Oldest put answered |
@@ -79,3 +81,5 @@ The measurements of these were lost, so their separate gains are unknown. Before
 With 4,096 partitions on three nodes, one failure changes 2,700 configurations and then moves 1,400 primaries. In a trace at 42,000 operations/s, each
 batch of 1,400 took 15 to 50 ms on a manager and 40 to 70 ms on a node, in code that was not compiled yet. The primaries served at 620 to 655 ms, and
 the longest call took 799 ms. Clients learned the new primaries one partition at a time until after 900 ms. No single step dominates, and nothing was changed.
+At 52,500 operations/s, single runs at b6d5756 and 6adeb83 gave 483 and 751 ms for a killed node, 1,222 and 390 ms for its return, and 1,242 and 867 ms for a silent one.
+Whether the first pair is a regression or noise is not known.

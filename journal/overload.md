@@ -71,6 +71,15 @@ One run each of 232,000 puts/s for 12 s, on cold nodes with one core:
 
 So pacing alone was not enough, and its own gain is not established. The other three were measured together; each has a test that fails without it.
 
+Three alternating runs each of `overload-2000`, which include all other changes between the two commits:
+
+| Commit | Goodput, puts/s | Of the peak | Leases lost | Renewal p99 |
+| --- | --- | --- | --- | --- |
+| 91207e9 | 35,400, 47,900, 52,900 | 58, 74, 80% | 109, 30, 19 | 5.3 s or more |
+| 7dcac36 | 93,000, 80,100, 87,200 | 143, 118, 138% | 0 | 1.5, 3.3, 1.4 s |
+
+With only these four changes (fd32b8d), one run had 51,800 puts/s, 89% of the peak and no lost lease. The rest of the goodput came from later commits, or is noise.
+
 Holding calls back was chosen over refusing them locally. It adds no refusal, so R10 is untouched, and it also works where the queue is in the
 network and the node refuses nothing. One fast response ends it, and 16 held calls are sent at once, so a blocked partition or a
 pipelining client is hardly affected. A renewal or release sends the held calls ahead of itself.
@@ -84,8 +93,8 @@ Not built: a node that stops reading sockets, because a renewal arrives on the s
 - **Allocation stalls were not reproduced.** On many machines a bulk load [stalled ZGC for 0.5 s](scale.md#preload). Here it caused no
   stall on two cores, and one of 48 ms in three runs on one core. But the heap was up to 89% full with the collector running continuously, so the margin is
   small. Refusing bulk writes when the heap is nearly full was not built, because nothing here could have tested it.
-- **Renewals still wait behind the commit backlog,** for up to about 3 s on a node with one core, of which the collector and the compiler take up to half.
-  A lease with a period below about 5 s would be lost there.
+- **Renewals still wait behind the commit backlog,** for up to 4 s on a node with one core, of which the collector and the compiler take up to half.
+  A lease with a period below about 6 s would be lost there.
 - **Fenced writes to hot keys starve.** A fenced write outside its lock's partition retries until the key is unchanged for a round trip, and
   the client's later writes of that key wait behind it. Whenever latency is raised, a few `factory` calls therefore take seconds, up to their
   timeout. The longest put then equals the longest remote fenced put. A cure needs a condition that only fenced writes break, and so a new row format.
