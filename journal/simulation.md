@@ -30,6 +30,8 @@ Faults that all heal before liveness is checked could not show the second bug: 1
 - The lasting fault struck the manager leader 0.1 to 0.5 s after `init`, before the third manager had joined.
   That is two of three managers down. A run now starts once all are current; `init` itself returns earlier.
 - A graceful restart aimed at a manager stopped a second node during the lasting fault.
+- Seed 1183472 damaged the same block on all three replicas, so `CURSOR_EXPIRED` was right. The reader polled 1.6 s later. By then one replica had
+  restarted and listed the damaged block again, and `FeedMatchesLog` took that for retained history. It now counts a dropped range only once it is stored again.
 
 The runs also found two bugs in the history checkers: a false early expiry after an unobserved put with a
 TTL, and an exception when no feed change had named a lock's slot.

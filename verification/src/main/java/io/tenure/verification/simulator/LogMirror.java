@@ -17,6 +17,7 @@ public final class LogMirror {
   private long commitIndex;
   private long durableIndex;
   private long lastIndex;
+  private long droppedIndex;
 
   LogMirror() {}
 
@@ -30,6 +31,18 @@ public final class LogMirror {
 
   public long getCommitIndex() {
     return commitIndex;
+  }
+
+  /**
+   * Returns the highest index that the store has reported as not retained, since it last stored
+   * older records. A drop is not durable at once, so the store may list them again after a restart.
+   */
+  public long getDroppedIndex() {
+    return droppedIndex;
+  }
+
+  void setDroppedIndex(long index) {
+    droppedIndex = index;
   }
 
   public @Nullable LogRecord findRecord(long index) {

@@ -46,6 +46,7 @@ final class ObservedLogStore implements LogStore {
     long sequence = store.append(partition, record);
     LogMirror log = node.getLog(partition);
     log.addRecord(record);
+    log.setDroppedIndex(Math.min(log.getDroppedIndex(), record.getIndex() - 1));
     unsyncedRecords.add(new UnsyncedRecord(log, record, sequence));
     monitor.reportAppend(node, partition, record);
     return sequence;
@@ -61,6 +62,7 @@ final class ObservedLogStore implements LogStore {
   @Override
   public void reset(int partition, LogPosition base, Runnable onDurable) {
     node.getLog(partition).reset(base.index(), base.index(), base.index());
+    node.getLog(partition).setDroppedIndex(0);
     monitor.notifyObservers(observer -> observer.onLogReplaced(node, partition));
     store.reset(partition, base, onDurable);
   }
@@ -102,6 +104,8 @@ final class ObservedLogStore implements LogStore {
   public long getFirstIndex(int partition) {
     long firstIndex = store.getFirstIndex(partition);
     monitor.getCommittedLog(partition).recordFirstRetainedIndex(firstIndex);
+    LogMirror log = node.getLog(partition);
+    log.setDroppedIndex(Math.max(log.getDroppedIndex(), firstIndex - 1));
     return firstIndex;
   }
 
@@ -140,7 +144,15 @@ final class ObservedLogStore implements LogStore {
 
   @Override
   public void prependHistory(int partition, List<LogRecord> records, Consumer<Boolean> callback) {
-    store.prependHistory(partition, records, callback);
+    store.prependHistory(
+        partition,
+        records,
+        stored -> {
+          if (stored) {
+            node.getLog(partition).setDroppedIndex(0);
+          }
+          callback.accept(stored);
+        });
   }
 
   @Override

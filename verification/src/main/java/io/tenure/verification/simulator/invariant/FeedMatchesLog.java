@@ -119,10 +119,10 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
     return neededIndex > cluster.getCommittedLog(partition).getHighestDiscardedIndex()
         || cluster.getConfig(partition).inSync().stream()
             .filter(cluster::isRunning)
-            .anyMatch(
-                member ->
-                    cluster.getNode(member.nodeId()).getFirstRetainedIndex(partition)
-                        <= neededIndex);
+            .map(member -> cluster.getNode(member.nodeId()))
+            // A reader that does not poll sees the error long after the replicas' answers.
+            .filter(node -> node.getLog(partition).getDroppedIndex() < neededIndex)
+            .anyMatch(node -> node.getFirstRetainedIndex(partition) <= neededIndex);
   }
 
   private static Change.Kind toChangeKind(Effect effect) {
