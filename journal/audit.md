@@ -17,6 +17,18 @@ The workload aims at error paths: Java clients with call timeouts of 0.4, 3 and 
 and repeated on another node; holders that keep writing with an ended token; readers that switch between Java and HTTP, and stop
 inside a transaction.
 
+## Runs
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `ca41442` | 15 min on one machine, and 580 s on six | No promise violated, but `documented_errors` failed in both, on the two recorder defects below |
+| `ca41442` | 3 min and 150 s, with the recorder fixed | Held |
+| `e42ee6a`, `51b9939` | 5 and 6 min on four saturated cores, seeds 1781671430 and 995263677 | Held. A process took 20 to 40 s to start, so calls stalled for up to 60 s |
+| `6adeb83` | Seed 816284099 | Stopped unchecked after 7 min, because a fix followed |
+| `efa4656` | [The published runs](../docs/guarantees.md#audited-runs), each made once | Held |
+
+A role that may read one prefix got 30 of 30 values, 29 of them through a relay, and 30 refusals outside it.
+
 ## Findings from runs
 
 | Finding | Found by | Fix |
@@ -41,6 +53,7 @@ inside a transaction.
 | An undecodable record reached the journal, and an unknown enum value ended a manager | Frames are validated before they are stored |
 | Every probe and scrape stayed on the heap | Completed tasks are released |
 | A relay that was cut off from the primary refused after 2 s. A client with a shorter timeout never saw that, kept the route, and failed every get of the key for up to a minute | A relayed get goes to the primary after a quarter of its timeout |
+| Renewals waited behind the parked calls that resume after a failover, while expiry already ran | They pass those calls |
 
 [Library assumptions](library-assumptions.md) has the sources behind some of these.
 
@@ -52,6 +65,10 @@ Java API says so.
 **Expiry is late if the only replica that kept power returns after the partition serves again.** The two that rebooted cannot tell this
 from a power cut of all three. The late replica's bound holds only for deadlines from before the outage; adopting it would end newer
 leases early, and exclusion outranks prompt expiry.
+
+**A relayed get can wait for a quarter of its timeout.** On several machines, gets through a relay that was cut off took 2 s, and a few
+7.6 s. The likely cause of those, from the code only: a relay that still takes itself for the primary evaluates the get, and the client
+does not reroute a relayed call at a new epoch. Only hot keys are affected, and writes took under 0.6 s.
 
 **A fenced write in another partition can starve.** It repeats three calls until the key stays unchanged for their duration. On four
 saturated cores, with round trips of 0.1 to 0.2 s, such writes of the three hottest keys took 11 to 30 s and held back the same client's later
@@ -68,6 +85,9 @@ The auditor reviewed each change to an existing check since `91207e9`.
 | `083f975`: a read of another key is no witness of late expiry | Accepted. The old witness accused a correct history, so no sound check can keep all of its detections. The new one subtracts a whole period from a deadline that was discounted, which errs early. It applies only if the next holder never renews; `verification/audit` polls the lock itself every 50 ms, and is unchanged |
 | `083f975`: two histories in `HistoryChecksTest` | As strict. The faulty history of the restarted period is identical. The other test keeps its limit, and gains the index that proves lateness |
 | `719f4a3`: the writability test of `NettyNetworkTest` sends from the accepted side | As strict: the same assertions, also for a moved socket |
+| `4993674`: that test moves the socket after its output is queued | Stricter: it covers output that is left in the channel |
+| `76a6dda`: `ParkedCallsTest` no longer asks `isResuming` | As strict. It asserts the order of dispatch, and the refusal, that the flag controls |
+| `98dd1a0`: `FeedMatchesLog` ignores a replica for a range that it once dropped and has not stored again | Accepted. It only removes accusations, and a correct reader can have been refused by that replica. It would miss a wrong refusal of such a range after a restart or a rollback lists it again. A reader that gives up at the first `HISTORY_MISSING` failed 114 of 1,200 seeds under both versions |
 
 ## Token order after a restore
 
