@@ -48,3 +48,19 @@ three replicas, about what the writer and RocksDB alone take, so it needs rows o
 
 Below saturation the loop stays busy with smaller batches. In `factory` it uses 98% of a core at 126,000/s and at 175,000/s, so its
 utilization says nothing about headroom. With 16 readers, 39% of it was syscalls.
+
+## After the third round
+
+The tables above precede [the third round](throughput.md#third-round-locks-inserts-and-4096-partitions). Syscalls, packets and syncs were not counted again.
+
+| Operation | Bound | Limit | Measured |
+| --- | --- | --- | --- |
+| Put, 512 B (6adeb83) | Three loops at 7.8 to 10.9 µs, with 4,096 in flight | 275 to 385 k/s | 183 to 325 k/s |
+| | Six cores at 10 to 17 µs, with 16,384 in flight on an idle machine | 350 to 600 k/s | 287 to 462 k/s |
+| Lock cycle (6adeb83) | Three loops at 6.6 to 8.5 µs | 350 to 455 k/s | 304 to 392 k/s |
+| `mixed-readers` (6adeb83) | Six cores at 17 to 18 µs, of which 4.2 send the feed | 335 to 350 k/s | 274 to 299 k/s |
+| The same with TLS | Six cores at 19 to 23 µs, of which 7.3 to 8.4 send the feed | 255 to 310 k/s | 211 to 262 k/s |
+| Insert of a new key, 64 B (41cb073's changes) | Six cores at 25 to 32 µs: loops 9 to 10, ZGC 8 to 10, the writer 2.4 to 3.2 | 190 to 240 k/s | 169 to 211 k/s |
+
+Ten times Valkey's 184,000 lock cycles/s would leave 3.3 µs per cycle on all six cores. The journal and the archive alone take about 2 µs, and the
+loops' syscalls 0.5 to 1.8. A TLS cost of 15% would leave 3 µs per operation, while the feed's thread alone takes 3 to 4 µs more.
