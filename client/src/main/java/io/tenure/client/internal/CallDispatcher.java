@@ -36,6 +36,9 @@ final class CallDispatcher {
   /** The age of a stalled call at which the client also asks nodes outside its partition. */
   private static final long LONG_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A relay refuses after 2 s, unless it takes itself for the primary and holds the get. */
+  private static final long MAX_RELAY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
   private final EventLoop loop;
   private final RouteTable routes;
   private final NodeLinks links;
@@ -401,7 +404,9 @@ final class CallDispatcher {
     BitSet watchedPartitions = new BitSet(0);
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
       if (call.relayed && call.link != null) {
-        if (call.link.isSuspected() || nowNanos - call.dispatchNanos >= call.timeoutNanos / 4) {
+        if (call.link.isSuspected()
+            || nowNanos - call.dispatchNanos
+                >= Math.min(call.timeoutNanos / 4, MAX_RELAY_WAIT_NANOS)) {
           dispatchCall(call, nowNanos);
         }
         continue;
