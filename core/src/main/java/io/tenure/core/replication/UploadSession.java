@@ -18,8 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one {@link Download} under the node's rebuild rate. */
 final class UploadSession implements ConnectionHandler {
+  /**
+   * Keeps every buffer of a chunk, even after it doubles, below the 256 KiB from which ZGC uses
+   * pages of 32 MiB. A stream of larger buffers fills the old generation with such pages, and
+   * stalls the event loop. See journal/scale.md.
+   */
+  private static final int CHUNK_BYTES = 120 << 10;
+
+  /** Each chunk takes a round trip, and a blocked partition waits for all of them. */
+  private static final int URGENT_CHUNK_BYTES = 1 << 20;
+
   private static final int MAX_FRAGMENT_BYTES = 2 << 20;
-  private static final int HISTORY_CHUNK_BYTES = 1 << 20;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /**
@@ -77,6 +86,10 @@ final class UploadSession implements ConnectionHandler {
     close();
   }
 
+  private static int getChunkBytes(TransferRequest request) {
+    return request.urgent() ? URGENT_CHUNK_BYTES : CHUNK_BYTES;
+  }
+
   private long getThrottleDelayNanos(TransferRequest request) {
     return request.urgent()
         ? 0
@@ -122,7 +135,7 @@ final class UploadSession implements ConnectionHandler {
     if (unsentRows.getRemaining() > 0) {
       sendRows(unsentRows);
     } else {
-      snapshot.readChunk(chunk -> sendRows(new ByteReader(chunk)));
+      snapshot.readChunk(getChunkBytes(request), chunk -> sendRows(new ByteReader(chunk)));
     }
   }
 
@@ -144,7 +157,7 @@ final class UploadSession implements ConnectionHandler {
         .readBackward(
             request.partition(),
             request.toIndex(),
-            HISTORY_CHUNK_BYTES,
+            getChunkBytes(request),
             records ->
                 sendChunk(
                     new TransferChunk(position, new byte[0], records, /* continued= */ false)));

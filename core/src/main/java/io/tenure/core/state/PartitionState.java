@@ -73,10 +73,10 @@ public interface PartitionState {
   /** Reads a captured state, one chunk at a time. */
   interface SnapshotSource {
     /**
-     * Reads the next chunk, of about 1 MiB at most unless one row is larger. An empty chunk is the
-     * end.
+     * Reads the next chunk, of about {@code maxBytes} at most unless one row is larger. An empty
+     * chunk is the end.
      */
-    void readChunk(Consumer<byte[]> callback);
+    void readChunk(int maxBytes, Consumer<byte[]> callback);
 
     /** Releases the capture. Allowed while a read is pending. */
     void close();

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * section, key suffix and value.
  */
 final class SnapshotReader implements PartitionState.SnapshotSource {
-  private static final int CHUNK_BYTES = 1 << 20;
-
   private final Worker scanner;
   private final Keyspace keyspace;
   private final Consumer<DataDamagedException> onDamage;
@@ -47,7 +45,7 @@ final class SnapshotReader implements PartitionState.SnapshotSource {
   }
 
   @Override
-  public void readChunk(Consumer<byte[]> callback) {
+  public void readChunk(int maxBytes, Consumer<byte[]> callback) {
     Invariants.checkInvariant(
         !closed, "partition %d: read of a closed snapshot", keyspace.partition());
     runWithView(
@@ -55,7 +53,7 @@ final class SnapshotReader implements PartitionState.SnapshotSource {
             scanner.<Runnable>submit(
                 () -> {
                   try {
-                    byte[] chunk = encodeChunk(openedView);
+                    byte[] chunk = encodeChunk(openedView, maxBytes);
                     return () -> callback.accept(chunk);
                   } catch (DataDamagedException damage) {
                     return () -> {
@@ -84,7 +82,7 @@ final class SnapshotReader implements PartitionState.SnapshotSource {
     }
   }
 
-  private byte[] encodeChunk(StateStore.View source) throws IOException {
+  private byte[] encodeChunk(StateStore.View source, int maxBytes) throws IOException {
     ByteWriter chunk = new ByteWriter();
     chunk.writeRaw(unsentHeader, 0, unsentHeader.length);
     unsentHeader = new byte[0];
@@ -94,7 +92,7 @@ final class SnapshotReader implements PartitionState.SnapshotSource {
         fromKey,
         nextKey,
         (key, value) -> {
-          if (chunk.getSize() > 0 && chunk.getSize() + key.length + value.length > CHUNK_BYTES) {
+          if (chunk.getSize() > 0 && chunk.getSize() + key.length + value.length > maxBytes) {
             nextKey = key;
             return false;
           }

@@ -156,7 +156,7 @@ final class StateFixture {
   PartitionState.SnapshotSink stageSnapshot(PartitionState.SnapshotSource source) {
     PartitionState.SnapshotSink sink = state.beginInstall();
     while (true) {
-      byte[] chunk = awaitValue(source::readChunk);
+      byte[] chunk = awaitValue(callback -> source.readChunk(1 << 20, callback));
       if (chunk.length == 0) {
         source.close();
         return sink;
