@@ -116,7 +116,39 @@ The two changes were measured together. The receivers still used 3.5 of 4 cores,
 
 The wrong guess was that this covered the problem. With replicas of 120 MB on 150 nodes, every node that failed over in the rebuild and the growth was an old one, and most of those in the
 rebuild were in zones that received nothing. So senders stall, for 500 ms or more. The rehearsal's replicas took half a second to send, which hid it.
-Allocation stalls at 64 MiB/s are the suspect, as in the [preload](#preload), but no pause was recorded. A lower default was not adopted without a measurement.
+Allocation stalls at 64 MiB/s are the suspect, as in the [preload](#preload), but no pause was recorded. The next section confirms it.
+
+## Large chunks stall the collector
+
+In the logs of 150 nodes, the first senders fell silent about a second after the rebuild began. Mostly one node of a machine did, while that machine had an
+idle core and few retransmissions. That pointed at the process, and not at the disk or the network.
+
+Three separate clusters of 18 nodes then ran `factory` at scale 0.12 side by side, with GC logs, heaps of 1.5 GiB, full row caches and replicas of 120 MB. Four nodes were added
+and drained in turn. An episode is a node that its peers report as lagging. With the old code, 26 of 31 episodes coincided with an allocation stall of that node's event loop of 100 ms or more.
+
+Young collections ran back to back, and many ended with about 32 MiB more in use than before. The heap filled until an old collection ended, after 1 to 3 s.
+ZGC puts objects above 256 KiB on pages of 32 MiB, and a chunk passes through several such buffers. The inference is that each collection promoted one nearly empty page; pages were not traced.
+
+| Variant | Cluster | Event | Stalls of loops | Longest, ms | Evictions | Failovers |
+| --- | --- | --- | --- | --- | --- | --- |
+| Chunks of 1 MiB | A | Drain, while the load started | 12 | 443 | 33 | 1 |
+| `SoftMaxHeapSize` at 75% | B | The same | 145 | 1,265 | 129 | 4 |
+| That, and `rebuild_bytes_per_second: 24MiB` | C | The same | 74 | 706 | 98 | 4 |
+| Chunks of 1 MiB | A | Growth, drain | 17, 40 | 939 | 65, 138 | 1, 4 |
+| Chunks of 120 KiB | B | Growth, part of a drain | 0, 0 | | 23, 0 | 0, 0 |
+| `MaxTenuringThreshold=4` | C | Growth, drain | 54, 42 | 685 | 94, 80 | 4, 3 |
+| Chunks of 120 KiB (c1d7e72) | A | Growth | 0 | | 13 | 0 |
+| Chunks of 1 MiB | B | Growth | 34 | 808 | 168 | 4 |
+| Chunks of 120 KiB (c1d7e72) | C | Growth | 0 | | 14 | 0 |
+
+The wrong guess was that ZGC started too late for a burst, and needed headroom. A soft limit only caused more young collections, and a lower rate did not cure that.
+Small chunks cut the young collections of a growth from 500-800 to about 200. A first growth measured nothing, because the load had ended.
+
+No request failed in any variant, so the failed requests of 150 nodes were not reproduced, and that size was not run again. What remains:
+
+- A growth took 131 s or more instead of 68 to 88 s, because each chunk takes a round trip. Several chunks in flight would recover that, and were not built. A rebuild was not timed.
+- A blocked partition's snapshot keeps chunks of 1 MiB, so its repair is as fast as before and can still stall a node. So can values above 256 KiB, presumably.
+- Near the end of each growth, with either chunk size, a new node lagged without an allocation stall. Calls waited up to 2 s. The cause is not known.
 
 ## The second run on 150 nodes
 
