@@ -68,7 +68,7 @@ leases early, and exclusion outranks prompt expiry.
 
 **A relayed get can wait for a quarter of its timeout.** On several machines, gets through a relay that was cut off took 2 s, and a few
 7.6 s. The likely cause of those, from the code only: a relay that still takes itself for the primary evaluates the get, and the client
-does not reroute a relayed call at a new epoch. Only hot keys are affected, and writes took under 0.6 s. The client now waits 2.5 s at most.
+does not reroute a relayed call at a new epoch. Only hot keys are affected, and writes took under 0.6 s. The client now waits 2.5 s at most, whatever the cause; a scenario of that cause did not reproduce the wait.
 
 **A fenced write in another partition can starve.** It repeats three calls until the key stays unchanged for their duration. On four
 saturated cores, with round trips of 0.1 to 0.2 s, such writes of the three hottest keys took 11 to 30 s and held back the same client's later

@@ -1,5 +1,6 @@
 package io.tenure.client.internal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.UnavailableException;
+import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Result;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
@@ -117,6 +119,24 @@ class RoutingTest {
         clients.stream().map(client -> client.putAsync(unplaced.getKey(1), "a")).toList();
     unplaced.simulation.runFor(ofMillis(2_500));
     assertThat(puts).allMatch(put -> put.getNow(0L) == 7);
+  }
+
+  @Test
+  void bypassesARelayThatAnswersOnlyProbes() {
+    cluster.script =
+        attempt -> {
+          attempt.connection().send(new RelayHint(key.getBytes(UTF_8), /* nodeId= */ 4));
+          return new Result.NotFound(1);
+        };
+    TenureClient client =
+        cluster.await(
+            cluster.connectAsync(ScriptedCluster.createOptions().callTimeout(ofSeconds(30))));
+    cluster.await(client.getAsync(key));
+    long startNanos = simulation.getNanos();
+    cluster.await(client.getAsync(key));
+
+    assertThat(cluster.nodes.get(4).unansweredRelayedGetCount).isEqualTo(1);
+    assertThat(cluster.getTimeSince(startNanos)).isLessThan(ofSeconds(3));
   }
 
   @Test

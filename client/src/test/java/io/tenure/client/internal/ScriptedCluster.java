@@ -67,6 +67,7 @@ final class ScriptedCluster {
     final List<Connection> connections = new ArrayList<>();
     SimulatedProcess process;
     int probeCount;
+    int unansweredRelayedGetCount;
     boolean cutOffFromManagers;
 
     Node(int id) {
@@ -270,6 +271,8 @@ final class ScriptedCluster {
         node.probeCount++;
         connection.send(
             new ClockProbe(ClockProbe.decode(body).clientNanos(), node.machine.getNanos()));
+      } else if (type == FrameTypes.RELAYED_GET) {
+        node.unansweredRelayedGetCount++;
       } else if (type == FrameTypes.ROUTE_WATCH) {
         node.routeWatches.add(Map.entry(connection, RouteWatch.decode(body)));
         node.answerMapRequests();
