@@ -72,6 +72,9 @@ That comparison warmed each case up for 2 s, which measured Tenure's compiler. R
 | Lock cycles, k/s | 222, 224, 243 | 204, 184, 177 | 1.22 |
 | One client's put, p50 in ms | 0.68, 0.66, 0.65 | 1.33, 1.33, 1.39 | 0.50 |
 
+The first comparison (f91f794, 2 s of warm-up) had 145 to 205 k puts/s, 422 to 718 k mixed operations/s, 197 to 207 k with readers and 104 to 110 k lock
+cycles/s. Its ratios to Valkey were 1.07 for puts, 1.23 for the mix and 0.50 for lock cycles.
+
 ## The command
 
 - Each trial has its own generator process, so that no client library's threads or JIT profile carry over.
