@@ -12,23 +12,23 @@
 
   <modules>
     <module>runtime</module>
-    <module>simulation</module>
-    <module>testing</module>
     <module>protocol</module>
     <module>transport</module>
-    <module>core</module>
     <module>storage</module>
-    <module>server</module>
+    <module>core</module>
     <module>client</module>
-    <module>http</module>
-    <module>embedded</module>
-    <module>shedlock</module>
-    <module>ycsb</module>
-    <module>history</module>
-    <module>bench</module>
-    <module>bench-peers</module>
+    <module>gateway</module>
+    <module>server</module>
     <module>cli</module>
-    <module>examples</module>
+    <module>integrations/embedded</module>
+    <module>integrations/shedlock</module>
+    <module>integrations/ycsb</module>
+    <module>integrations/examples</module>
+    <module>tools/history</module>
+    <module>tools/bench</module>
+    <module>tools/peers</module>
+    <module>verification/simulation</module>
+    <module>verification/testing</module>
     <module>verification</module>
   </modules>
 

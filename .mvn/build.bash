@@ -7,7 +7,7 @@ source "$root/.mvn/find-jdk.bash"
 # BUILD_DIRECTORY, so that no two builds share class files.
 build_module() (
   cd "$root"
-  rm -rf ./*/"$2"/lib
+  rm -rf {.,integrations,tools}/*/"$2"/lib
   JAVA_HOME=$jdk MAVEN_OPTS="${MAVEN_OPTS:-} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow" \
     mvn --batch-mode --quiet --threads 1C --projects "$1" --also-make package \
     -Dquick -Dmaven.test.skip "-Dtenure.build.directory=$2" >&2

@@ -181,7 +181,8 @@ class HttpFailoverTest {
   }
 
   private Process startWorker(Path logFile) throws IOException {
-    Path script = HttpCluster.PROJECT_DIRECTORY.resolve("examples/python-worker/worker.py");
+    Path script =
+        HttpCluster.PROJECT_DIRECTORY.resolve("integrations/examples/python-worker/worker.py");
     workers.add(
         new ProcessBuilder(
                 "python3",

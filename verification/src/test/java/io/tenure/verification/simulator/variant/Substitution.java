@@ -8,12 +8,18 @@ import java.util.stream.Collectors;
 /**
  * Replaces one fragment of a product class's source.
  *
- * @param className the name below {@code io.tenure}, whose first segment is the module
+ * @param className the name below {@code io.tenure}, whose first segment selects the module
  * @param original must occur exactly once, ignoring white space
  */
 record Substitution(String className, String original, String replacement) {
   Path getSourceFile() {
-    String module = className.substring(0, className.indexOf('.'));
+    String rootPackage = className.substring(0, className.indexOf('.'));
+    String module =
+        switch (rootPackage) {
+          case "http" -> "gateway";
+          case "shedlock" -> "integrations/shedlock";
+          default -> rootPackage;
+        };
     return Path.of("..", module, "src/main/java/io/tenure", className.replace('.', '/') + ".java");
   }
 
@@ -29,7 +35,7 @@ record Substitution(String className, String original, String replacement) {
     long matchCount = matcher.results().count();
     if (matchCount != 1) {
       throw new IllegalStateException(
-          "'%s' occurs %d times in %s; expected 1, so update VariantCatalog"
+          "'%s' occurs %d times in %s; expected 1, so update the variant"
               .formatted(original, matchCount, className));
     }
     return matcher.replaceFirst(Matcher.quoteReplacement(replacement));

@@ -8,6 +8,7 @@
     <groupId>io.tenure</groupId>
     <artifactId>tenure-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>tenure-history</artifactId>

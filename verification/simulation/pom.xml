@@ -8,10 +8,11 @@
     <groupId>io.tenure</groupId>
     <artifactId>tenure-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>tenure-shedlock</artifactId>
-  <description>ShedLock provider.</description>
+  <artifactId>tenure-simulation</artifactId>
+  <description>Seeded, deterministic implementation of the runtime ports.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -20,23 +21,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tenure</groupId>
-      <artifactId>tenure-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>net.javacrumbs.shedlock</groupId>
-      <artifactId>shedlock-core</artifactId>
-      <version>7.12.0</version>
-    </dependency>
-    <dependency>
-      <groupId>net.javacrumbs.shedlock</groupId>
-      <artifactId>shedlock-test-support</artifactId>
-      <version>6.6.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tenure</groupId>
-      <artifactId>tenure-embedded</artifactId>
-      <scope>test</scope>
+      <artifactId>tenure-runtime</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,52 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects in the joining of learners (R3, R6). */
+final class JoinVariants {
+  private static final String REPLICA = "core.replication.Replica";
+  private static final String MEMBERSHIP = "core.replication.Membership";
+  private static final String POLICY = "core.replication.MembershipPolicy";
+
+  private JoinVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "Learner joins without the epoch-start record",
+                "JoinRulesTest.proposesLearnerOnlyAfterItSyncsEpochStartRecord")
+            .replaceSource(
+                POLICY, "|| learner.getSyncedIndex() < primary.getEpochStartIndex()", ""),
+        new BrokenVariant(
+                "Restarted member rejoins on its old acknowledgements",
+                "JoinRulesTest.creditsNoAcknowledgementToLaterIncarnation")
+            .replaceSource(
+                POLICY,
+                "prepareJoin(stream, blocked)",
+                "(membership.getConfig().findInSync(stream.getMember().nodeId()) != null ||"
+                    + " prepareJoin(stream, blocked))"),
+        new BrokenVariant(
+                "Learner receives only committed records",
+                "JoinRulesTest.replacesFailedMemberByLearnerWhileCommitsAreStalled")
+            .replaceSource(
+                "core.replication.FollowerStream",
+                "&& link.isWritable()",
+                "&& link.isWritable() && (primary.getMembership().isInSync(this) ||"
+                    + " sentPosition.index() < log.getCommitIndex())"),
+        new BrokenVariant(
+                "Replica obeys a stale delete order",
+                "JoinRulesTest.ignoresDeleteOrderOlderThanEpochOfAppend")
+            .replaceSource(REPLICA, "orderEpoch < highestEpoch ||", ""),
+        new BrokenVariant(
+                "Learner progress survives an epoch change",
+                "JoinRulesTest.discardsLearnerProgressFromEarlierEpoch")
+            .replaceSource(MEMBERSHIP, "stream.restart();", "")
+            .replaceSource(
+                POLICY, "|| acknowledgement.epoch() != membership.getConfig().epoch()", ""),
+        new BrokenVariant(
+                "Snapshot discards a longer log",
+                "JoinRulesTest.keepsAcknowledgedRecordsWhenOlderSnapshotArrives")
+            .replaceSource(
+                "core.replication.ReplicaRebuild", "log.containsPosition(position)", "false"));
+  }
+}

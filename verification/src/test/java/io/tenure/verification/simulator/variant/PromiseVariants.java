@@ -1,0 +1,84 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects that each break one promise directly. */
+final class PromiseVariants {
+  private static final String PRIMARY = "core.replication.Primary";
+  private static final String SECONDARY = "core.replication.Secondary";
+  private static final String REPLICA = "core.replication.Replica";
+
+  private PromiseVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "Secondary acknowledges before its sync",
+                "EvictionTest.evictsSecondaryThatAnswersHeartbeatsButCannotSync")
+            .replaceSource(
+                SECONDARY, "Math.min(matchedIndex, log.getSyncedIndex())", "matchedIndex")
+            .replaceSource(SECONDARY, "&& endIndex <= lastIndexBefore", ""),
+        new BrokenVariant(
+                "Primary commits before its own sync",
+                "EvictionTest.evictsNobodyAndExpiresNoLeaseWhenPrimaryCannotSync")
+            .replaceSource(
+                PRIMARY, "Math.min(log.getSyncedIndex(),", "Math.min(log.getLastIndex(),"),
+        new BrokenVariant(
+                "Feed delivers uncommitted records",
+                "FeedResumptionTest.resumes60ReadersAfterDivergentTailsAndOnRebuiltReplica")
+            .replaceSource(REPLICA, "private final Replicas.Listener", "final Replicas.Listener")
+            .replaceSource(
+                PRIMARY,
+                "log.appendRecord(record);",
+                "log.appendRecord(record); if (serving)"
+                    + " replica.listener.onCommitted(log.getPartition(), record);")
+            .replaceSource(
+                REPLICA,
+                "listener.onCommitted(",
+                "if (primary == null || !primary.isServing()) listener.onCommitted("),
+        new BrokenVariant(
+                "New primary skips the read lease wait",
+                "FencingRulesTest.startsEpochOnlyAfterReadLeaseOfOldPrimary")
+            .replaceSource(REPLICA, "config.handedOver() ? 0 : grantedLeaseEndNanos", "0"),
+        new BrokenVariant(
+                "Primary reads without a lease",
+                "FailoverTest.givesNoStaleAnswerWhenDeposedPrimaryResumes")
+            .replaceSource("core.replication.ReplyQueue", "return leased;", "return true;"),
+        new BrokenVariant(
+                "Relay answers later gets with an earlier response",
+                "GetRelayTest.answersNoGetWithResponseThatWasReadBeforeIt")
+            .replaceSource(
+                "core.node.GetRelay",
+                "answerCalls(group, group.forwardedCount,",
+                "answerCalls(group, group.calls.size(),"),
+        new BrokenVariant(
+                "Retries are not deduplicated",
+                "LockContentionTest.returnsOriginalGrantWhenReplyIsLostWithPrimary")
+            .replaceSource(
+                "core.state.WriteAdmission", "if (committedResult != null)", "if (false)"),
+        new BrokenVariant(
+                "Failover restarts lease periods",
+                "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")
+            .replaceSource(
+                PRIMARY,
+                "log.getTimeBoundMicros(startNanos)",
+                "log.getLastIndex() > log.getTailBaseIndex() ?"
+                    + " log.getRecord(log.getLastIndex()).getTimeMicros() :"
+                    + " log.getState().getAppliedTimeMicros()")
+            .replaceSource(PRIMARY, "acknowledgement.timeMicros()", "0"),
+        new BrokenVariant(
+                "Failover advances the partition clock",
+                "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")
+            .replaceSource(
+                PRIMARY,
+                "log.getTimeBoundMicros(startNanos)",
+                "log.getTimeBoundMicros(startNanos) + 50_000"),
+        new BrokenVariant(
+                "Client deadline ignores clock drift",
+                "LockContentionTest.notifiesIsolatedHolderBeforeContenderIsGranted")
+            .replaceSource(
+                "client.internal.LeaseRenewer",
+                "Limits.discountDrift(periodNanos)",
+                "periodNanos"));
+  }
+}
