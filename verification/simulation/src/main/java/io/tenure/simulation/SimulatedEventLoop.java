@@ -83,6 +83,15 @@ final class SimulatedEventLoop implements EventLoop {
     syncNanos += durationNanos;
   }
 
+  /** Recomputes the true due time of every pending timer, after the clock's rate has changed. */
+  void rescheduleTimers() {
+    for (Timer timer : simulation.findPendingActions(Timer.class)) {
+      if (timer.belongsTo(this)) {
+        timer.reschedule();
+      }
+    }
+  }
+
   private void scheduleIteration() {
     if (!active) {
       active = true;
@@ -131,7 +140,7 @@ final class SimulatedEventLoop implements EventLoop {
     }
   }
 
-  private final class Timer implements ScheduledTask {
+  private final class Timer implements ScheduledTask, Runnable {
     private final long deadlineNanos;
     private final Runnable task;
     private ScheduledTask event;
@@ -144,10 +153,20 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private ScheduledTask scheduleExpiry() {
-      return simulation.scheduleAt(process.getMachine().toTrueNanos(deadlineNanos), this::expire);
+      return simulation.scheduleAt(process.getMachine().toTrueNanos(deadlineNanos), this);
     }
 
-    private void expire() {
+    boolean belongsTo(SimulatedEventLoop eventLoop) {
+      return eventLoop.equals(SimulatedEventLoop.this);
+    }
+
+    void reschedule() {
+      event.cancel();
+      event = scheduleExpiry();
+    }
+
+    @Override
+    public void run() {
       if (!process.isAlive()) {
         return;
       }

@@ -8,6 +8,8 @@ import java.util.UUID;
 
 /** A host with a boot clock, one disk and any number of processes. */
 public final class SimulatedMachine {
+  private static final long NEVER_NANOS = Long.MAX_VALUE / 2;
+
   private final Simulation simulation;
   private final String host;
   private final int index;
@@ -15,6 +17,7 @@ public final class SimulatedMachine {
   private final SimulatedDisk disk;
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private boolean powered;
+  private boolean frozen;
   private UUID bootId;
   private double clockDrift;
   private long baseClockNanos;
@@ -43,6 +46,7 @@ public final class SimulatedMachine {
    */
   public void losePower() {
     powered = false;
+    changeClock(clockDrift, /* frozen= */ false);
     List.copyOf(processes).forEach(SimulatedProcess::kill);
     disk.losePower();
   }
@@ -80,15 +84,46 @@ public final class SimulatedMachine {
 
   /** Returns the boot clock, which starts at a random value from 1 to 100 s. */
   public long getNanos() {
-    long elapsedNanos = simulation.getNanos() - baseTrueNanos;
+    long elapsedNanos = frozen ? 0 : simulation.getNanos() - baseTrueNanos;
     return baseClockNanos + elapsedNanos + (long) (elapsedNanos * clockDrift);
   }
 
   /** Makes the boot clock advance at {@code 1 + clockDrift} times the true rate from now on. */
   public void setClockDrift(double clockDrift) {
+    changeClock(clockDrift, frozen);
+  }
+
+  public double getClockDrift() {
+    return clockDrift;
+  }
+
+  /**
+   * Acts like a hypervisor's pause: the processes, the kernel's network stack and the clock stop,
+   * so nothing on the machine can measure the freeze. A power loss ends it.
+   */
+  public void freeze() {
+    changeClock(clockDrift, powered);
+  }
+
+  /** Ends a freeze. The clock continues from the value at which it stopped. */
+  public void unfreeze() {
+    if (frozen) {
+      changeClock(clockDrift, /* frozen= */ false);
+      processes.forEach(SimulatedProcess::scheduleResumeActions);
+      simulation.getNetwork().retransmitStalledSegments();
+    }
+  }
+
+  public boolean isFrozen() {
+    return frozen;
+  }
+
+  private void changeClock(double clockDrift, boolean frozen) {
     baseClockNanos = getNanos();
     baseTrueNanos = simulation.getNanos();
     this.clockDrift = clockDrift;
+    this.frozen = frozen;
+    processes.forEach(process -> process.getSimulatedLoop().rescheduleTimers());
   }
 
   public SimulatedDisk getDisk() {
@@ -102,9 +137,12 @@ public final class SimulatedMachine {
 
   /**
    * Returns the true time at which the boot clock, at its current drift, reaches {@code
-   * clockNanos}.
+   * clockNanos}. A frozen clock never reaches a later value.
    */
   public long toTrueNanos(long clockNanos) {
+    if (frozen && clockNanos > getNanos()) {
+      return NEVER_NANOS;
+    }
     return simulation.getNanos() + (long) Math.ceil((clockNanos - getNanos()) / (1 + clockDrift));
   }
 

@@ -162,6 +162,7 @@ public final class SimulatedNetwork {
 
   boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
     return target.isPowered()
+        && !target.isFrozen()
         && (blockedLinks.isEmpty() || !blockedLinks.contains(getLinkKey(source, target)));
   }
 

@@ -56,8 +56,9 @@ public final class SimulatedProcess implements Worker.Factory {
     return alive;
   }
 
+  /** Returns whether the process is paused or its machine is frozen. */
   public boolean isPaused() {
-    return paused;
+    return paused || machine.isFrozen();
   }
 
   /**
@@ -81,6 +82,10 @@ public final class SimulatedProcess implements Worker.Factory {
   /** Acts like SIGCONT. Buffered I/O is handled before overdue timers. */
   public void resume() {
     paused = false;
+    scheduleResumeActions();
+  }
+
+  void scheduleResumeActions() {
     resumeActions.forEach(action -> scheduleAt(simulation.getNanos(), action));
     resumeActions.clear();
   }
@@ -92,7 +97,7 @@ public final class SimulatedProcess implements Worker.Factory {
     simulation.scheduleAt(
         dueNanos,
         () -> {
-          if (alive && paused) {
+          if (alive && isPaused()) {
             resumeActions.add(action);
           } else if (alive) {
             action.run();

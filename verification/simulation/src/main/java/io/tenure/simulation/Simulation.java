@@ -166,6 +166,15 @@ public final class Simulation {
     return event;
   }
 
+  /** Returns the scheduled actions of {@code type}, in the order in which they will run. */
+  <T> List<T> findPendingActions(Class<T> type) {
+    return events.stream()
+        .filter(event -> type.isInstance(event.action))
+        .sorted()
+        .map(event -> type.cast(event.action))
+        .toList();
+  }
+
   /** Runs {@code code} on behalf of {@code process}, which an uncaught exception ends. */
   void runInProcess(SimulatedProcess process, @Nullable SimulatedWorker worker, Callable<?> code) {
     Throwable failure = null;

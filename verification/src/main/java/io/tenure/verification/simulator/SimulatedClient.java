@@ -4,6 +4,7 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.Clients;
 import io.tenure.history.HistoryClock;
+import io.tenure.runtime.Invariants;
 import io.tenure.simulation.SimulatedProcess;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * see {@link SimulatedCluster#awaitResult}.
  */
 public final class SimulatedClient extends SimulatedHost implements HistoryClock {
+  /** The most by which an NTP daemon slews a client's clock (R21). */
+  public static final double MAX_CLOCK_SLEW = 0.1;
+
   private final CompletableFuture<TenureClient> connection;
 
   SimulatedClient(SimulatedCluster cluster, String name, ClientOptions options) {
@@ -27,6 +31,14 @@ public final class SimulatedClient extends SimulatedHost implements HistoryClock
   /** Returns the client, which must have connected. */
   public TenureClient getApi() {
     return connection.resultNow();
+  }
+
+  /** Makes the clock advance at {@code 1 + slew} times the true rate until the next call. */
+  public void setClockSlew(double slew) {
+    Invariants.checkInvariant(
+        Math.abs(slew) <= MAX_CLOCK_SLEW, "slew %s exceeds %s", slew, MAX_CLOCK_SLEW);
+    cluster.addTraceLine("the clock of %s is slewed by %s", this, slew);
+    getMachine().setClockDrift(slew);
   }
 
   /** Returns the true time. */

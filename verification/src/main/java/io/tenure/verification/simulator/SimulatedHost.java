@@ -64,6 +64,17 @@ public abstract class SimulatedHost {
     getProcess().resume();
   }
 
+  /** Stops the machine and its clock, as a hypervisor's pause does, until {@link #unfreeze}. */
+  public final void freeze() {
+    cluster.addTraceLine("%s is frozen", this);
+    machine.freeze();
+  }
+
+  public final void unfreeze() {
+    cluster.addTraceLine("%s is unfrozen", this);
+    machine.unfreeze();
+  }
+
   final SimulatedProcess startProcess() {
     Invariants.checkInvariant(!isAlive(), "%s is already running", this);
     cluster.addTraceLine("%s starts", this);
