@@ -3,7 +3,7 @@ package io.tenure.server.process;
 import io.tenure.core.NodeContext;
 import io.tenure.core.manager.link.NetworkManagerLink;
 import io.tenure.core.node.Node;
-import io.tenure.core.state.StateMachines;
+import io.tenure.core.state.machine.StateMachines;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.LogStore;
 import io.tenure.runtime.StateStore;

@@ -55,7 +55,7 @@ final class PromiseVariants {
                 "Retries are not deduplicated",
                 "LockContentionTest.returnsOriginalGrantWhenReplyIsLostWithPrimary")
             .replaceSource(
-                "core.state.WriteAdmission", "if (committedResult != null)", "if (false)"),
+                "core.state.serving.WriteAdmission", "if (committedResult != null)", "if (false)"),
         new BrokenVariant(
                 "Failover restarts lease periods",
                 "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")

@@ -1,0 +1,201 @@
+package io.tenure.core.state.committed;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.state.format.StoreBatch;
+import io.tenure.core.state.rows.RowCache;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.StateStore;
+import io.tenure.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Writes applied changes to the store, in order, on one worker. Changes stay in memory as long as
+ * the budget allows, so that repeated writes to a key and short lock holds coalesce.
+ */
+public final class StoreWriter {
+  private static final int TARGET_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BACKGROUND_BATCHES = 2;
+
+  /** A partition's changes form one batch, so this bounds the size of a batch. */
+  private static final int MAX_PARTITION_DIRTY_BYTES = 8 << 20;
+
+  /** A checkpoint writes about 32 MB/s. At full speed it would delay requests. */
+  private static final int CHECKPOINT_NANOS_PER_BYTE = 30;
+
+  private record Checkpoint(long lastDirtySequence, Runnable onDurable) {}
+
+  private final EventLoop loop;
+  private final StateStore store;
+  private final RowCache cache;
+  private final Worker writer;
+  private final Worker flusher;
+  private final long targetDirtyBytes;
+  private final long backlogBytes;
+
+  /**
+   * The states with unwritten changes, oldest first, with the sequence at which each became dirty.
+   */
+  private final LinkedHashMap<CommittedState, Long> dirtyStates = new LinkedHashMap<>();
+
+  private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private List<Runnable> flushCallbacks = new ArrayList<>();
+  private long lastDirtySequence;
+  private long dirtyBytes;
+  private long submittedBytes;
+  private int submittedBatchCount;
+  private boolean flushing;
+  private boolean flushUrgent;
+  private boolean checkpointPaused;
+
+  StoreWriter(NodeContext context, StateStore store, RowCache cache) {
+    this.loop = context.loop();
+    this.store = store;
+    this.cache = cache;
+    this.writer = context.workers().createWorker("state-writer");
+    this.flusher = context.workers().createWorker("state-flusher");
+    this.targetDirtyBytes = context.settings().rowCacheBytes / 2;
+    this.backlogBytes = Math.max(context.settings().rowCacheBytes, 4L * TARGET_BATCH_BYTES);
+  }
+
+  /** Notes a change to {@code state} that added {@code addedBytes} to its dirty rows. */
+  void markDirty(CommittedState state, long addedBytes) {
+    if (!state.dirty) {
+      state.dirty = true;
+      dirtyStates.put(state, ++lastDirtySequence);
+    }
+    dirtyBytes += addedBytes;
+    if (state.rows.getDirtyBytes() > MAX_PARTITION_DIRTY_BYTES) {
+      writeState(state);
+    } else if (dirtyBytes > targetDirtyBytes) {
+      writeOldestStates();
+    }
+    cache.evictEntries();
+  }
+
+  public boolean isBacklogged() {
+    return dirtyBytes + submittedBytes > backlogBytes;
+  }
+
+  /** Submits the unwritten changes of {@code state} now. */
+  public void writeState(CommittedState state) {
+    if (state.dirty) {
+      StoreBatch batch = new StoreBatch();
+      drainState(state, batch);
+      submitBatch(batch);
+    }
+  }
+
+  /** Drops the unwritten changes of a state that is being replaced. */
+  void discardState(CommittedState state) {
+    if (state.dirty) {
+      StoreBatch batch = new StoreBatch();
+      drainState(state, batch);
+      batch.runCallbacks();
+    }
+  }
+
+  /** Opens a view in which {@code state} is exactly at its current applied position. */
+  public void openView(CommittedState state, Consumer<StateStore.View> callback) {
+    writeState(state);
+    writer.submit(store::openView, callback);
+  }
+
+  /** Submits {@code change} as a batch of its own. */
+  public void submitChange(Consumer<StateStore.Batch> change, Runnable onWritten) {
+    StoreBatch batch = new StoreBatch();
+    batch.addChange(change);
+    batch.addCallback(onWritten);
+    submitBatch(batch);
+  }
+
+  /** Writes and flushes every change applied so far. */
+  public void startCheckpoint(Runnable onDurable) {
+    checkpoints.add(new Checkpoint(lastDirtySequence, onDurable));
+    writeOldestStates();
+  }
+
+  /** Flushes the batches submitted so far. */
+  public void flushStore(Runnable onDurable) {
+    flushCallbacks.add(onDurable);
+    flushUrgent = true;
+    startFlush();
+  }
+
+  private void startFlush() {
+    if (flushing || flushCallbacks.isEmpty()) {
+      return;
+    }
+    flushing = true;
+    boolean urgent = flushUrgent;
+    flushUrgent = false;
+    List<Runnable> callbacks = flushCallbacks;
+    flushCallbacks = new ArrayList<>();
+    Runnable onFlushed =
+        () -> {
+          callbacks.forEach(Runnable::run);
+          flushing = false;
+          startFlush();
+        };
+    // The empty task orders the flush after the submitted batches, without blocking later ones.
+    writer.run(() -> {}, () -> flusher.run(urgent ? store::flush : store::flushPaced, onFlushed));
+  }
+
+  private void writeOldestStates() {
+    while (submittedBatchCount < MAX_BACKGROUND_BATCHES
+        && (dirtyBytes > targetDirtyBytes || (isCheckpointWaiting() && !checkpointPaused))) {
+      StoreBatch batch = new StoreBatch();
+      while (!dirtyStates.isEmpty() && batch.getByteCount() < TARGET_BATCH_BYTES) {
+        drainState(dirtyStates.firstEntry().getKey(), batch);
+      }
+      submitBatch(batch);
+      pauseCheckpoint(batch.getByteCount() * CHECKPOINT_NANOS_PER_BYTE);
+    }
+    while (!checkpoints.isEmpty() && !isCheckpointWaiting()) {
+      flushCallbacks.add(checkpoints.remove().onDurable());
+    }
+    startFlush();
+  }
+
+  private void pauseCheckpoint(long delayNanos) {
+    if (isCheckpointWaiting() && !checkpointPaused) {
+      checkpointPaused = true;
+      loop.schedule(
+          delayNanos,
+          () -> {
+            checkpointPaused = false;
+            writeOldestStates();
+          });
+    }
+  }
+
+  private boolean isCheckpointWaiting() {
+    return !checkpoints.isEmpty()
+        && !dirtyStates.isEmpty()
+        && dirtyStates.firstEntry().getValue() <= checkpoints.element().lastDirtySequence();
+  }
+
+  private void drainState(CommittedState state, StoreBatch batch) {
+    state.dirty = false;
+    dirtyStates.remove(state);
+    dirtyBytes -= state.rows.getDirtyBytes();
+    state.drainChanges(batch);
+  }
+
+  private void submitBatch(StoreBatch batch) {
+    submittedBatchCount++;
+    submittedBytes += batch.getByteCount();
+    writer.run(
+        () -> store.writeBatch(batch::applyChanges),
+        () -> {
+          submittedBatchCount--;
+          submittedBytes -= batch.getByteCount();
+          batch.runCallbacks();
+          cache.evictEntries();
+          writeOldestStates();
+        });
+  }
+}

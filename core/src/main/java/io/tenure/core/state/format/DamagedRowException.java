@@ -1,0 +1,18 @@
+package io.tenure.core.state.format;
+
+import io.tenure.core.store.DataDamagedException;
+import java.util.HexFormat;
+
+/** One row fails its checksum. The rows around it are readable. */
+public final class DamagedRowException extends DataDamagedException {
+  private static final long serialVersionUID = 1;
+
+  public final byte[] storeKey;
+
+  DamagedRowException(byte[] storeKey) {
+    super(
+        "the state row with key %s fails its checksum"
+            .formatted(HexFormat.of().formatHex(storeKey)));
+    this.storeKey = storeKey;
+  }
+}

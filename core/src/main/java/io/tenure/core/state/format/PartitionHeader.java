@@ -1,0 +1,52 @@
+package io.tenure.core.state.format;
+
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+
+/** The scalar part of a partition's committed state. */
+public final class PartitionHeader {
+  public long appliedPrimaryEpoch;
+  public long appliedIndex;
+  public long appliedTimeMicros;
+
+  /**
+   * The index of the last record that removed a key, which bounds the last change of every absent
+   * key.
+   */
+  public long lastRemovalIndex;
+
+  /** The index of the last forced recovery. Reads below it may have seen history that is lost. */
+  public long rebaseIndex;
+
+  public long lockHoldoffEndMicros;
+
+  /** No key has a TTL deadline below this. */
+  public long sweptMicros;
+
+  /** No key has a TTL deadline at or above this. */
+  public long deadlineLimitMicros;
+
+  public byte[] toByteArray() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(appliedPrimaryEpoch);
+    writer.writeVarLong(appliedIndex);
+    writer.writeVarLong(appliedTimeMicros);
+    writer.writeVarLong(lastRemovalIndex);
+    writer.writeVarLong(rebaseIndex);
+    writer.writeVarLong(lockHoldoffEndMicros);
+    writer.writeVarLong(sweptMicros);
+    writer.writeVarLong(deadlineLimitMicros);
+    return writer.toByteArray();
+  }
+
+  public void readFields(ByteReader reader) {
+    appliedPrimaryEpoch = reader.readVarLong();
+    appliedIndex = reader.readVarLong();
+    appliedTimeMicros = reader.readVarLong();
+    lastRemovalIndex = reader.readVarLong();
+    rebaseIndex = reader.readVarLong();
+    lockHoldoffEndMicros = reader.readVarLong();
+    sweptMicros = reader.readVarLong();
+    deadlineLimitMicros = reader.readVarLong();
+  }
+}

@@ -1,0 +1,56 @@
+package io.tenure.core.state.leases;
+
+import io.tenure.core.state.format.Keyspace;
+import io.tenure.core.state.format.StoreBatch;
+import io.tenure.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows of a {@link LeaseTable} that differ from the store. */
+final class ChangedRows {
+  private List<MetadataRow> rows = new ArrayList<>();
+
+  void addRow(MetadataRow row) {
+    if (row.changedRowIndex < 0) {
+      row.changedRowIndex = rows.size();
+      rows.add(row);
+    }
+  }
+
+  /** A row that ends before it is stored never reaches the store. */
+  void markRemoved(MetadataRow row) {
+    row.removed = true;
+    if (row.stored) {
+      addRow(row);
+      return;
+    }
+    MetadataRow last = rows.removeLast();
+    if (row.changedRowIndex < rows.size()) {
+      last.changedRowIndex = row.changedRowIndex;
+      rows.set(row.changedRowIndex, last);
+    }
+  }
+
+  void drainRows(Keyspace keyspace, StoreBatch batch) {
+    // A removed row and its successor may have the same store key.
+    rows.stream()
+        .filter(row -> row.removed)
+        .forEach(row -> batch.deleteRow(row.createStoreKey(keyspace)));
+    for (MetadataRow row : rows) {
+      if (!row.removed) {
+        ByteWriter value = new ByteWriter();
+        row.toEffect().encode(value);
+        batch.putRow(row.createStoreKey(keyspace), value.toByteArray());
+      }
+    }
+    markAllStored();
+  }
+
+  void markAllStored() {
+    for (MetadataRow row : rows) {
+      row.stored = true;
+      row.changedRowIndex = -1;
+    }
+    rows = new ArrayList<>();
+  }
+}

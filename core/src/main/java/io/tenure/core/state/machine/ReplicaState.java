@@ -1,0 +1,165 @@
+package io.tenure.core.state.machine;
+
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.PartitionState;
+import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.state.committed.CommittedState;
+import io.tenure.core.state.committed.StateResources;
+import io.tenure.core.state.format.Keyspace;
+import io.tenure.core.state.leases.LeaseTable;
+import io.tenure.core.state.serving.PrimaryState;
+import io.tenure.core.store.DataDamagedException;
+import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.runtime.Invariants;
+import io.tenure.runtime.StateStore;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's committed state and, while it serves, its {@link PrimaryState}. */
+final class ReplicaState implements PartitionState {
+  private final StateResources resources;
+  private Consumer<DataDamagedException> onDamage =
+      damage -> {
+        throw new UncheckedIOException(damage);
+      };
+  private final int partition;
+  private CommittedState committed;
+  private @Nullable PrimaryState primary;
+  private @Nullable SnapshotInstaller installer;
+  private byte lastKeyspaceNumber;
+
+  ReplicaState(StateResources resources, CommittedState committed) {
+    this.resources = resources;
+    this.partition = committed.keyspace.partition();
+    this.committed = committed;
+    this.lastKeyspaceNumber = committed.keyspace.number();
+    resources.replicaCount++;
+  }
+
+  /** Returns the committed leases if this replica is the serving primary. */
+  @Nullable LeaseTable findServedLeases() {
+    return primary == null ? null : committed.leases;
+  }
+
+  @Override
+  public LogPosition getAppliedPosition() {
+    return new LogPosition(committed.header.appliedPrimaryEpoch, committed.header.appliedIndex);
+  }
+
+  @Override
+  public long getAppliedTimeMicros() {
+    return committed.header.appliedTimeMicros;
+  }
+
+  @Override
+  public void applyRecord(LogRecord record) {
+    long firstDeadlineMicros = committed.applyRecord(record);
+    if (primary != null) {
+      primary.onRecordApplied(record.getIndex(), firstDeadlineMicros);
+    }
+  }
+
+  @Override
+  public void prefetchRows(LogRecord[] records) {
+    resources.prefetcher.prefetchRows(committed.rows, records);
+  }
+
+  @Override
+  public void startServing(PrimaryLog log) {
+    checkNotServing();
+    primary = new PrimaryState(resources, committed, log);
+  }
+
+  @Override
+  public void handleCall(ClientCall call) {
+    Objects.requireNonNull(primary, "call to a replica that is not serving").handleCall(call);
+  }
+
+  @Override
+  public List<ClientCall> stopServing() {
+    PrimaryState stopped = primary;
+    primary = null;
+    return stopped == null ? List.of() : stopped.stopServing();
+  }
+
+  @Override
+  public void setDamageListener(Consumer<DataDamagedException> listener) {
+    onDamage = listener;
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    return new SnapshotReader(resources, committed, onDamage);
+  }
+
+  @Override
+  public SnapshotSink beginInstall() {
+    abortInstall();
+    installer = new SnapshotInstaller(resources.writer, this, createEmptyState());
+    return installer;
+  }
+
+  @Override
+  public void computeDigest(LongConsumer callback) {
+    StateDigest.computeDigest(resources, committed, callback, onDamage);
+  }
+
+  @Override
+  public void rebase(
+      LogPosition position, long timeMicros, long lockHoldoffEndMicros, Runnable onDurable) {
+    checkNotServing();
+    DamagedRows.deleteDamagedRows(
+        resources.writer,
+        committed,
+        position.index(),
+        () -> {
+          committed.rebaseState(position, timeMicros, lockHoldoffEndMicros);
+          resources.writer.writeState(committed);
+          resources.writer.flushStore(onDurable);
+        });
+  }
+
+  @Override
+  public void clear(Runnable onDurable) {
+    byte[] headerKey = committed.keyspace.getHeaderKey();
+    replaceState(createEmptyState(), batch -> batch.delete(headerKey), onDurable);
+  }
+
+  /**
+   * Switches to {@code replacement}. One batch makes {@code headerChange} and deletes the previous
+   * keyspace.
+   */
+  void replaceState(
+      CommittedState replacement, Consumer<StateStore.Batch> headerChange, Runnable onDurable) {
+    checkNotServing();
+    abortInstall();
+    Keyspace previous = committed.keyspace;
+    committed.discardState();
+    committed = replacement;
+    resources.writer.submitChange(headerChange.andThen(previous::deleteRows), () -> {});
+    resources.writer.flushStore(onDurable);
+  }
+
+  private void abortInstall() {
+    if (installer != null) {
+      installer.abort();
+      installer = null;
+    }
+  }
+
+  private CommittedState createEmptyState() {
+    do {
+      lastKeyspaceNumber++;
+    } while (lastKeyspaceNumber == committed.keyspace.number());
+    return new CommittedState(resources, new Keyspace(partition, lastKeyspaceNumber));
+  }
+
+  private void checkNotServing() {
+    Invariants.checkInvariant(primary == null, "partition %d is still serving", partition);
+  }
+}

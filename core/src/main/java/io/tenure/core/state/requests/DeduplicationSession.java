@@ -1,0 +1,157 @@
+package io.tenure.core.state.requests;
+
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one client's committed writes to one partition, from its first incomplete
+ * sequence.
+ */
+public final class DeduplicationSession {
+  /** The heap size of a session, its map slot and its array header. */
+  private static final int OVERHEAD_BYTES = 104;
+
+  final long clientId;
+  public long firstIncompleteSequence;
+  long lastTimeMicros;
+
+  /** Whether this session changed since it was last added to a store batch. */
+  boolean dirty;
+
+  /**
+   * Pairs of sequence and log index. Those from {@code start} to {@code end} are in use, in order
+   * of sequence.
+   */
+  private long[] pairs = new long[2];
+
+  /** The result of each pair, where it is not the default one. Allocated on first use. */
+  private @Nullable Result @Nullable [] results;
+
+  private int start;
+  private int end;
+
+  DeduplicationSession(long clientId) {
+    this.clientId = clientId;
+  }
+
+  /** Returns {@code result}, or for null the default result of the record at {@code index}. */
+  static Result resolveResult(@Nullable Result result, long index) {
+    return result != null ? result : new Result.Written(index, 0);
+  }
+
+  public @Nullable Result findResult(long sequence) {
+    int slot = findSlot(sequence);
+    return slot < end && pairs[2 * slot] == sequence
+        ? resolveResult(getExplicitResult(slot), pairs[2 * slot + 1])
+        : null;
+  }
+
+  void trimResults(long newFirstIncompleteSequence) {
+    firstIncompleteSequence = Math.max(firstIncompleteSequence, newFirstIncompleteSequence);
+    start = findSlot(firstIncompleteSequence);
+  }
+
+  void addResult(long sequence, long index, @Nullable Result result) {
+    reserveSlot();
+    int slot = findSlot(sequence);
+    System.arraycopy(pairs, 2 * slot, pairs, 2 * slot + 2, 2 * (end - slot));
+    pairs[2 * slot] = sequence;
+    pairs[2 * slot + 1] = index;
+    if (results == null && result != null) {
+      results = new Result[pairs.length / 2];
+    }
+    if (results != null) {
+      System.arraycopy(results, slot, results, slot + 1, end - slot);
+      results[slot] = result;
+    }
+    end++;
+  }
+
+  long estimateBytes() {
+    long bytes = OVERHEAD_BYTES + 8L * pairs.length + (results == null ? 0 : 36L * results.length);
+    // Only the session of an idempotency key, which has one result, can hold a refusal.
+    return results != null && results[0] instanceof Result.Conflict conflict
+        ? bytes + 512 + 2L * conflict.message().length()
+        : bytes;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeLong(clientId);
+    writer.writeVarLong(firstIncompleteSequence);
+    writer.writeVarLong(lastTimeMicros);
+    writer.writeVarInt(end - start);
+    for (int slot = start; slot < end; slot++) {
+      writer.writeVarLong(pairs[2 * slot]);
+      writer.writeVarLong(pairs[2 * slot + 1]);
+      Result result = getExplicitResult(slot);
+      writer.writeBoolean(result != null);
+      if (result != null) {
+        result.encode(writer);
+      }
+    }
+  }
+
+  static DeduplicationSession decode(ByteReader reader) {
+    DeduplicationSession session = new DeduplicationSession(reader.readLong());
+    session.firstIncompleteSequence = reader.readVarLong();
+    session.lastTimeMicros = reader.readVarLong();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      session.addResult(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean() ? Result.decode(reader) : null);
+    }
+    return session;
+  }
+
+  private @Nullable Result getExplicitResult(int slot) {
+    return results == null ? null : results[slot];
+  }
+
+  /** Returns the first slot whose sequence is at least {@code sequence}, or {@code end}. */
+  private int findSlot(long sequence) {
+    // Most lookups are for a new request, or for a first incomplete sequence that has not moved.
+    if (start == end || pairs[2 * end - 2] < sequence) {
+      return end;
+    }
+    if (pairs[2 * start] >= sequence) {
+      return start;
+    }
+    int low = start;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (pairs[2 * middle] < sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Frees the slot at {@code end}, and shrinks arrays that are mostly unused. */
+  private void reserveSlot() {
+    int count = end - start;
+    int capacity = pairs.length / 2;
+    boolean oversized = capacity > 16 * (count + 4);
+    if (end < capacity && !oversized) {
+      return;
+    }
+    if (oversized || 2 * count > capacity) {
+      int newEnd = start + Math.max(1, 2 * count);
+      pairs = Arrays.copyOfRange(pairs, 2 * start, 2 * newEnd);
+      results = results == null ? null : Arrays.copyOfRange(results, start, newEnd);
+    } else {
+      System.arraycopy(pairs, 2 * start, pairs, 0, 2 * count);
+      if (results != null) {
+        System.arraycopy(results, start, results, 0, count);
+      }
+    }
+    start = 0;
+    end = count;
+  }
+}

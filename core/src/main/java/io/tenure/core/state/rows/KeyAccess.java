@@ -1,0 +1,42 @@
+package io.tenure.core.state.rows;
+
+import io.tenure.core.state.format.Key;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The names that an operation uses.
+ *
+ * @param readKeys the keys whose rows must be loaded
+ * @param otherNames the other keys and the lock names, for which only the order of operations
+ *     matters
+ */
+public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
+  public static KeyAccess fromOperation(Operation operation) {
+    KeyAccess access = new KeyAccess(new ArrayList<>(2), new ArrayList<>(2));
+    access.addOperation(operation);
+    return access;
+  }
+
+  private void addOperation(Operation operation) {
+    switch (operation) {
+      case Operation.Get get -> readKeys.add(new Key(get.key()));
+      case Mutation.Delete delete -> readKeys.add(new Key(delete.key()));
+      case Mutation.Put put -> otherNames.add(new Key(put.key()));
+      case Mutation.Acquire acquire -> otherNames.add(new Key(acquire.name()));
+      case Mutation.Release release -> otherNames.add(new Key(release.name()));
+      case Operation.CancelWait cancel -> otherNames.add(new Key(cancel.name()));
+      case Operation.Transaction transaction -> {
+        for (Condition condition : transaction.conditions()) {
+          (condition instanceof Condition.LockHeld ? otherNames : readKeys)
+              .add(new Key(condition.key()));
+        }
+        transaction.mutations().forEach(this::addOperation);
+      }
+      default -> {}
+    }
+  }
+}

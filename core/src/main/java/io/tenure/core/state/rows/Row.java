@@ -1,0 +1,83 @@
+package io.tenure.core.state.rows;
+
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.EffectReader;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * An immutable state of a key. The value is a range of a log record or of a stored row.
+ *
+ * @param valueLength -1 if the key is absent
+ * @param changeIndex the index of the last change; for an absent key, an upper bound on it
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Row(
+    byte[] array,
+    int valueOffset,
+    int valueLength,
+    long changeIndex,
+    long leaseId,
+    long deadlineMicros) {
+  private static final byte[] EMPTY = {};
+
+  public static Row createAbsent(long changeIndex) {
+    return new Row(EMPTY, 0, -1, changeIndex, LeaseIds.NONE, 0);
+  }
+
+  public static boolean isKeyEffect(EffectKind kind) {
+    return kind == EffectKind.PUT || kind == EffectKind.DELETE || kind == EffectKind.KEY_EXPIRE;
+  }
+
+  /** Returns the row that the current effect of the record at {@code index} produces. */
+  public static Row fromEffect(EffectReader effect, long index) {
+    if (effect.getKind() != EffectKind.PUT) {
+      return createAbsent(index);
+    }
+    return new Row(
+        effect.getArray(),
+        effect.getValueOffset(),
+        effect.getValueLength(),
+        index,
+        effect.getLeaseId(),
+        effect.getDeadlineMicros());
+  }
+
+  public static Row decode(byte[] stored) {
+    ByteReader reader = new ByteReader(stored);
+    long version = reader.readVarLong();
+    long leaseId = reader.readVarLong();
+    long deadlineMicros = reader.readVarLong();
+    return new Row(
+        stored, reader.getOffset(), reader.getRemaining(), version, leaseId, deadlineMicros);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarLong(changeIndex);
+    writer.writeVarLong(leaseId);
+    writer.writeVarLong(deadlineMicros);
+    writer.writeRaw(array, valueOffset, valueLength);
+  }
+
+  public boolean isPresent() {
+    return valueLength >= 0;
+  }
+
+  public long getVersion() {
+    return isPresent() ? changeIndex : 0;
+  }
+
+  public boolean isTtlExpired(long timeMicros) {
+    return deadlineMicros != 0 && deadlineMicros <= timeMicros;
+  }
+
+  public long getRemainingTtlMillis(long timeMicros) {
+    return deadlineMicros == 0 ? 0 : Math.max(1, (deadlineMicros - timeMicros) / 1000);
+  }
+
+  public byte[] copyValue() {
+    return Arrays.copyOfRange(array, valueOffset, valueOffset + valueLength);
+  }
+}

@@ -1,0 +1,79 @@
+package io.tenure.core.state.rows;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.format.Keyspace;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.StateStore;
+import io.tenure.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads cache misses from the store, in batches across partitions. */
+public final class RowLoader {
+  private static final int READER_COUNT = 4;
+  private static final int MAX_BATCH_KEYS = 64;
+
+  private record Load(CacheEntry entry, Key key, Runnable onLoaded) {}
+
+  private final EventLoop loop;
+  private final StateStore store;
+  private final RowCache cache;
+  private final ArrayDeque<Worker> idleReaders = new ArrayDeque<>();
+  private final ArrayDeque<Load> queuedLoads = new ArrayDeque<>();
+
+  public RowLoader(NodeContext context, StateStore store, RowCache cache) {
+    this.loop = context.loop();
+    this.store = store;
+    this.cache = cache;
+    for (int i = 0; i < READER_COUNT; i++) {
+      idleReaders.add(context.workers().createWorker("state-reader-" + i));
+    }
+  }
+
+  /** Loads the committed row of an entry that is not loading yet. */
+  void loadEntry(CacheEntry entry, Key key, Runnable onLoaded) {
+    // The pin keeps a row that is applied meanwhile from being evicted and replaced by the older
+    // stored row.
+    entry.pinCount++;
+    entry.loading = true;
+    if (queuedLoads.isEmpty()) {
+      loop.defer(this::submitBatches);
+    }
+    queuedLoads.add(new Load(entry, key, onLoaded));
+  }
+
+  private void submitBatches() {
+    while (!queuedLoads.isEmpty() && !idleReaders.isEmpty()) {
+      List<Load> loads = new ArrayList<>();
+      while (loads.size() < MAX_BATCH_KEYS && !queuedLoads.isEmpty()) {
+        loads.add(queuedLoads.remove());
+      }
+      Worker reader = idleReaders.pop();
+      reader.submit(
+          () -> store.getValues(loads.stream().map(RowLoader::createStoreKey).toList()),
+          values -> {
+            idleReaders.push(reader);
+            submitBatches();
+            completeLoads(loads, values);
+          });
+    }
+  }
+
+  private static byte[] createStoreKey(Load load) {
+    return load.entry().table.keyspace.createKey(Keyspace.KEYS, load.key().bytes);
+  }
+
+  private void completeLoads(List<Load> loads, List<byte @Nullable []> values) {
+    for (int i = 0; i < loads.size(); i++) {
+      CacheEntry entry = loads.get(i).entry();
+      entry.loading = false;
+      entry.table.completeLoad(entry, values.get(i));
+      cache.unpinEntry(entry);
+      loads.get(i).onLoaded().run();
+    }
+    cache.evictEntries();
+  }
+}

@@ -1,0 +1,173 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.state.committed.CommittedState;
+import io.tenure.core.state.committed.StateResources;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.rows.CacheEntry;
+import io.tenure.core.state.rows.KeyAccess;
+import io.tenure.core.state.rows.LoadQueue;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Routes a serving primary's calls: validation, loading of rows, admission, expiry of what is due,
+ * evaluation, then a record or a reply.
+ */
+public final class PrimaryState {
+  private final PrimaryLog log;
+  private final int partition;
+  private final LoadQueue loads;
+  private final SpeculativeState state;
+  private final Responder responder;
+  private final WriteAdmission admission;
+  private final LeaseLifecycle lifecycle;
+  private final WriteEvaluator evaluator;
+  private final KeySweeper sweeper;
+  private final KeyReader keyReader;
+  private final LeaseReader leaseReader;
+  private final GrantPolls polls;
+  private final DeadlineTimer leaseTimer;
+
+  public PrimaryState(StateResources resources, CommittedState committed, PrimaryLog log) {
+    this.log = log;
+    partition = committed.keyspace.partition();
+    loads = committed.loads;
+    state = new SpeculativeState(committed, log, resources.cache.hashSeed);
+    responder = new Responder(resources, log);
+    admission = new WriteAdmission(resources, state, log, responder);
+    lifecycle = new LeaseLifecycle(state);
+    evaluator = new WriteEvaluator(state, lifecycle);
+    sweeper = new KeySweeper(state, log, resources.loop);
+    keyReader = new KeyReader(state, log, responder, this::expireDueState);
+    leaseReader = new LeaseReader(state, responder);
+    polls = new GrantPolls(state, responder, resources.loop);
+    leaseTimer = new DeadlineTimer(resources.loop, log, this::onLeaseTimer);
+    state.setLeaseListener(this::onLeaseEffect);
+    leaseTimer.scheduleBy(state.leases.getFirstDeadlineMicros());
+  }
+
+  public void handleCall(ClientCall call) {
+    Operation operation = call.getRequest().operation();
+    try {
+      validateOperation(operation);
+    } catch (IllegalArgumentException e) {
+      call.sendResult(
+          new Result.Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      return;
+    }
+    CacheEntry entry =
+        operation instanceof Operation.Get get ? loads.findReadyEntry(new Key(get.key())) : null;
+    if (entry != null) {
+      keyReader.readKey(call, entry);
+    } else if (loads.isEmpty()
+        && (operation instanceof Mutation.Put
+            || operation instanceof Mutation.Acquire
+            || operation instanceof Mutation.Release)) {
+      evaluateWrite(call, List.of());
+    } else {
+      KeyAccess access = KeyAccess.fromOperation(operation);
+      if (loads.isReady(access)) {
+        evaluateCall(call, access.readKeys());
+      } else {
+        loads.addTask(
+            access,
+            responder.createContinuation(call, () -> evaluateCall(call, access.readKeys())));
+      }
+    }
+  }
+
+  /**
+   * Reports an applied record with the earliest TTL deadline that it set, or {@code
+   * Long.MAX_VALUE}.
+   */
+  public void onRecordApplied(long index, long firstDeadlineMicros) {
+    if (firstDeadlineMicros != Long.MAX_VALUE) {
+      sweeper.addDeadline(firstDeadlineMicros);
+    }
+    state.completeRecord(index);
+  }
+
+  public List<ClientCall> stopServing() {
+    leaseTimer.cancelTimer();
+    sweeper.stopSweeping();
+    loads.discardTasks();
+    List<ClientCall> unansweredCalls = new ArrayList<>();
+    state.discardRecords(unansweredCalls);
+    responder.drainCalls(unansweredCalls);
+    polls.drainCalls(unansweredCalls);
+    return unansweredCalls;
+  }
+
+  private void validateOperation(Operation operation) {
+    int expectedPartition =
+        OperationValidator.validateOperation(operation, log.getPartitionCount());
+    if (expectedPartition != OperationValidator.ANY_PARTITION && expectedPartition != partition) {
+      throw new IllegalArgumentException(
+          "request names partition %d, but its operation belongs to partition %d"
+              .formatted(partition, expectedPartition));
+    }
+  }
+
+  private void evaluateCall(ClientCall call, List<Key> readKeys) {
+    Operation operation = call.getRequest().operation();
+    if (operation.isWrite()) {
+      evaluateWrite(call, readKeys);
+    } else if (operation instanceof Operation.Get) {
+      keyReader.readKey(call, state.committed.rows.getEntry(readKeys.getFirst()));
+    } else {
+      lifecycle.expireDueLeases();
+      switch (operation) {
+        case Operation.Scan scan -> keyReader.scanKeys(call, scan, state.getTimeMicros());
+        case Operation.AwaitGrant await -> polls.startPoll(call, await);
+        default -> leaseReader.answerRead(call);
+      }
+    }
+  }
+
+  private void evaluateWrite(ClientCall call, List<Key> readKeys) {
+    if (!admission.admitCall(call)) {
+      return;
+    }
+    expireDueState(readKeys);
+    Result result =
+        evaluator.evaluateWrite(call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
+    if (state.hasEffects() || (call.getRequest().hasIdempotencyKey() && isFinal(result))) {
+      state.appendCallRecord(call, result);
+    } else {
+      admission.sendResultWithoutRecord(call, result);
+    }
+  }
+
+  private static boolean isFinal(Result result) {
+    return !(result instanceof Result.Failure failure
+        && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.OVERLOADED));
+  }
+
+  private void expireDueState(List<Key> loadedKeys) {
+    lifecycle.expireDueLeases();
+    sweeper.expireDueKeys(loadedKeys);
+  }
+
+  private void onLeaseEffect(Effect effect) {
+    if (effect instanceof Effect.LockChange change) {
+      polls.onLockChanged(change);
+    } else if (effect instanceof Effect.LeaseChange change
+        && change.kind() == EffectKind.LEASE_GRANT) {
+      leaseTimer.scheduleBy(change.deadlineMicros());
+    }
+  }
+
+  private void onLeaseTimer() {
+    lifecycle.expireDueLeases();
+    leaseTimer.scheduleBy(state.leases.getFirstDeadlineMicros());
+  }
+}

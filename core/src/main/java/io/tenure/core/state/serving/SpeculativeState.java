@@ -1,0 +1,209 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.state.committed.CommittedState;
+import io.tenure.core.state.format.EntryMap;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.leases.LeaseTable;
+import io.tenure.core.state.rows.Row;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectReader;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's committed state plus its uncommitted records. Evaluation reads it, adds effects to it
+ * and appends them as a record.
+ */
+final class SpeculativeState {
+  /** An uncommitted record, with the call that it answers, if any. */
+  static final class PendingRecord extends EntryMap.Entry<PendingRecord> {
+    final LogRecord record;
+    final @Nullable ClientCall call;
+    final Result result;
+
+    PendingRecord(LogRecord record, @Nullable ClientCall call, Result result, int requestIdHash) {
+      super(requestIdHash);
+      this.record = record;
+      this.call = call;
+      this.result = result;
+    }
+
+    private boolean hasRequestId(Request request) {
+      Request own = Objects.requireNonNull(call).getRequest();
+      return own.clientId() == request.clientId() && own.getIdSequence() == request.getIdSequence();
+    }
+  }
+
+  /** Reflects every effect added so far, including those of the record being built. */
+  final LeaseTable leases;
+
+  final CommittedState committed;
+  private final PrimaryLog log;
+  private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>(0);
+  private final EntryMap<PendingRecord> pendingByRequestId;
+  private final List<Effect> effects = new ArrayList<>();
+  private Consumer<Effect> leaseListener = _ -> {};
+  private long timeMicros;
+  private long lastLeaseChangeIndex;
+
+  SpeculativeState(CommittedState committed, PrimaryLog log, long hashSeed) {
+    this.pendingByRequestId = new EntryMap<>(hashSeed);
+    this.committed = committed;
+    this.log = log;
+    this.leases = committed.leases.copyTable();
+  }
+
+  /**
+   * Sets the listener that gets each lease and lock effect after its record is appended. It must
+   * not add effects.
+   */
+  void setLeaseListener(Consumer<Effect> leaseListener) {
+    this.leaseListener = leaseListener;
+  }
+
+  /** Reads the partition clock. Evaluation and records use this reading until the next one. */
+  long readClock() {
+    timeMicros = log.getTimeMicros();
+    return timeMicros;
+  }
+
+  long getTimeMicros() {
+    return timeMicros;
+  }
+
+  long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  /** Returns the index of the record being built. */
+  long getNextIndex() {
+    return log.getLastIndex() + 1;
+  }
+
+  /** Returns an index at which leases and locks, apart from attached keys, were as they are now. */
+  long getLeaseIndex() {
+    return Math.max(lastLeaseChangeIndex, committed.header.appliedIndex);
+  }
+
+  /** Returns the row of a loaded key after all appended records. */
+  Row getLatestRow(Key key) {
+    return committed.rows.getEntry(key).getLatestRow();
+  }
+
+  @Nullable PendingRecord findPendingRecord(Request request) {
+    int hash = hashRequestId(request);
+    PendingRecord pending = pendingByRequestId.findFirst(hash);
+    while (pending != null && (pending.hash != hash || !pending.hasRequestId(request))) {
+      pending = pending.next;
+    }
+    return pending;
+  }
+
+  private int hashRequestId(Request request) {
+    return pendingByRequestId.computeHash(request.clientId(), request.getIdSequence());
+  }
+
+  void addEffect(Effect effect) {
+    effects.add(effect);
+    leases.applyEffect(effect, getNextIndex());
+  }
+
+  boolean hasEffects() {
+    return !effects.isEmpty();
+  }
+
+  /** Appends the added effects. {@code call} gets {@code result} when the record is applied. */
+  void appendCallRecord(ClientCall call, Result result) {
+    Request request = call.getRequest();
+    boolean isDefaultResult =
+        result instanceof Result.Written written
+            && written.index() != 0
+            && written.deletedCount() == 0;
+    LogRecord record =
+        appendRecord(
+            new RecordBody.Call(
+                request.clientId(),
+                request.getIdSequence(),
+                request.firstIncompleteSequence(),
+                isDefaultResult ? null : result));
+    PendingRecord pending = new PendingRecord(record, call, result, hashRequestId(request));
+    pendingRecords.add(pending);
+    pendingByRequestId.addEntry(pending);
+  }
+
+  /** Appends the added effects with the cause {@link RecordBody.Expiry}. */
+  void appendExpiryRecord(long sweptMicros) {
+    LogRecord record = appendRecord(new RecordBody.Expiry(sweptMicros));
+    pendingRecords.add(
+        new PendingRecord(record, null, new Result.Written(record.getIndex(), 0), 0));
+  }
+
+  /**
+   * Answers the call whose record has {@code index}. Replication appends records of its own, which
+   * have none.
+   */
+  void completeRecord(long index) {
+    PendingRecord pending = pendingRecords.peek();
+    if (pending != null && pending.record.getIndex() == index) {
+      pendingRecords.remove();
+      if (pending.call != null) {
+        pendingByRequestId.removeEntry(pending);
+        pending.call.sendResult(pending.result);
+      }
+    }
+  }
+
+  /**
+   * Removes the uncommitted rows from the cache, and adds the calls of uncommitted records to
+   * {@code unansweredCalls}.
+   */
+  void discardRecords(List<ClientCall> unansweredCalls) {
+    for (PendingRecord pending : pendingRecords) {
+      if (pending.call != null) {
+        unansweredCalls.add(pending.call);
+      }
+      for (EffectReader reader = RecordBody.openEffects(pending.record); reader.readNext(); ) {
+        if (Row.isKeyEffect(reader.getKind())) {
+          committed.rows.clearUncommittedRow(committed.rows.getEntry(new Key(reader.copyKey())));
+        }
+      }
+    }
+  }
+
+  private LogRecord appendRecord(RecordBody.Cause cause) {
+    ByteWriter writer = log.beginRecord(timeMicros);
+    cause.encode(writer);
+    int sizeBeforeEffects = writer.getSize();
+    for (Effect effect : effects) {
+      effect.encode(writer);
+    }
+    int effectBytes = writer.getSize() - sizeBeforeEffects;
+    LogRecord record = log.appendRecord();
+    EffectReader reader =
+        new EffectReader(
+            new ByteReader(record.getBytes(), record.getSize() - effectBytes, effectBytes));
+    for (int i = 0; reader.readNext(); i++) {
+      if (Row.isKeyEffect(reader.getKind())) {
+        committed.rows.setUncommittedRow(
+            new Key(effects.get(i).key()), Row.fromEffect(reader, record.getIndex()));
+      } else {
+        lastLeaseChangeIndex = record.getIndex();
+        leaseListener.accept(effects.get(i));
+      }
+    }
+    effects.clear();
+    return record;
+  }
+}

@@ -1,0 +1,183 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.leases.Claim;
+import io.tenure.core.state.leases.Lease;
+import io.tenure.core.state.leases.LockQueue;
+import io.tenure.core.state.rows.Row;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.LockStatus;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Result;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, without changing anything, whether a transaction can run. Each check returns a refusal
+ * or null.
+ */
+final class TransactionChecker {
+  private final SpeculativeState state;
+
+  TransactionChecker(SpeculativeState state) {
+    this.state = state;
+  }
+
+  @Nullable Result checkTransaction(
+      List<Condition> conditions, List<Mutation> mutations, String principal) {
+    Result refusal = null;
+    for (int i = 0; refusal == null && i < conditions.size(); i++) {
+      refusal = checkCondition(conditions.get(i), i);
+    }
+    for (int i = 0; refusal == null && i < mutations.size(); i++) {
+      refusal =
+          switch (mutations.get(i)) {
+            case Mutation.Put put -> checkLease(put.leaseId(), mutations, principal);
+            case Mutation.Delete _ -> null;
+            case Mutation.Release release -> checkRelease(release, principal);
+            case Mutation.Acquire acquire -> {
+              Result leaseRefusal = checkLease(acquire.leaseId(), mutations, principal);
+              yield leaseRefusal != null ? leaseRefusal : checkAcquire(acquire);
+            }
+          };
+    }
+    return refusal != null || mutations.size() < 2 ? refusal : checkReleasedKeyBytes(mutations);
+  }
+
+  /** Keeps the record, which lists the keys of every lease that it ends, within one frame. */
+  private @Nullable Result checkReleasedKeyBytes(List<Mutation> mutations) {
+    Set<Lease> leases = null;
+    for (int i = 0; i < mutations.size(); i++) {
+      if (mutations.get(i) instanceof Mutation.Release release) {
+        Lease lease =
+            Objects.requireNonNull(state.leases.findGrant(release.name(), release.token())).lease;
+        if (lease.endsWithLocks && !lease.getKeys().isEmpty()) {
+          leases = leases == null ? new LinkedHashSet<>() : leases;
+          leases.add(lease);
+        }
+      }
+    }
+    long byteCount =
+        leases == null
+            ? 0
+            : leases.stream()
+                .flatMap(lease -> lease.getKeys().stream())
+                .mapToLong(key -> key.bytes.length)
+                .sum();
+    return byteCount <= Limits.MAX_TRANSACTION_BYTES
+        ? null
+        : new Result.Failure(
+            ErrorCode.INVALID_ARGUMENT,
+            "the keys that end with the released locks have %d bytes; the limit is %d, so release the locks separately"
+                .formatted(byteCount, Limits.MAX_TRANSACTION_BYTES));
+  }
+
+  private @Nullable Result checkCondition(Condition condition, int conditionIndex) {
+    if (condition instanceof Condition.LockHeld(byte[] name, long token)) {
+      return state.leases.findGrant(name, token) != null
+          ? null
+          : Refusals.createStaleToken(state, name, token, conditionIndex);
+    }
+    Key key = new Key(condition.key());
+    Row row = state.getLatestRow(key);
+    String expectation =
+        switch (condition) {
+          case Condition.VersionEquals equals when row.getVersion() != equals.version() ->
+              "version " + equals.version();
+          case Condition.Absent _ when row.isPresent() -> "it to be absent";
+          case Condition.Present _ when !row.isPresent() -> "it to exist";
+          case Condition.UnchangedSince unchanged
+              when Math.max(row.changeIndex(), state.committed.header.rebaseIndex)
+                  > unchanged.readIndex() ->
+              "no change after index " + unchanged.readIndex();
+          default -> null;
+        };
+    if (expectation == null) {
+      return null;
+    }
+    String current = row.isPresent() ? " has version " + row.getVersion() : " is absent";
+    return new Result.Conflict(
+        ErrorCode.CONDITION_FAILED,
+        "key " + key + current + "; expected " + expectation,
+        conditionIndex,
+        row.getVersion(),
+        null);
+  }
+
+  private @Nullable Result checkRelease(Mutation.Release release, String principal) {
+    Claim grant = state.leases.findGrant(release.name(), release.token());
+    return grant == null
+        ? Refusals.createStaleToken(state, release.name(), release.token(), Refusals.NO_CONDITION)
+        : Refusals.checkOwner(grant.lease, principal);
+  }
+
+  private @Nullable Result checkAcquire(Mutation.Acquire acquire) {
+    long holdoffMicros = state.committed.header.lockHoldoffEndMicros - state.getTimeMicros();
+    if (holdoffMicros > 0) {
+      return new Result.Failure(
+          ErrorCode.UNAVAILABLE,
+          "partition %d grants no lock for another %d s, until leases from before its forced recovery have expired"
+              .formatted(
+                  state.committed.keyspace.partition(), Math.ceilDiv(holdoffMicros, 1_000_000)));
+    }
+    Key name = new Key(acquire.name());
+    LockQueue lock = state.leases.findLock(name);
+    if (lock == null) {
+      return null;
+    }
+    String detail;
+    if (state.leases.findClaim(name, acquire.leaseId()) != null) {
+      detail = "; lease " + acquire.leaseId() + " already holds or waits for it";
+    } else if (!acquire.queue()) {
+      detail = "";
+    } else if (lock.getWaiterCount() >= Limits.MAX_LOCK_WAITERS) {
+      detail =
+          " and has " + lock.getWaiterCount() + " waiters; the limit is " + Limits.MAX_LOCK_WAITERS;
+    } else {
+      return null;
+    }
+    LockStatus status = lock.toStatus(state.getTimeMicros());
+    String holder = Keys.formatKey(status.holder().getBytes(StandardCharsets.UTF_8));
+    return new Result.Conflict(
+        ErrorCode.LOCK_HELD,
+        "lock " + name + " is held by " + holder + " with token " + status.token() + detail,
+        Refusals.NO_CONDITION,
+        0,
+        status);
+  }
+
+  /** Checks that the lease, if any, accepts everything that {@code mutations} attach to it. */
+  private @Nullable Result checkLease(long leaseId, List<Mutation> mutations, String principal) {
+    if (leaseId == LeaseIds.NONE) {
+      return null;
+    }
+    Lease lease = state.leases.findLease(leaseId);
+    if (lease == null) {
+      return Refusals.createLeaseNotFound(leaseId);
+    }
+    int attachmentCount = lease.getKeys().size() + lease.getClaimCount();
+    for (Mutation mutation : mutations) {
+      if ((mutation instanceof Mutation.Put put
+              && put.leaseId() == leaseId
+              && !lease.getKeys().contains(new Key(put.key())))
+          || (mutation instanceof Mutation.Acquire acquire && acquire.leaseId() == leaseId)) {
+        attachmentCount++;
+      }
+    }
+    if (attachmentCount > Limits.MAX_LEASE_ATTACHMENTS) {
+      return new Result.Failure(
+          ErrorCode.INVALID_ARGUMENT,
+          "lease %d would have %d attached keys and locks; the limit is %d"
+              .formatted(leaseId, attachmentCount, Limits.MAX_LEASE_ATTACHMENTS));
+    }
+    return Refusals.checkUsable(lease, principal);
+  }
+}

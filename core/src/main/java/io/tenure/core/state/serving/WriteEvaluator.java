@@ -1,0 +1,191 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.leases.Claim;
+import io.tenure.core.state.leases.Lease;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Turns a write into effects and a result. A refused write adds no effect. Its rows must be loaded,
+ * and due keys and leases expired.
+ */
+final class WriteEvaluator {
+  private static final Result UNCHANGED = new Result.Written(0, 0);
+
+  private final SpeculativeState state;
+  private final LeaseLifecycle lifecycle;
+  private final TransactionChecker checker;
+
+  WriteEvaluator(SpeculativeState state, LeaseLifecycle lifecycle) {
+    this.state = state;
+    this.lifecycle = lifecycle;
+    this.checker = new TransactionChecker(state);
+  }
+
+  Result evaluateWrite(Operation operation, String principal, boolean admin) {
+    return switch (operation) {
+      case Mutation.Acquire acquire -> {
+        Result refusal = checker.checkTransaction(List.of(), List.of(acquire), principal);
+        yield refusal != null ? refusal : acquireLock(acquire, principal);
+      }
+      case Mutation mutation -> runTransaction(List.of(), List.of(mutation), principal);
+      case Operation.Transaction transaction ->
+          runTransaction(transaction.conditions(), transaction.mutations(), principal);
+      case Operation.RenewLease renew -> renewLease(renew.leaseId(), principal);
+      case Operation.GrantLease grant ->
+          new Result.LeaseGranted(
+              grantLease(grant.periodMillis(), false, principal), grant.periodMillis());
+      case Operation.RevokeLease revoke -> revokeLease(revoke, principal, admin);
+      case Operation.CancelWait cancel -> cancelWait(cancel, principal);
+      default -> throw new IllegalStateException(operation + " is not a write");
+    };
+  }
+
+  private Result runTransaction(
+      List<Condition> conditions, List<Mutation> mutations, String principal) {
+    Result refusal = checker.checkTransaction(conditions, mutations, principal);
+    if (refusal != null) {
+      return refusal;
+    }
+    int deletedCount = 0;
+    for (int i = 0; i < mutations.size(); i++) {
+      switch (mutations.get(i)) {
+        case Mutation.Put put ->
+            state.addEffect(
+                new Effect.Put(
+                    put.key(),
+                    put.value(),
+                    put.leaseId(),
+                    put.ttlMillis() == 0 ? 0 : computeDeadline(put.ttlMillis())));
+        case Mutation.Delete delete -> deletedCount += deleteKey(delete.key(), conditions) ? 1 : 0;
+        case Mutation.Acquire acquire -> acquireLock(acquire, principal);
+        case Mutation.Release _ -> {}
+      }
+    }
+    // A release can end a lease that the other mutations use, so it comes last.
+    for (int i = 0; i < mutations.size(); i++) {
+      if (mutations.get(i) instanceof Mutation.Release release) {
+        lifecycle.releaseClaim(
+            Objects.requireNonNull(state.leases.findGrant(release.name(), release.token())));
+      }
+    }
+    return createWritten(deletedCount);
+  }
+
+  /** Returns whether the key existed. */
+  private boolean deleteKey(byte[] key, List<Condition> conditions) {
+    boolean present = state.getLatestRow(new Key(key)).isPresent();
+    // A fenced delete of an absent key must still fail an earlier holder's delayed write.
+    if (present
+        || conditions.stream()
+            .anyMatch(
+                condition ->
+                    condition instanceof Condition.UnchangedSince
+                        && Arrays.equals(condition.key(), key))) {
+      state.addEffect(new Effect.KeyRemoval(EffectKind.DELETE, key, LeaseIds.NONE));
+    }
+    return present;
+  }
+
+  private Result acquireLock(Mutation.Acquire acquire, String principal) {
+    long leaseId =
+        acquire.leaseId() != LeaseIds.NONE
+            ? acquire.leaseId()
+            : grantLease(acquire.periodMillis(), true, principal);
+    if (acquire.queue() && state.leases.findLock(new Key(acquire.name())) != null) {
+      state.addEffect(
+          new Effect.LockChange(
+              EffectKind.WAITER_ADD, acquire.name(), leaseId, 0, acquire.holder()));
+      return new Result.Queued(leaseId);
+    }
+    state.addEffect(
+        new Effect.LockChange(
+            EffectKind.LOCK_GRANT,
+            acquire.name(),
+            leaseId,
+            state.getNextIndex(),
+            acquire.holder()));
+    return new Result.LockGranted(state.getNextIndex(), leaseId);
+  }
+
+  /** Returns the id of this record's new lease, and grants it unless an earlier mutation did. */
+  private long grantLease(long periodMillis, boolean endsWithLocks, String principal) {
+    long leaseId =
+        LeaseIds.createLeaseId(state.committed.keyspace.partition(), state.getNextIndex());
+    if (state.leases.findLease(leaseId) == null) {
+      state.addEffect(
+          new Effect.LeaseChange(
+              EffectKind.LEASE_GRANT,
+              leaseId,
+              computeDeadline(periodMillis),
+              periodMillis,
+              endsWithLocks,
+              principal));
+    }
+    return leaseId;
+  }
+
+  private Result renewLease(long leaseId, String principal) {
+    Lease lease = state.leases.findLease(leaseId);
+    if (lease == null) {
+      return Refusals.createLeaseNotFound(leaseId);
+    }
+    Result refusal = Refusals.checkUsable(lease, principal);
+    if (refusal != null) {
+      return refusal;
+    }
+    // Partition time never decreases along the log, so the deadline does not either.
+    state.addEffect(
+        lease.createEffect(EffectKind.LEASE_RENEW, computeDeadline(lease.periodMillis)));
+    return new Result.LeaseGranted(leaseId, lease.periodMillis);
+  }
+
+  private Result revokeLease(Operation.RevokeLease revoke, String principal, boolean admin) {
+    Lease lease = state.leases.findLease(revoke.leaseId());
+    if (lease == null) {
+      return Refusals.createLeaseNotFound(revoke.leaseId());
+    }
+    Result refusal = admin && !revoke.byHolder() ? null : Refusals.checkOwner(lease, principal);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (revoke.byHolder()) {
+      lifecycle.endLease(lease, false);
+    } else if (!lease.revoked) {
+      state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE, lease.deadlineMicros));
+    }
+    return createWritten(0);
+  }
+
+  private Result cancelWait(Operation.CancelWait cancel, String principal) {
+    Claim claim = state.leases.findClaim(new Key(cancel.name()), cancel.leaseId());
+    if (claim != null) {
+      Result refusal = Refusals.checkOwner(claim.lease, principal);
+      if (refusal != null) {
+        return refusal;
+      }
+      if (cancel.keepGrant() && claim.granted) {
+        return new Result.LockGranted(claim.index, cancel.leaseId());
+      }
+      lifecycle.releaseClaim(claim);
+    }
+    return createWritten(0);
+  }
+
+  private Result createWritten(int deletedCount) {
+    return state.hasEffects() ? new Result.Written(state.getNextIndex(), deletedCount) : UNCHANGED;
+  }
+
+  private long computeDeadline(long durationMillis) {
+    return state.getTimeMicros() + durationMillis * 1000;
+  }
+}

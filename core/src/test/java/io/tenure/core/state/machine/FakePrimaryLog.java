@@ -1,0 +1,97 @@
+package io.tenure.core.state.machine;
+
+import io.tenure.core.state.PartitionState;
+import io.tenure.core.state.PrimaryLog;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * The log of a cluster with one partition. The test decides when records are applied and replies
+ * released.
+ */
+final class FakePrimaryLog implements PrimaryLog {
+  private record WaitingReply(long observedIndex, Runnable action) {}
+
+  final ArrayDeque<LogRecord> uncommittedRecords = new ArrayDeque<>();
+  Consumer<LogRecord> appendListener = _ -> {};
+  ErrorCode admissionError;
+  boolean readLeaseValid = true;
+
+  private final EventLoop loop;
+  private final PartitionState state;
+  private final long clockOffsetMicros;
+  private final ByteWriter writer = new ByteWriter();
+  private final ArrayDeque<WaitingReply> replies = new ArrayDeque<>();
+
+  FakePrimaryLog(EventLoop loop, PartitionState state, long startMicros) {
+    this.loop = loop;
+    this.state = state;
+    this.clockOffsetMicros = startMicros - loop.getNanos() / 1000;
+  }
+
+  LogRecord commitRecord() {
+    LogRecord record = uncommittedRecords.remove();
+    state.applyRecord(record);
+    return record;
+  }
+
+  void releaseReplies() {
+    for (int count = replies.size(); count > 0; count--) {
+      WaitingReply reply = replies.remove();
+      if (canReply(reply.observedIndex())) {
+        reply.action().run();
+      } else {
+        replies.add(reply);
+      }
+    }
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return 1;
+  }
+
+  @Override
+  public long getTimeMicros() {
+    return clockOffsetMicros + loop.getNanos() / 1000;
+  }
+
+  @Override
+  public long getLastIndex() {
+    return state.getAppliedPosition().index() + uncommittedRecords.size();
+  }
+
+  @Override
+  public ByteWriter beginRecord(long timeMicros) {
+    writer.truncate(0);
+    LogRecord.writeHeader(writer, LogRecord.Kind.EFFECTS, getLastIndex() + 1, 1, timeMicros);
+    return writer;
+  }
+
+  @Override
+  public LogRecord appendRecord() {
+    LogRecord record = new LogRecord(writer.toByteArray());
+    uncommittedRecords.add(record);
+    appendListener.accept(record);
+    return record;
+  }
+
+  @Override
+  public ErrorCode checkAdmission() {
+    return admissionError;
+  }
+
+  @Override
+  public boolean canReply(long observedIndex) {
+    return readLeaseValid && observedIndex <= state.getAppliedPosition().index();
+  }
+
+  @Override
+  public void awaitReply(long observedIndex, Runnable reply) {
+    replies.add(new WaitingReply(observedIndex, reply));
+  }
+}
