@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.TlsCredentials;
 import java.nio.file.Path;
 
 /**

@@ -1,7 +1,7 @@
 package io.tenure.client;
 
-import io.tenure.client.internal.Futures;
-import io.tenure.client.internal.SharedRuntimes;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.SharedRuntimes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;

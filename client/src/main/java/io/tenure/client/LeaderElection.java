@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import io.tenure.client.internal.Futures;
+import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import io.tenure.client.internal.Clients;
+import io.tenure.client.internal.facade.Clients;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

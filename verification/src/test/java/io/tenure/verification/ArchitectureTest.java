@@ -124,13 +124,31 @@ class ArchitectureTest {
   }
 
   @Test
+  void clientPackagesDependOnlyDownward() {
+    List<String> layers =
+        List.of("facade", "keys", "feed", "hold", "call", "route", "link", "support");
+    for (int index = 1; index < layers.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage("io.tenure.client.internal." + layers.get(index))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(
+              layers.subList(0, index).stream()
+                  .map(layer -> "io.tenure.client.internal." + layer)
+                  .toArray(String[]::new))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
   void publicApiExposesOnlyItselfAndTheJdk() {
     assertThat(API_PACKAGES).allSatisfy(name -> assertThat(findExposedInternals(name)).isEmpty());
   }
 
   @Test
   void exposureCheckRejectsTheClientInternals() {
-    assertThat(findExposedInternals("io.tenure.client.internal"))
+    assertThat(findExposedInternals("io.tenure.client.internal.call"))
         .contains("io.tenure.protocol.request.Result");
   }
 

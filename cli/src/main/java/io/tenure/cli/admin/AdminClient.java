@@ -2,8 +2,8 @@ package io.tenure.cli.admin;
 
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.Errors;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.proto.AdminReply;

@@ -1,6 +1,6 @@
 package io.tenure.cli.admin;
 
-import io.tenure.client.internal.Errors;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;

@@ -1,7 +1,7 @@
 package io.tenure.cli.common;
 
 import io.tenure.client.Credentials;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.runtime.Network;
 import io.tenure.server.security.AccessTokens;
 import io.tenure.transport.NettyEventLoop;

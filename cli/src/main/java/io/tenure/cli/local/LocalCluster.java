@@ -7,7 +7,7 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;

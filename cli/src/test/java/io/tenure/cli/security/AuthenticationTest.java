@@ -11,7 +11,7 @@ import io.tenure.client.Credentials;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.Role;
 import io.tenure.server.security.AccessFile;
 import io.tenure.server.security.AccessTokens;

@@ -11,7 +11,7 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;

@@ -6,7 +6,7 @@ import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Credentials;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Authenticate;

@@ -10,7 +10,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
-import io.tenure.client.internal.Futures;
+import io.tenure.client.internal.support.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

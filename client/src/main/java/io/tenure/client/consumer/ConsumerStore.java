@@ -7,7 +7,7 @@ import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
-import io.tenure.client.internal.InternalWrites;
+import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.protocol.Keys;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.Slots;
@@ -45,37 +46,38 @@ import java.util.stream.IntStream;
  * Simulated nodes whose results a test supplies. Partition {@code p} starts on nodes {@code p} to
  * {@code p + 2}, modulo the node count.
  */
-final class ScriptedCluster {
-  static final int NODE_COUNT = 6;
+public final class ScriptedCluster {
+  public static final int NODE_COUNT = 6;
 
   /** An attempt as a node received it. */
-  record Attempt(int nodeId, Request request, long nanos, long nodeNanos, Connection connection) {
-    Operation getOperation() {
+  public record Attempt(
+      int nodeId, Request request, long nanos, long nodeNanos, Connection connection) {
+    public Operation getOperation() {
       return request.operation();
     }
 
-    void sendResult(Result result) {
+    public void sendResult(Result result) {
       connection.send(new Response(request.sequence(), request.attempt(), result));
     }
   }
 
-  final class Node {
+  public final class Node {
     final int id;
-    final SimulatedMachine machine;
+    public final SimulatedMachine machine;
     final Map<Connection, Long> mapRequests = new LinkedHashMap<>();
-    final List<Map.Entry<Connection, RouteWatch>> routeWatches = new ArrayList<>();
-    final List<Connection> connections = new ArrayList<>();
-    SimulatedProcess process;
-    int probeCount;
-    int unansweredRelayedGetCount;
-    boolean cutOffFromManagers;
+    public final List<Map.Entry<Connection, RouteWatch>> routeWatches = new ArrayList<>();
+    public final List<Connection> connections = new ArrayList<>();
+    public SimulatedProcess process;
+    public int probeCount;
+    public int unansweredRelayedGetCount;
+    public boolean cutOffFromManagers;
 
     Node(int id) {
       this.id = id;
       this.machine = simulation.addMachine("node-" + id);
     }
 
-    void start(UUID clusterId) {
+    public void start(UUID clusterId) {
       process = machine.startProcess("node");
       mapRequests.clear();
       routeWatches.clear();
@@ -119,22 +121,22 @@ final class ScriptedCluster {
     }
   }
 
-  final Simulation simulation = new Simulation(1);
-  final List<Node> nodes = new ArrayList<>();
-  final List<Attempt> attempts = new ArrayList<>();
-  final SimulatedProcess clientProcess;
+  public final Simulation simulation = new Simulation(1);
+  public final List<Node> nodes = new ArrayList<>();
+  public final List<Attempt> attempts = new ArrayList<>();
+  public final SimulatedProcess clientProcess;
 
   /** Returns the result of an attempt at the current primary, or null to leave it unanswered. */
-  Function<Attempt, Result> script = attempt -> null;
+  public Function<Attempt, Result> script = attempt -> null;
 
   private final ClusterMap map;
 
-  ScriptedCluster() {
+  public ScriptedCluster() {
     this(NODE_COUNT);
     placePartitions();
   }
 
-  ScriptedCluster(int partitionCount) {
+  public ScriptedCluster(int partitionCount) {
     simulation.setMaxClockDrift(0.001);
     clientProcess = simulation.addMachine("client").startProcess("client");
     map = new ClusterMap(partitionCount);
@@ -157,13 +159,13 @@ final class ScriptedCluster {
     map.applyUpdate(new MapUpdate(0, 1, partitionCount, infos, List.of()));
   }
 
-  void placePartitions() {
+  public void placePartitions() {
     for (int partition = 0; partition < map.getPartitionCount(); partition++) {
       promoteNode(partition, partition % NODE_COUNT);
     }
   }
 
-  void promoteNode(int partition, int nodeId) {
+  public void promoteNode(int partition, int nodeId) {
     long epoch = map.getVersion() + 1;
     List<Integer> assigned =
         IntStream.range(0, 3).mapToObj(offset -> (nodeId + offset) % NODE_COUNT).toList();
@@ -187,7 +189,7 @@ final class ScriptedCluster {
         .forEach(node -> node.process.getEventLoop().execute(node::answerMapRequests));
   }
 
-  void markNodeDown(int nodeId) {
+  public void markNodeDown(int nodeId) {
     NodeInfo node = map.getNode(nodeId);
     NodeInfo downNode =
         new NodeInfo(
@@ -208,20 +210,20 @@ final class ScriptedCluster {
             List.of()));
   }
 
-  static ClientOptions createOptions() {
+  public static ClientOptions createOptions() {
     return ClientOptions.endpoints("node-0:1").callTimeout(ofSeconds(5));
   }
 
-  TenureClient connect() {
+  public TenureClient connect() {
     return await(connectAsync(createOptions()));
   }
 
-  CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
+  public CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
     return Clients.connectAsync(clientProcess.getEventLoop(), clientProcess.getNetwork(), options);
   }
 
   /** Returns a hash tag of {@code partition}. */
-  String getKey(int partition) {
+  public String getKey(int partition) {
     return IntStream.iterate(0, i -> i + 1)
         .mapToObj(i -> "{" + i + "}")
         .filter(key -> getPartition(key) == partition)
@@ -229,30 +231,30 @@ final class ScriptedCluster {
         .orElseThrow();
   }
 
-  int getPartition(String key) {
+  public int getPartition(String key) {
     return Slots.getPartition(key.getBytes(StandardCharsets.UTF_8), map.getPartitionCount());
   }
 
-  List<Attempt> findAttempts(Class<? extends Operation> type) {
+  public List<Attempt> findAttempts(Class<? extends Operation> type) {
     return attempts.stream().filter(attempt -> type.isInstance(attempt.getOperation())).toList();
   }
 
   /** Runs until attempt number {@code index}, from 0, of {@code type} has arrived. */
-  Attempt awaitAttempt(Class<? extends Operation> type, int index) {
+  public Attempt awaitAttempt(Class<? extends Operation> type, int index) {
     simulation.runUntil(() -> findAttempts(type).size() > index, Duration.ofMinutes(2));
     return findAttempts(type).get(index);
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     simulation.runUntil(future::isDone, Duration.ofMinutes(2));
     return future.join();
   }
 
-  Throwable awaitFailure(CompletableFuture<?> future) {
+  public Throwable awaitFailure(CompletableFuture<?> future) {
     return await(future.handle((value, failure) -> failure));
   }
 
-  Duration getTimeSince(long startNanos) {
+  public Duration getTimeSince(long startNanos) {
     return Duration.ofNanos(simulation.getNanos() - startNanos);
   }
 

@@ -2,8 +2,8 @@ package io.tenure.http.api;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.OperationClient;
-import io.tenure.client.internal.TlsCredentials;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.http.server.Exchange;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;

@@ -2,7 +2,7 @@ package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.Fence;
-import io.tenure.client.internal.Operations;
+import io.tenure.client.internal.support.Operations;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;

@@ -2,8 +2,8 @@ package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.LockInfo;
-import io.tenure.client.internal.Operations;
-import io.tenure.client.internal.Results;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.support.Operations;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;

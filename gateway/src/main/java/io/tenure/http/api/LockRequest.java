@@ -1,9 +1,9 @@
 package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tenure.client.internal.Errors;
-import io.tenure.client.internal.IdempotencyKey;
-import io.tenure.client.internal.OperationClient;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;

@@ -3,7 +3,7 @@ package io.tenure.http.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tenure.client.internal.Errors;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Json;

@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.tenure.client.internal.IdempotencyKey;
+import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Principal;
 import io.tenure.runtime.Sha256;

@@ -2,7 +2,7 @@ package io.tenure.verification.simulator;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.Clients;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.history.HistoryClock;
 import io.tenure.runtime.Invariants;
 import io.tenure.simulation.SimulatedProcess;

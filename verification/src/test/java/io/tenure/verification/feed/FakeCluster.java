@@ -3,7 +3,7 @@ package io.tenure.verification.feed;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.Clients;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;

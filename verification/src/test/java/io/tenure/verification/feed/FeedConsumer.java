@@ -3,7 +3,7 @@ package io.tenure.verification.feed;
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedReader;
-import io.tenure.client.internal.Futures;
+import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

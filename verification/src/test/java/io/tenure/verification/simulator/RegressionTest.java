@@ -3,8 +3,8 @@ package io.tenure.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.IdempotencyKey;
-import io.tenure.client.internal.OperationClient;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.Mutation;

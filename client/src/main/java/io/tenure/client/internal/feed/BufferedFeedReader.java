@@ -3,7 +3,7 @@ package io.tenure.client.internal.feed;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedReader;
-import io.tenure.client.internal.Futures;
+import io.tenure.client.internal.support.Futures;
 import io.tenure.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,8 +2,8 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
-import io.tenure.client.internal.ClientEngine;
-import io.tenure.client.internal.Errors;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;

@@ -1,6 +1,6 @@
 package io.tenure.client.internal.feed;
 
-import io.tenure.client.internal.ClientEngine;
+import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.LagReply;

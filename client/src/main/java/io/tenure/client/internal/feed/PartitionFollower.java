@@ -1,7 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.UnavailableException;
-import io.tenure.client.internal.Errors;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedConfirm;

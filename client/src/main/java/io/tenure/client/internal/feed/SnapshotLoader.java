@@ -1,7 +1,7 @@
 package io.tenure.client.internal.feed;
 
-import io.tenure.client.internal.ClientEngine;
-import io.tenure.client.internal.Errors;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.feed.FeedChanges;

@@ -77,7 +77,7 @@ final class PromiseVariants {
                 "Client deadline ignores clock drift",
                 "LockContentionTest.notifiesIsolatedHolderBeforeContenderIsGranted")
             .replaceSource(
-                "client.internal.LeaseRenewer",
+                "client.internal.hold.LeaseRenewer",
                 "Limits.discountDrift(periodNanos)",
                 "periodNanos"));
   }

@@ -1,0 +1,301 @@
+package io.tenure.client.internal.call;
+
+import io.tenure.client.ClientOptions;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.NodeLink;
+import io.tenure.client.internal.link.NodeLinks;
+import io.tenure.client.internal.route.Bootstrap;
+import io.tenure.client.internal.route.RouteTable;
+import io.tenure.client.internal.support.ClientCounters;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.RelayHint;
+import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Response;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.Network;
+import io.tenure.runtime.ScheduledTask;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's deterministic core and its life cycle. Methods run on the event loop unless they are
+ * documented as thread-safe.
+ */
+public final class ClientEngine {
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final ClientRuntime runtime;
+  private final EventLoop loop;
+  private final ClientOptions options;
+  private final long callTimeoutNanos;
+  private final List<Address> endpoints;
+  private final ClientCounters counters = new ClientCounters();
+  private final NodeLinks links;
+  private final Set<Runnable> closeListeners = new LinkedHashSet<>();
+  private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private @Nullable Bootstrap bootstrap;
+  private @Nullable CallDispatcher dispatcher;
+  private volatile boolean closing;
+  private boolean stopped;
+
+  public ClientEngine(ClientRuntime runtime, ClientOptions options) {
+    this.runtime = runtime;
+    this.loop = runtime.loop();
+    this.options = options;
+    this.callTimeoutNanos = options.getCallTimeout().toNanos();
+    this.endpoints = options.getEndpoints().stream().map(Address::parse).toList();
+    this.links = new NodeLinks(runtime, options, counters, new LinkListener());
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public Network getNetwork() {
+    return runtime.network();
+  }
+
+  public ClientOptions getOptions() {
+    return options;
+  }
+
+  public UUID getClusterId() {
+    return links.getClusterId();
+  }
+
+  public RouteTable getRoutes() {
+    return getDispatcher().getRoutes();
+  }
+
+  /** Polls for a newer map. Repeated calls share one poll. */
+  public void refreshMap() {
+    if (!stopped) {
+      getDispatcher().refreshMap();
+    }
+  }
+
+  /**
+   * Like {@link #refreshMap}, at the nodes that learn of a new primary of {@code partition} first.
+   */
+  public void watchPartition(int partition) {
+    if (!stopped) {
+      getDispatcher().watchPartition(partition);
+    }
+  }
+
+  /**
+   * Runs {@code listener} when closing starts. Closing waits briefly for the calls that it starts.
+   */
+  public void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  public void removeCloseListener(Runnable listener) {
+    closeListeners.remove(listener);
+  }
+
+  /** Thread-safe. */
+  public boolean isClosing() {
+    return closing;
+  }
+
+  /**
+   * Runs a call that is retried under overload. The future completes on the loop, never
+   * exceptionally: a timeout is a {@link Result.Failure}.
+   */
+  public CompletableFuture<Result> call(int partition, Operation operation) {
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    startCall(partition, operation, Call.Priority.WINDOWED, future::complete);
+    return future;
+  }
+
+  /**
+   * Returns a future for user code that follows {@code source} on a callback thread. Thread-safe.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> publish(CompletableFuture<T> source) {
+    CompletableFuture<T> target = new CompletableFuture<>();
+    Futures.addCallbacks(
+        source,
+        value -> runCallback(() -> target.complete(value)),
+        failure -> runCallback(() -> target.completeExceptionally(failure)));
+    return target;
+  }
+
+  /**
+   * Publishes a resource. If the user completes the future first, {@code source} is cancelled, or
+   * else its value goes to {@code disposer}.
+   */
+  public <T> CompletableFuture<T> publish(
+      CompletableFuture<T> source, Function<T, CompletableFuture<Void>> disposer) {
+    CompletableFuture<T> target = new CompletableFuture<>();
+    Futures.addCallbacks(target, unused -> source.cancel(false), unused -> source.cancel(false));
+    Futures.addCallbacks(
+        source,
+        value ->
+            runCallback(
+                () -> {
+                  if (!target.complete(value)) {
+                    var unused = disposer.apply(value);
+                  }
+                }),
+        failure -> runCallback(() -> target.completeExceptionally(failure)));
+    return target;
+  }
+
+  public ClientRuntime getRuntime() {
+    return runtime;
+  }
+
+  public ClientCounters getCounters() {
+    return counters;
+  }
+
+  public long getCallTimeoutNanos() {
+    return callTimeoutNanos;
+  }
+
+  public void startCall(
+      int partition, Operation operation, Call.Priority priority, Consumer<Result> callback) {
+    startCall(
+        new Call(
+            partition,
+            operation,
+            priority,
+            callTimeoutNanos,
+            (result, firstSendNanos) -> callback.accept(result)));
+  }
+
+  /** Starts {@code call}. Its listener never runs during this method. */
+  public void startCall(Call call) {
+    if (stopped) {
+      loop.execute(
+          () ->
+              call.listener.onResult(
+                  new Result.Failure(ErrorCode.UNAVAILABLE, "the client is closed"), 0));
+    } else {
+      if (call.idempotencyKey != null) {
+        call.deadlineNanos = call.idempotencyKey.deadlineNanos() - runtime.nanoTimeOffset();
+      }
+      getDispatcher().startCall(call);
+    }
+  }
+
+  /** Fetches the first map. Thread-safe. */
+  public CompletableFuture<Void> connect() {
+    loop.execute(
+        () -> {
+          bootstrap =
+              new Bootstrap(
+                  loop,
+                  endpoints.stream().map(links::getLink).toList(),
+                  options.getConnectTimeout(),
+                  failure -> {
+                    links.closeLinks();
+                    connected.completeExceptionally(failure);
+                  });
+          bootstrap.runStep();
+        });
+    return connected;
+  }
+
+  /** Thread-safe and idempotent. */
+  public CompletableFuture<Void> close() {
+    closing = true;
+    loop.execute(
+        () -> {
+          List<Runnable> listeners = List.copyOf(closeListeners);
+          closeListeners.clear();
+          listeners.forEach(Runnable::run);
+          ScheduledTask timeout = loop.schedule(CLOSE_TIMEOUT_NANOS, this::stopEngine);
+          getDispatcher()
+              .awaitDrained(
+                  () -> {
+                    if (getDispatcher().isDrained()) {
+                      timeout.cancel();
+                      stopEngine();
+                    }
+                  });
+        });
+    return closed.copy();
+  }
+
+  private void stopEngine() {
+    stopped = true;
+    getDispatcher().stop();
+    links.closeLinks();
+    closed.complete(null);
+  }
+
+  /** Runs user code on a callback thread. Thread-safe. */
+  public void runCallback(Runnable callback) {
+    loop.execute(() -> runtime.callbackExecutor().execute(callback));
+  }
+
+  private CallDispatcher getDispatcher() {
+    return Objects.requireNonNull(dispatcher, "the client has no map yet");
+  }
+
+  private final class LinkListener implements NodeLink.Listener {
+    @Override
+    public Request createAttempt(Call call, long nodeDeadlineMillis, long nowNanos) {
+      return getDispatcher().createAttempt(call, nodeDeadlineMillis, nowNanos);
+    }
+
+    @Override
+    public void onResponse(NodeLink link, Response response) {
+      getDispatcher().handleResponse(link, response);
+    }
+
+    @Override
+    public void onMapUpdate(NodeLink link, MapUpdate update) {
+      counters.mapFetches.incrementAndGet();
+      if (dispatcher != null) {
+        dispatcher.handleMapUpdate(update);
+        return;
+      }
+      RouteTable routes = new RouteTable(update.partitionCount());
+      routes.applyUpdate(update);
+      Objects.requireNonNull(bootstrap).stop();
+      bootstrap = null;
+      Address nodeAddress = routes.findAddress(link.getNodeId());
+      links.retainLink(link, nodeAddress != null ? nodeAddress : link.getAddress());
+      dispatcher = new CallDispatcher(loop, routes, links, endpoints, counters);
+      connected.complete(null);
+    }
+
+    @Override
+    public void onRouteNotice(RouteNotice notice) {
+      getDispatcher().handleRouteNotice(notice);
+    }
+
+    @Override
+    public void onRelayHint(RelayHint hint) {
+      getDispatcher().handleRelayHint(hint);
+    }
+
+    @Override
+    public void onDisconnect(NodeLink link) {
+      if (dispatcher != null) {
+        dispatcher.handleDisconnect(link);
+      } else if (bootstrap != null) {
+        bootstrap.handleDisconnect();
+      }
+    }
+  }
+}

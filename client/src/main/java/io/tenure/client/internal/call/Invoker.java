@@ -1,0 +1,134 @@
+package io.tenure.client.internal.call;
+
+import io.tenure.client.ClientOptions;
+import io.tenure.client.OverloadedException;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.Result;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Admits users' calls from any thread and passes them to the event loop. */
+public final class Invoker {
+  /** Who waits for a call. */
+  public enum Caller {
+    /** A blocked thread, which the event loop wakes directly. */
+    BLOCKING,
+    /** User code on a future, which must run on a callback thread. */
+    ASYNC
+  }
+
+  /** The low bits of {@link #usage} count bytes, the others calls. */
+  private static final int BYTE_BITS = 40;
+
+  private final ClientEngine engine;
+  private final int partitionCount;
+  private final WriteSequencer sequencer = new WriteSequencer();
+  private final AtomicLong usage = new AtomicLong();
+
+  public Invoker(ClientEngine engine, int partitionCount) {
+    this.engine = engine;
+    this.partitionCount = partitionCount;
+  }
+
+  public WriteSequencer getSequencer() {
+    return sequencer;
+  }
+
+  /** Checks the limits and returns the operation's partition. */
+  public int validateOperation(Operation operation) {
+    return OperationValidator.validateOperation(operation, partitionCount);
+  }
+
+  /** Runs an operation that writes no key. */
+  public <T extends @Nullable Object> CompletableFuture<T> submitCall(
+      Operation operation, Function<Result, T> decoder, Caller caller) {
+    return submitCall(operation, List.of(), 0, decoder, caller);
+  }
+
+  /** Runs an operation after the earlier writes of {@code writtenKeys} have been started. */
+  public <T extends @Nullable Object> CompletableFuture<T> submitCall(
+      Operation operation,
+      List<String> writtenKeys,
+      int byteCount,
+      Function<Result, T> decoder,
+      Caller caller) {
+    int partition = validateOperation(operation);
+    CompletableFuture<T> future = new CompletableFuture<>();
+    if (admitCall(byteCount, future)) {
+      Executor completer =
+          caller == Caller.BLOCKING ? Runnable::run : engine.getRuntime().callbackExecutor();
+      Call call =
+          new Call(
+              partition,
+              operation,
+              Call.Priority.NORMAL,
+              engine.getCallTimeoutNanos(),
+              (result, firstSendNanos) ->
+                  completer.execute(
+                      () -> {
+                        releaseUsage(
+                            byteCount); // Releasing this late bounds the callback queue too.
+                        Futures.completeWithResult(future, result, decoder);
+                      }));
+      engine
+          .getLoop()
+          .execute(() -> sequencer.startWrite(writtenKeys, () -> engine.startCall(call)));
+    }
+    return future;
+  }
+
+  /**
+   * Runs {@code task} on the event loop as one admitted call, which ends when {@code future}
+   * completes. Returns {@code future}.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> submitTask(
+      int byteCount, CompletableFuture<T> future, Runnable task) {
+    if (admitCall(byteCount, future)) {
+      Futures.addCallbacks(
+          future, value -> releaseUsage(byteCount), failure -> releaseUsage(byteCount));
+      engine.getLoop().execute(task);
+    }
+    return future;
+  }
+
+  /** Reserves capacity, or fails {@code future} and returns false. */
+  private boolean admitCall(int byteCount, CompletableFuture<?> future) {
+    if (engine.isClosing()) {
+      future.completeExceptionally(Errors.createClosedException());
+      return false;
+    }
+    ClientOptions options = engine.getOptions();
+    long newUsage = usage.addAndGet((1L << BYTE_BITS) + byteCount);
+    long totalCalls = newUsage >>> BYTE_BITS;
+    long totalBytes = newUsage & ((1L << BYTE_BITS) - 1);
+    if (totalCalls <= options.getMaxCallsInFlight()
+        && totalBytes <= options.getMaxBytesInFlight()) {
+      return true;
+    }
+    releaseUsage(byteCount);
+    engine.getCounters().overloadRefusals.incrementAndGet();
+    future.completeExceptionally(
+        new OverloadedException(
+            "the client would have "
+                + totalCalls
+                + " calls and "
+                + totalBytes
+                + " bytes in flight; maxCallsInFlight is "
+                + options.getMaxCallsInFlight()
+                + " and maxBytesInFlight is "
+                + options.getMaxBytesInFlight()));
+    return false;
+  }
+
+  private void releaseUsage(int byteCount) {
+    usage.addAndGet(-(1L << BYTE_BITS) - byteCount);
+  }
+}

@@ -1,0 +1,113 @@
+package io.tenure.client.internal.call;
+
+import io.tenure.client.DeleteResult;
+import io.tenure.client.KeyValue;
+import io.tenure.client.LeaseInfo;
+import io.tenure.client.LockInfo;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.LockStatus;
+import io.tenure.protocol.request.Result;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Converts results to the values of the public API. Each method throws the exception of a refusal.
+ */
+public final class Results {
+  private Results() {}
+
+  public static Optional<KeyValue> toKeyValue(String key, Result result) {
+    if (result instanceof Result.NotFound) {
+      return Optional.empty();
+    }
+    Result.Found found = Errors.requireResult(result, Result.Found.class);
+    return Optional.of(new KeyValue(key, found.value(), found.version()));
+  }
+
+  public static long toVersion(Result result) {
+    return Errors.requireResult(result, Result.Written.class).index();
+  }
+
+  public static DeleteResult toDeleteResult(Result result) {
+    Result.Written written = Errors.requireResult(result, Result.Written.class);
+    return written.deletedCount() > 0
+        ? new DeleteResult(true, written.index())
+        : new DeleteResult(false, 0);
+  }
+
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
+  public static Void toVoid(Result result) {
+    if (result instanceof Result.Written || result instanceof Result.LeaseGranted) {
+      return null;
+    }
+    throw Errors.toException(result);
+  }
+
+  public static boolean isTokenCurrent(Result result) {
+    if (result instanceof Result.LockGranted || Errors.hasCode(result, ErrorCode.STALE_TOKEN)) {
+      return result instanceof Result.LockGranted;
+    }
+    throw Errors.toException(result);
+  }
+
+  public static Optional<LockInfo> toOptionalLockInfo(Result result) {
+    return Errors.requireResult(result, Result.LockPage.class).locks().stream()
+        .findFirst()
+        .map(Results::toLockInfo);
+  }
+
+  public static LockInfo toLockInfo(LockStatus status) {
+    return new LockInfo(
+        decodeText(status.name()),
+        status.holder(),
+        status.token(),
+        status.leaseId(),
+        Duration.ofMillis(status.remainingMillis()),
+        status.waiterCount());
+  }
+
+  public static Optional<LeaseInfo> toLeaseInfo(Result result) {
+    if (Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+      return Optional.empty();
+    }
+    Result.LeaseStatus status = Errors.requireResult(result, Result.LeaseStatus.class);
+    return Optional.of(
+        new LeaseInfo(
+            status.leaseId(),
+            Duration.ofMillis(status.periodMillis()),
+            Duration.ofMillis(status.remainingMillis()),
+            status.revoked(),
+            status.keys().stream().map(Results::decodeText).toList(),
+            status.lockNames().stream().map(Results::decodeText).toList()));
+  }
+
+  public static MergedScan.Page<KeyValue> toKeyPage(Result result) {
+    Result.KeyPage page = Errors.requireResult(result, Result.KeyPage.class);
+    return new MergedScan.Page<>(
+        page.rows().stream()
+            .map(
+                row ->
+                    new MergedScan.Row<>(
+                        row.key(),
+                        row.value().length,
+                        new KeyValue(decodeText(row.key()), row.value(), row.version())))
+            .toList(),
+        page.hasMore());
+  }
+
+  public static MergedScan.Page<LockInfo> toLockPage(Result result) {
+    Result.LockPage page = Errors.requireResult(result, Result.LockPage.class);
+    return new MergedScan.Page<>(
+        page.locks().stream()
+            .map(
+                lock -> new MergedScan.Row<>(lock.name(), lock.holder().length(), toLockInfo(lock)))
+            .toList(),
+        page.hasMore());
+  }
+
+  private static String decodeText(byte[] bytes) {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,2 @@
+/** Admission, dispatch and retries of calls. */
+package io.tenure.client.internal.call;

@@ -1,0 +1,54 @@
+package io.tenure.client.internal.facade;
+
+import io.tenure.client.ClientOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.SharedRuntimes;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.Network;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates clients. */
+public final class Clients {
+  private Clients() {}
+
+  public static TenureClient connect(ClientOptions options) {
+    return Futures.await(
+        startClient(
+            new ClientEngine(SharedRuntimes.selectRuntime(options.getCredentials()), options)));
+  }
+
+  public static CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
+    return connectAsync(SharedRuntimes.selectRuntime(options.getCredentials()), options);
+  }
+
+  /**
+   * Creates a deterministic client for a simulation. Futures and callbacks run on {@code loop}, so
+   * only the asynchronous calls are usable. Deadlines of holds are on the loop's clock.
+   */
+  public static CompletableFuture<TenureClient> connectAsync(
+      EventLoop loop, Network network, ClientOptions options) {
+    return connectAsync(new ClientRuntime(loop, network, loop, loop, 0), options);
+  }
+
+  private static CompletableFuture<TenureClient> connectAsync(
+      ClientRuntime runtime, ClientOptions options) {
+    ClientEngine engine = new ClientEngine(runtime, options);
+    return engine.publish(startClient(engine), TenureClient::closeAsync);
+  }
+
+  private static CompletableFuture<TenureClient> startClient(ClientEngine engine) {
+    CompletableFuture<TenureClient> client = new CompletableFuture<>();
+    Futures.addCallbacks(
+        engine.connect(),
+        unused -> {
+          if (!client.complete(new DefaultClient(engine))) {
+            var unusedClose = engine.close();
+          }
+        },
+        client::completeExceptionally);
+    return client;
+  }
+}

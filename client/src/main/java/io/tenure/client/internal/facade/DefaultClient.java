@@ -1,0 +1,421 @@
+package io.tenure.client.internal.facade;
+
+import static io.tenure.client.internal.call.Invoker.Caller.ASYNC;
+import static io.tenure.client.internal.call.Invoker.Caller.BLOCKING;
+import static io.tenure.client.internal.support.Futures.await;
+
+import io.tenure.client.ClientStatistics;
+import io.tenure.client.DeleteOptions;
+import io.tenure.client.DeleteResult;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedLag;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.Fence;
+import io.tenure.client.KeyValue;
+import io.tenure.client.Lease;
+import io.tenure.client.LeaseInfo;
+import io.tenure.client.LeaseOptions;
+import io.tenure.client.Lock;
+import io.tenure.client.LockHeldException;
+import io.tenure.client.LockInfo;
+import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
+import io.tenure.client.Scan;
+import io.tenure.client.ScanOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.Invoker;
+import io.tenure.client.internal.call.MergedScan;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.feed.FeedEngine;
+import io.tenure.client.internal.feed.LagMeasurement;
+import io.tenure.client.internal.hold.LeaseHold;
+import io.tenure.client.internal.hold.LockAcquisition;
+import io.tenure.client.internal.hold.LockHold;
+import io.tenure.client.internal.keys.Batch;
+import io.tenure.client.internal.keys.KeyScan;
+import io.tenure.client.internal.keys.TransactionBuilder;
+import io.tenure.client.internal.keys.Writes;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.Slots;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Offers each call of the engine in a blocking and an asynchronous form. */
+final class DefaultClient implements TenureClient {
+  private final ClientEngine engine;
+  private final int partitionCount;
+  private final Invoker invoker;
+  private final Writes writes;
+
+  /** Used on the event loop only. */
+  private final Map<Fence, LockHold> heldLocks = new HashMap<>();
+
+  DefaultClient(ClientEngine engine) {
+    this.engine = engine;
+    this.partitionCount = engine.getRoutes().getPartitionCount();
+    this.invoker = new Invoker(engine, partitionCount);
+    this.writes = new Writes(engine, invoker, heldLocks);
+  }
+
+  @Override
+  public Optional<KeyValue> get(String key) {
+    return await(submitGet(key, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Optional<KeyValue>> getAsync(String key) {
+    return submitGet(key, ASYNC);
+  }
+
+  @Override
+  public long put(String key, byte[] value, PutOptions options) {
+    return await(writes.submitPut(key, value, options, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Long> putAsync(String key, byte[] value, PutOptions options) {
+    return writes.submitPut(key, value, options, ASYNC);
+  }
+
+  @Override
+  public DeleteResult delete(String key, DeleteOptions options) {
+    return await(writes.submitDelete(key, options, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<DeleteResult> deleteAsync(String key, DeleteOptions options) {
+    return writes.submitDelete(key, options, ASYNC);
+  }
+
+  @Override
+  public Map<String, KeyValue> getAll(Collection<String> keys) {
+    return await(createGetBatch(keys).submit());
+  }
+
+  @Override
+  public CompletableFuture<Map<String, KeyValue>> getAllAsync(Collection<String> keys) {
+    return engine.publish(createGetBatch(keys).submit());
+  }
+
+  @Override
+  public Map<String, Long> putAll(Map<String, byte[]> values) {
+    return await(createPutBatch(values).submit());
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> putAllAsync(Map<String, byte[]> values) {
+    return engine.publish(createPutBatch(values).submit());
+  }
+
+  @Override
+  public Map<String, DeleteResult> deleteAll(Collection<String> keys) {
+    return await(createDeleteBatch(keys).submit());
+  }
+
+  @Override
+  public CompletableFuture<Map<String, DeleteResult>> deleteAllAsync(Collection<String> keys) {
+    return engine.publish(createDeleteBatch(keys).submit());
+  }
+
+  @Override
+  public Scan scan(String prefix, ScanOptions options) {
+    return new KeyScan(
+        engine,
+        new MergedScan<>(
+            engine, partitionCount, prefix, options, Operation.Scan::new, Results::toKeyPage));
+  }
+
+  @Override
+  public Transaction transaction() {
+    return new TransactionBuilder(engine, writes);
+  }
+
+  @Override
+  public Lock acquireLock(String name, LockOptions options) {
+    return await(submitAcquire(name, options));
+  }
+
+  @Override
+  public CompletableFuture<Lock> acquireLockAsync(String name, LockOptions options) {
+    return engine.publish(submitAcquire(name, options), Lock::releaseAsync);
+  }
+
+  @Override
+  public Optional<Lock> tryAcquireLock(String name, LockOptions options) {
+    return await(submitTryAcquire(name, options));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Lock>> tryAcquireLockAsync(String name, LockOptions options) {
+    return engine.publish(
+        submitTryAcquire(name, options),
+        lock -> lock.map(Lock::releaseAsync).orElseGet(CompletableFuture::allOf));
+  }
+
+  @Override
+  public void releaseLock(String name, long fencingToken) {
+    await(writes.submitRelease(new Fence(name, fencingToken)));
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseLockAsync(String name, long fencingToken) {
+    return engine.publish(writes.submitRelease(new Fence(name, fencingToken)));
+  }
+
+  @Override
+  public boolean checkToken(String name, long fencingToken) {
+    return await(
+        invoker.submitCall(
+            Operations.createCheckToken(new Fence(name, fencingToken)),
+            Results::isTokenCurrent,
+            BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkTokenAsync(String name, long fencingToken) {
+    return invoker.submitCall(
+        Operations.createCheckToken(new Fence(name, fencingToken)), Results::isTokenCurrent, ASYNC);
+  }
+
+  @Override
+  public Optional<LockInfo> getLockInfo(String name) {
+    return await(
+        invoker.submitCall(
+            new Operation.ShowLock(Operations.encodeLockName(name)),
+            Results::toOptionalLockInfo,
+            BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Optional<LockInfo>> getLockInfoAsync(String name) {
+    return invoker.submitCall(
+        new Operation.ShowLock(Operations.encodeLockName(name)),
+        Results::toOptionalLockInfo,
+        ASYNC);
+  }
+
+  @Override
+  public List<LockInfo> listLocks(String prefix) {
+    return await(submitListLocks(prefix));
+  }
+
+  @Override
+  public CompletableFuture<List<LockInfo>> listLocksAsync(String prefix) {
+    return engine.publish(submitListLocks(prefix));
+  }
+
+  @Override
+  public Lease grantLease(String partitionKey, LeaseOptions options) {
+    return await(submitGrant(partitionKey, options));
+  }
+
+  @Override
+  public CompletableFuture<Lease> grantLeaseAsync(String partitionKey, LeaseOptions options) {
+    return engine.publish(submitGrant(partitionKey, options), Lease::releaseAsync);
+  }
+
+  @Override
+  public void renewLease(long leaseId) {
+    await(submitRenewal(leaseId));
+  }
+
+  @Override
+  public CompletableFuture<Void> renewLeaseAsync(long leaseId) {
+    return engine.publish(submitRenewal(leaseId));
+  }
+
+  @Override
+  public void revokeLease(long leaseId) {
+    await(invoker.submitCall(new Operation.RevokeLease(leaseId, false), Results::toVoid, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Void> revokeLeaseAsync(long leaseId) {
+    return invoker.submitCall(new Operation.RevokeLease(leaseId, false), Results::toVoid, ASYNC);
+  }
+
+  @Override
+  public Optional<LeaseInfo> getLeaseInfo(long leaseId) {
+    return await(
+        invoker.submitCall(new Operation.ShowLease(leaseId), Results::toLeaseInfo, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Optional<LeaseInfo>> getLeaseInfoAsync(long leaseId) {
+    return invoker.submitCall(new Operation.ShowLease(leaseId), Results::toLeaseInfo, ASYNC);
+  }
+
+  @Override
+  public FeedReader openFeed(FeedOptions options) {
+    return await(FeedEngine.openReader(engine, options));
+  }
+
+  @Override
+  public CompletableFuture<FeedReader> openFeedAsync(FeedOptions options) {
+    return engine.publish(
+        FeedEngine.openReader(engine, options),
+        reader -> {
+          reader.close();
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  @Override
+  public List<FeedLag> measureLag(List<FeedCursor> cursors) {
+    return await(measureLagAsync(cursors));
+  }
+
+  @Override
+  public CompletableFuture<List<FeedLag>> measureLagAsync(List<FeedCursor> cursors) {
+    return LagMeasurement.measureLag(engine, cursors);
+  }
+
+  @Override
+  public UUID getClusterId() {
+    return engine.getClusterId();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  @Override
+  public int getPartition(String key) {
+    return Slots.getPartition(Operations.encodeKey(key), partitionCount);
+  }
+
+  @Override
+  public ClientStatistics getStatistics() {
+    return engine.getCounters().createSnapshot();
+  }
+
+  @Override
+  public void close() {
+    engine.close().join(); // Bounded, and not interruptible: the releases must still be sent.
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAsync() {
+    return engine.publish(engine.close());
+  }
+
+  OperationClient createOperationClient() {
+    return new OperationClient(engine, invoker, partitionCount);
+  }
+
+  private Batch<KeyValue> createGetBatch(Collection<String> keys) {
+    return new Batch<>(
+        engine,
+        invoker,
+        keys,
+        key -> new Operation.Get(Operations.encodeKey(key)),
+        Results::toKeyValue);
+  }
+
+  private Batch<Long> createPutBatch(Map<String, byte[]> values) {
+    return new Batch<>(
+        engine,
+        invoker,
+        values.keySet(),
+        key ->
+            Operations.createPut(
+                key, Objects.requireNonNull(values.get(key), "value"), PutOptions.defaults()),
+        (key, result) -> Optional.of(Results.toVersion(result)));
+  }
+
+  private Batch<DeleteResult> createDeleteBatch(Collection<String> keys) {
+    return new Batch<>(
+        engine,
+        invoker,
+        keys,
+        key -> new Mutation.Delete(Operations.encodeWrittenKey(key)),
+        (key, result) -> Optional.of(Results.toDeleteResult(result)));
+  }
+
+  private CompletableFuture<Optional<KeyValue>> submitGet(String key, Invoker.Caller caller) {
+    return invoker.submitCall(
+        new Operation.Get(Operations.encodeKey(key)),
+        result -> Results.toKeyValue(key, result),
+        caller);
+  }
+
+  private CompletableFuture<Lock> submitAcquire(String name, LockOptions options) {
+    LockAcquisition acquisition =
+        new LockAcquisition(engine, partitionCount, heldLocks, name, options);
+    return invoker.submitTask(0, acquisition.getFuture(), acquisition::start);
+  }
+
+  private CompletableFuture<Optional<Lock>> submitTryAcquire(String name, LockOptions options) {
+    CompletableFuture<Lock> acquisition = submitAcquire(name, options);
+    CompletableFuture<Optional<Lock>> future = new CompletableFuture<>();
+    Futures.addCallbacks(future, unused -> {}, acquisition::completeExceptionally);
+    Futures.addCallbacks(
+        acquisition,
+        lock -> {
+          if (!future.complete(Optional.of(lock))) {
+            var unused = lock.releaseAsync();
+          }
+        },
+        failure -> {
+          if (failure instanceof LockHeldException) {
+            future.complete(Optional.empty());
+          } else {
+            future.completeExceptionally(failure);
+          }
+        });
+    return future;
+  }
+
+  private CompletableFuture<List<LockInfo>> submitListLocks(String prefix) {
+    MergedScan<LockInfo> merge =
+        new MergedScan<>(
+            engine,
+            partitionCount,
+            prefix,
+            ScanOptions.defaults(),
+            Operation.ListLocks::new,
+            Results::toLockPage);
+    CompletableFuture<List<LockInfo>> future = new CompletableFuture<>();
+    return invoker.submitTask(0, future, () -> merge.readAll(new ArrayList<>(), future));
+  }
+
+  /** A renewal is exempt from admission. */
+  private CompletableFuture<Void> submitRenewal(long leaseId) {
+    Operation renewal = new Operation.RenewLease(leaseId);
+    int partition = invoker.validateOperation(renewal);
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    engine
+        .getLoop()
+        .execute(
+            () ->
+                engine.startCall(
+                    partition,
+                    renewal,
+                    Call.Priority.URGENT,
+                    result -> Futures.completeWithResult(future, result, Results::toVoid)));
+    return future;
+  }
+
+  private CompletableFuture<Lease> submitGrant(String partitionKey, LeaseOptions options) {
+    int partition = getPartition(partitionKey);
+    Objects.requireNonNull(options, "options");
+    CompletableFuture<Lease> future = new CompletableFuture<>();
+    return invoker.submitTask(
+        0, future, () -> LeaseHold.grantLease(engine, partition, options, future));
+  }
+}

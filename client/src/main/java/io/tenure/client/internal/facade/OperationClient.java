@@ -1,0 +1,117 @@
+package io.tenure.client.internal.facade;
+
+import io.tenure.client.Fence;
+import io.tenure.client.LockInfo;
+import io.tenure.client.ScanOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.Invoker;
+import io.tenure.client.internal.call.MergedScan;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.keys.RemoteFencedWrite;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs operations with a client's routing and retries, for a gateway whose callers keep their own
+ * holds. Thread-safe. Futures complete on the client's event loop, and a refusal is a {@link
+ * Result}.
+ */
+public final class OperationClient {
+  private final ClientEngine engine;
+  private final Invoker invoker;
+  private final int partitionCount;
+
+  OperationClient(ClientEngine engine, Invoker invoker, int partitionCount) {
+    this.engine = engine;
+    this.invoker = invoker;
+    this.partitionCount = partitionCount;
+  }
+
+  public static OperationClient of(TenureClient client) {
+    return ((DefaultClient) client).createOperationClient();
+  }
+
+  /** Runs {@code operation} in the partition of its keys, locks or lease. */
+  public CompletableFuture<Result> submitOperation(
+      Operation operation, @Nullable IdempotencyKey key) {
+    return submitOperation(invoker.validateOperation(operation), operation, key);
+  }
+
+  /**
+   * Runs {@code operation} in {@code partition}. The caller bounds the number of calls in flight.
+   */
+  public CompletableFuture<Result> submitOperation(
+      int partition, Operation operation, @Nullable IdempotencyKey key) {
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    Call call =
+        new Call(
+            partition,
+            operation,
+            selectPriority(operation),
+            engine.getCallTimeoutNanos(),
+            (result, firstSendNanos) -> future.complete(result));
+    call.idempotencyKey = operation.isWrite() ? key : null;
+    engine.getLoop().execute(() -> engine.startCall(call));
+    return future;
+  }
+
+  /**
+   * Runs a put or delete of {@code writtenKey} that {@code fence}, a grant in any partition,
+   * protects.
+   */
+  public CompletableFuture<Result> submitFencedWrite(
+      byte[] writtenKey,
+      Mutation mutation,
+      List<Condition> conditions,
+      Fence fence,
+      @Nullable IdempotencyKey key) {
+    Operation checkToken = Operations.createCheckToken(fence);
+    int lockPartition = invoker.validateOperation(checkToken);
+    int keyPartition = invoker.validateOperation(mutation);
+    if (lockPartition == keyPartition) {
+      return submitOperation(
+          Operations.createGuardedWrite(
+              Operations.createFenceCondition(fence), conditions, mutation),
+          key);
+    }
+    RemoteFencedWrite steps =
+        new RemoteFencedWrite(
+            engine, writtenKey, mutation, conditions, keyPartition, checkToken, lockPartition);
+    steps.setIdempotencyKey(key);
+    engine
+        .getLoop()
+        .execute(
+            () -> {
+              var unused = steps.start();
+            });
+    return steps.getOutcome();
+  }
+
+  private static Call.Priority selectPriority(Operation operation) {
+    if (operation instanceof Operation.AwaitGrant) {
+      return Call.Priority.WINDOWED;
+    }
+    return operation.isUrgent() ? Call.Priority.URGENT : Call.Priority.NORMAL;
+  }
+
+  /** Blocks for the held locks in a range of names. */
+  public List<LockInfo> listLocks(String prefix, ScanOptions options) {
+    MergedScan<LockInfo> merge =
+        new MergedScan<>(
+            engine, partitionCount, prefix, options, Operation.ListLocks::new, Results::toLockPage);
+    CompletableFuture<List<LockInfo>> future = new CompletableFuture<>();
+    return Futures.await(
+        invoker.submitTask(0, future, () -> merge.readAll(new ArrayList<>(), future)));
+  }
+}

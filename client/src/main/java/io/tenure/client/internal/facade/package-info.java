@@ -1,0 +1,2 @@
+/** The implementations of the public interfaces, which assemble the other packages. */
+package io.tenure.client.internal.facade;

@@ -1,0 +1,98 @@
+package io.tenure.client.internal.hold;
+
+import io.tenure.client.Lease;
+import io.tenure.client.LeaseOptions;
+import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** A lease that the user created. */
+public final class LeaseHold extends LocalHold implements Lease {
+  /**
+   * The locks that this lease is acquiring or holds. The server cancels a wait by lease and name,
+   * so a second acquisition of a name could release the first one's grant.
+   */
+  final Set<String> reservedLockNames = new HashSet<>();
+
+  /** The locks whose wait is being cancelled, which cannot be acquired for the same reason. */
+  final Set<String> cancellingLockNames = new HashSet<>();
+
+  private LeaseHold(ClientEngine engine, LeaseRenewer renewer) {
+    super(engine, renewer);
+  }
+
+  /** Grants a lease, and releases it if {@code future} is completed otherwise in the meantime. */
+  public static void grantLease(
+      ClientEngine engine, int partition, LeaseOptions options, CompletableFuture<Lease> future) {
+    Operation grant = new Operation.GrantLease(options.getTtl().toMillis());
+    engine.startCall(
+        new Call(
+            partition,
+            grant,
+            Call.Priority.NORMAL,
+            engine.getCallTimeoutNanos(),
+            (result, firstSendNanos) -> {
+              if (result instanceof Result.LeaseGranted granted) {
+                LeaseRenewer renewer =
+                    new LeaseRenewer(
+                        engine, granted.leaseId(), granted.periodMillis(), firstSendNanos);
+                renewer.ensureTimeLeft(
+                    false,
+                    () -> deliverLease(engine, renewer, options, future),
+                    future::completeExceptionally);
+              } else {
+                future.completeExceptionally(Errors.toException(result));
+              }
+            }));
+  }
+
+  private static void deliverLease(
+      ClientEngine engine,
+      LeaseRenewer renewer,
+      LeaseOptions options,
+      CompletableFuture<Lease> future) {
+    LeaseHold lease = new LeaseHold(engine, renewer);
+    renewer.addHold(lease);
+    if (engine.isClosing()) {
+      future.completeExceptionally(
+          new OutcomeUnknownException("the client was closed during the grant of " + lease));
+    }
+    if (!future.complete(lease)) {
+      lease.releaseInBackground();
+    } else if (options.isRenewed()) {
+      renewer.startRenewing();
+    }
+  }
+
+  @Override
+  public long id() {
+    return renewer.getLeaseId();
+  }
+
+  @Override
+  public Duration ttl() {
+    return Duration.ofNanos(renewer.getPeriodNanos());
+  }
+
+  @Override
+  Operation createReleaseOperation() {
+    return new Operation.RevokeLease(id(), true);
+  }
+
+  @Override
+  void detachHold() {
+    renewer.endLease();
+  }
+
+  @Override
+  public String toString() {
+    return "lease " + id();
+  }
+}

@@ -1,0 +1,226 @@
+package io.tenure.client.internal.hold;
+
+import io.tenure.client.Hold;
+import io.tenure.client.TenureException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread-safe local state of a hold (R13). {@link LeaseRenewer} drives it from the event loop.
+ */
+abstract class LocalHold implements Hold {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalHold.class);
+
+  public final ClientEngine engine;
+  final LeaseRenewer renewer;
+
+  /** Private, so that user code that synchronizes on the hold cannot block the event loop. */
+  private final Object monitor = new Object();
+
+  private final List<Runnable> lossCallbacks = new ArrayList<>();
+  private final List<LongConsumer> renewalListeners = new ArrayList<>();
+  private long deadlineNanos;
+  private boolean lost;
+  private boolean lossReported;
+  private boolean released;
+
+  /** The number of transactions in flight that release this hold if they commit. */
+  private int suspensionCount;
+
+  LocalHold(ClientEngine engine, LeaseRenewer renewer) {
+    this.engine = engine;
+    this.renewer = renewer;
+    this.deadlineNanos = renewer.getDeadlineNanos();
+  }
+
+  /** Returns the operation that ends this hold on the server. */
+  abstract Operation createReleaseOperation();
+
+  /** Removes the ended hold from the event loop's state. Idempotent. */
+  abstract void detachHold();
+
+  @Override
+  public final boolean isHeld() {
+    return getRemainingNanos() > 0;
+  }
+
+  @Override
+  public final Duration timeLeft() {
+    return Duration.ofNanos(getRemainingNanos());
+  }
+
+  @Override
+  public final long deadlineNanos() {
+    synchronized (monitor) {
+      return deadlineNanos + engine.getRuntime().nanoTimeOffset();
+    }
+  }
+
+  @Override
+  public final void onLost(Runnable callback) {
+    Objects.requireNonNull(callback, "callback");
+    synchronized (monitor) {
+      if (lossReported) {
+        engine.getRuntime().lossExecutor().execute(callback);
+      } else {
+        lossCallbacks.add(callback);
+      }
+    }
+  }
+
+  @Override
+  public final void onRenewed(LongConsumer listener) {
+    Objects.requireNonNull(listener, "listener");
+    synchronized (monitor) {
+      renewalListeners.add(listener);
+    }
+  }
+
+  @Override
+  public final void release() {
+    Futures.await(startRelease());
+  }
+
+  @Override
+  public final CompletableFuture<Void> releaseAsync() {
+    return engine.publish(startRelease());
+  }
+
+  @Override
+  public final void abandon() {
+    engine.getLoop().execute(renewer::stopRenewing);
+  }
+
+  @Override
+  public final void close() {
+    try {
+      release();
+    } catch (TenureException exception) {
+      LOG.warn("The release of {} was not acknowledged: {}", this, exception.getMessage());
+    }
+  }
+
+  /**
+   * Moves the deadline, unless it has passed: a caller of {@link #isHeld} may have seen that
+   * already.
+   */
+  void extendDeadline(long newDeadlineNanos) {
+    synchronized (monitor) {
+      if (!lost && !released && engine.getLoop().getNanos() < deadlineNanos) {
+        deadlineNanos = newDeadlineNanos;
+        long publicDeadlineNanos = deadlineNanos();
+        for (LongConsumer listener : renewalListeners) {
+          engine
+              .getRuntime()
+              .callbackExecutor()
+              .execute(() -> listener.accept(publicDeadlineNanos));
+        }
+        return;
+      }
+    }
+    markLost();
+  }
+
+  final void markLost() {
+    synchronized (monitor) {
+      lost = true;
+      reportLoss();
+    }
+    detachHold();
+  }
+
+  /**
+   * Ends the hold without a loss report, and returns false if it was released before. Thread-safe.
+   */
+  public final boolean markReleased() {
+    synchronized (monitor) {
+      boolean first = !released;
+      released = true;
+      return first;
+    }
+  }
+
+  final boolean isReleased() {
+    synchronized (monitor) {
+      return released;
+    }
+  }
+
+  /** Makes {@link #isHeld} false while a transaction may be releasing the hold. */
+  public final void suspendHold() {
+    synchronized (monitor) {
+      suspensionCount++;
+    }
+  }
+
+  public final void resumeHold() {
+    synchronized (monitor) {
+      suspensionCount--;
+      reportLoss();
+    }
+  }
+
+  /** Releases the hold from the event loop, with nobody waiting for the result. */
+  public final void releaseInBackground() {
+    if (markReleased()) {
+      sendRelease(new CompletableFuture<>());
+    }
+  }
+
+  private CompletableFuture<Void> startRelease() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    // The release of a lost hold only frees it sooner, so the caller does not wait for an
+    // unreachable server.
+    boolean awaited = isHeld();
+    if (markReleased()) {
+      engine.getLoop().execute(() -> sendRelease(future));
+      if (awaited) {
+        return future;
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void sendRelease(CompletableFuture<Void> future) {
+    detachHold();
+    renewer.sendRelease(
+        createReleaseOperation(),
+        result -> {
+          if (result instanceof Result.Written
+              || Errors.hasCode(result, ErrorCode.STALE_TOKEN)
+              || Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+            future.complete(null);
+          } else {
+            future.completeExceptionally(Errors.toException(result));
+          }
+        });
+  }
+
+  private long getRemainingNanos() {
+    synchronized (monitor) {
+      return lost || released || suspensionCount > 0
+          ? 0
+          : Math.max(0, deadlineNanos - engine.getLoop().getNanos());
+    }
+  }
+
+  private void reportLoss() {
+    if (lost && !released && suspensionCount == 0) {
+      lossReported = true;
+      lossCallbacks.forEach(engine.getRuntime().lossExecutor()::execute);
+      lossCallbacks.clear();
+    }
+  }
+}

@@ -1,0 +1,320 @@
+package io.tenure.client.internal.hold;
+
+import io.tenure.client.Fence;
+import io.tenure.client.Lease;
+import io.tenure.client.LeaseNotFoundException;
+import io.tenure.client.Lock;
+import io.tenure.client.LockHeldException;
+import io.tenure.client.LockOptions;
+import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.TenureException;
+import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.ScheduledTask;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One acquisition: the request, the wait in the queue, and the release of a grant that nobody waits
+ * for (R13). Runs on the event loop.
+ */
+public final class LockAcquisition {
+  private static final long POLL_MILLIS = 10_000;
+  private static final long POLL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS + 2_000);
+  private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_WAIT_NANOS = Long.MAX_VALUE / 4;
+
+  private final ClientEngine engine;
+  private final EventLoop loop;
+  private final Map<Fence, LockHold> heldLocks;
+  private final String name;
+  private final LockOptions options;
+  private final @Nullable LeaseHold sharedLease;
+  private final Mutation.Acquire acquire;
+  private final int partition;
+  private final CompletableFuture<Lock> future = new CompletableFuture<>();
+  private final Runnable closeListener = this::failAsClosed;
+  private long startNanos;
+  private boolean nameReserved;
+  private boolean acquireInFlight;
+  private @Nullable ScheduledTask waitTimer;
+
+  /**
+   * The lease that may wait for or hold the lock on the server, until it is given to the caller or
+   * withdrawn.
+   */
+  private @Nullable LeaseRenewer candidate;
+
+  /** Validates the arguments, on any thread. */
+  public LockAcquisition(
+      ClientEngine engine,
+      int partitionCount,
+      Map<Fence, LockHold> heldLocks,
+      String name,
+      LockOptions options) {
+    this.engine = engine;
+    this.loop = engine.getLoop();
+    this.heldLocks = heldLocks;
+    this.name = name;
+    this.options = options;
+    Lease lease = options.getLease();
+    if (lease != null && !(lease instanceof LeaseHold hold && hold.engine == engine)) {
+      throw new IllegalArgumentException(
+          "lease %d was not granted to this client".formatted(lease.id()));
+    }
+    this.sharedLease = (LeaseHold) lease;
+    this.acquire = Operations.createAcquire(name, options);
+    this.partition = OperationValidator.validateOperation(acquire, partitionCount);
+  }
+
+  /** Returns the result. Completing it exceptionally, from any thread, ends the acquisition. */
+  public CompletableFuture<Lock> getFuture() {
+    return future;
+  }
+
+  public void start() {
+    startNanos = loop.getNanos();
+    engine.addCloseListener(closeListener);
+    Futures.addCallbacks(future, unused -> {}, failure -> loop.execute(this::withdrawClaim));
+    if (engine.isClosing()) {
+      failAsClosed();
+    } else {
+      reserveName();
+    }
+  }
+
+  private void reserveName() {
+    if (future.isDone()) {
+      return;
+    }
+    if (sharedLease == null) {
+      sendAcquire();
+    } else if (sharedLease.renewer.isEnded()) {
+      failAcquisition(new LeaseNotFoundException(sharedLease + " has ended"));
+    } else if (sharedLease.cancellingLockNames.contains(name)) {
+      if (loop.getNanos() - startNanos < engine.getCallTimeoutNanos()) {
+        loop.schedule(CANCELLATION_CHECK_NANOS, this::reserveName);
+      } else {
+        failAcquisition(
+            new UnavailableException(
+                "partition %d has not confirmed the end of an earlier wait for %s"
+                    .formatted(partition, describeLock())));
+      }
+    } else if (sharedLease.reservedLockNames.add(name)) {
+      nameReserved = true;
+      sendAcquire();
+    } else {
+      failAcquisition(
+          new LockHeldException(
+              "%s already holds or waits for %s".formatted(sharedLease, describeLock())));
+    }
+  }
+
+  private void sendAcquire() {
+    acquireInFlight = true;
+    Call call =
+        new Call(
+            partition,
+            acquire,
+            Call.Priority.NORMAL,
+            engine.getCallTimeoutNanos(),
+            this::handleAcquireResult);
+    if (sharedLease == null) {
+      // Only the reply has the lease id with which an unclaimed grant can be released.
+      call.timeoutListener = result -> failAcquisition(Errors.toException(result));
+    }
+    engine.startCall(call);
+  }
+
+  private void handleAcquireResult(Result result, long firstSendNanos) {
+    acquireInFlight = false;
+    long leaseId =
+        result instanceof Result.LockGranted granted
+            ? granted.leaseId()
+            : result instanceof Result.Queued queued ? queued.leaseId() : LeaseIds.NONE;
+    if (leaseId == LeaseIds.NONE) {
+      // A new lease whose id never arrived expires by itself, but a shared one does not.
+      if (sharedLease != null && Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
+        candidate = sharedLease.renewer;
+      }
+      failAcquisition(Errors.toException(result));
+      return;
+    }
+    LeaseRenewer renewer =
+        sharedLease != null
+            ? sharedLease.renewer
+            : new LeaseRenewer(engine, leaseId, acquire.periodMillis(), firstSendNanos);
+    candidate = renewer;
+    if (future.isDone()) {
+      withdrawClaim();
+    } else if (result instanceof Result.LockGranted granted) {
+      handleGrant(renewer, granted.token(), false);
+    } else {
+      if (sharedLease == null) {
+        renewer.startRenewing();
+      }
+      startWaitTimer();
+      pollGrant(renewer);
+    }
+  }
+
+  private void startWaitTimer() {
+    long waitNanos = Math.min(TimeUnit.NANOSECONDS.convert(options.getWaitTime()), MAX_WAIT_NANOS);
+    waitTimer =
+        loop.schedule(
+            startNanos + waitNanos - loop.getNanos(),
+            () ->
+                failAcquisition(
+                    new LockHeldException(
+                        "%s was not granted within the wait time of %d ms"
+                            .formatted(describeLock(), TimeUnit.NANOSECONDS.toMillis(waitNanos)))));
+  }
+
+  private void pollGrant(LeaseRenewer renewer) {
+    Operation poll = new Operation.AwaitGrant(acquire.name(), renewer.getLeaseId(), POLL_MILLIS);
+    engine.startCall(
+        new Call(
+            partition,
+            poll,
+            Call.Priority.WINDOWED,
+            POLL_TIMEOUT_NANOS,
+            (result, firstSendNanos) -> handlePollResult(renewer, result)));
+  }
+
+  private void handlePollResult(LeaseRenewer renewer, Result result) {
+    if (future.isDone()) {
+      return;
+    }
+    if (renewer.isEnded() || Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+      handleEndedLease();
+    } else if (result instanceof Result.LockGranted granted) {
+      handleGrant(renewer, granted.token(), true);
+    } else if (result instanceof Result.Queued || Errors.isTransient(result)) {
+      pollGrant(renewer);
+    } else {
+      failAcquisition(Errors.toException(result));
+    }
+  }
+
+  /** Queues again under a new lease, unless the lease is the user's. */
+  private void handleEndedLease() {
+    if (sharedLease != null) {
+      failAcquisition(
+          new LeaseNotFoundException(
+              "%s ended during the acquisition of %s".formatted(sharedLease, describeLock())));
+    } else {
+      cancelCandidate();
+      sendAcquire();
+    }
+  }
+
+  private void handleGrant(LeaseRenewer renewer, long token, boolean queued) {
+    cancelWaitTimer();
+    if (sharedLease != null) {
+      deliverLock(renewer, token);
+    } else {
+      // A lock without renewal gets a whole period after its wait.
+      renewer.ensureTimeLeft(
+          queued && !options.getLeaseOptions().isRenewed(),
+          () -> deliverLock(renewer, token),
+          failure -> {
+            // Only a wait is a series of calls. Any other acquisition takes effect at most once.
+            boolean timeLeft =
+                loop.getNanos() - startNanos < TimeUnit.NANOSECONDS.convert(options.getWaitTime());
+            if (renewer.isEnded() && timeLeft && !future.isDone()) {
+              handleEndedLease();
+            } else {
+              failAcquisition(failure);
+            }
+          });
+    }
+  }
+
+  private void deliverLock(LeaseRenewer renewer, long token) {
+    if (renewer.isEnded()) {
+      handleEndedLease();
+      return;
+    }
+    candidate = null;
+    nameReserved = false;
+    engine.removeCloseListener(closeListener);
+    LockHold lock = new LockHold(engine, renewer, new Fence(name, token), sharedLease, heldLocks);
+    lock.attachHold();
+    if (sharedLease == null && options.getLeaseOptions().isRenewed()) {
+      renewer.startRenewing();
+    } else if (sharedLease == null) {
+      renewer.stopRenewing();
+    }
+    if (!future.complete(lock)) {
+      lock.releaseInBackground();
+    }
+  }
+
+  private void failAsClosed() {
+    failAcquisition(
+        new OutcomeUnknownException(
+            "the client was closed during the acquisition of " + describeLock()));
+  }
+
+  private void failAcquisition(TenureException failure) {
+    withdrawClaim();
+    future.completeExceptionally(failure);
+  }
+
+  /**
+   * Undoes the acquisition as far as it has got. Runs again when a request in flight is answered.
+   */
+  private void withdrawClaim() {
+    engine.removeCloseListener(closeListener);
+    cancelCandidate();
+    if (sharedLease != null && nameReserved && !acquireInFlight) {
+      nameReserved = false;
+      sharedLease.reservedLockNames.remove(name);
+    }
+  }
+
+  private void cancelCandidate() {
+    cancelWaitTimer();
+    LeaseRenewer renewer = candidate;
+    if (renewer == null) {
+      return;
+    }
+    candidate = null;
+    if (sharedLease == null) {
+      renewer.endLease();
+    } else {
+      sharedLease.cancellingLockNames.add(name);
+    }
+    renewer.sendRelease(
+        new Operation.CancelWait(acquire.name(), renewer.getLeaseId()),
+        result -> {
+          if (sharedLease != null && !Errors.isTransient(result)) {
+            sharedLease.cancellingLockNames.remove(name);
+          }
+        });
+  }
+
+  private void cancelWaitTimer() {
+    if (waitTimer != null) {
+      waitTimer.cancel();
+    }
+  }
+
+  private String describeLock() {
+    return "lock " + Keys.formatKey(acquire.name());
+  }
+}

@@ -1,0 +1,93 @@
+package io.tenure.client.internal.hold;
+
+import io.tenure.client.Fence;
+import io.tenure.client.Lock;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Operation;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A lock grant, under its own lease or under one that the user created. */
+public final class LockHold extends LocalHold implements Lock {
+  private final Fence grant;
+  private final @Nullable LeaseHold sharedLease;
+  private final Map<Fence, LockHold> heldLocks;
+
+  LockHold(
+      ClientEngine engine,
+      LeaseRenewer renewer,
+      Fence grant,
+      @Nullable LeaseHold sharedLease,
+      Map<Fence, LockHold> heldLocks) {
+    super(engine, renewer);
+    this.grant = grant;
+    this.sharedLease = sharedLease;
+    this.heldLocks = heldLocks;
+  }
+
+  void attachHold() {
+    heldLocks.put(grant, this);
+    renewer.addHold(this);
+  }
+
+  @Override
+  public String name() {
+    return grant.lockName();
+  }
+
+  @Override
+  public long fencingToken() {
+    return grant.fencingToken();
+  }
+
+  @Override
+  public long leaseId() {
+    return renewer.getLeaseId();
+  }
+
+  @Override
+  void extendDeadline(long newDeadlineNanos) {
+    super.extendDeadline(newDeadlineNanos);
+    if (sharedLease != null) {
+      // A shared lease outlives a release by token from another process, so its renewal does not
+      // reveal one.
+      engine.startCall(
+          LeaseIds.getPartition(leaseId()),
+          Operations.createCheckToken(grant),
+          Call.Priority.NORMAL,
+          result -> {
+            if (Errors.hasCode(result, ErrorCode.STALE_TOKEN)) {
+              markLost();
+            }
+          });
+    }
+  }
+
+  @Override
+  Operation createReleaseOperation() {
+    return Operations.createRelease(grant);
+  }
+
+  @Override
+  public void detachHold() {
+    if (heldLocks.remove(grant) == null) {
+      return;
+    }
+    if (sharedLease == null) {
+      renewer.endLease();
+    } else {
+      renewer.removeHold(this);
+      sharedLease.reservedLockNames.remove(name());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "lock '%s' with token %d".formatted(name(), fencingToken());
+  }
+}

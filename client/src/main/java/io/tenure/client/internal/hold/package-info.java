@@ -1,0 +1,2 @@
+/** Locks and leases that this client holds. */
+package io.tenure.client.internal.hold;

@@ -1,0 +1,27 @@
+package io.tenure.client.internal.keys;
+
+import io.tenure.client.Transaction;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Mutation;
+
+/**
+ * Adds writes of keys under {@link Keys#INTERNAL_PREFIX}, which the public API refuses, to a
+ * transaction.
+ */
+public final class InternalWrites {
+  private InternalWrites() {}
+
+  public static void addPut(Transaction transaction, String key, byte[] value) {
+    ((TransactionBuilder) transaction)
+        .addMutation(
+            key,
+            new Mutation.Put(Operations.encodeKey(key), value, 0, LeaseIds.NONE),
+            key.length() + value.length);
+  }
+
+  public static void addDelete(Transaction transaction, String key) {
+    ((TransactionBuilder) transaction)
+        .addMutation(key, new Mutation.Delete(Operations.encodeKey(key)), key.length());
+  }
+}

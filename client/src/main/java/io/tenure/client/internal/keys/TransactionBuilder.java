@@ -1,0 +1,113 @@
+package io.tenure.client.internal.keys;
+
+import io.tenure.client.Fence;
+import io.tenure.client.Lock;
+import io.tenure.client.PutOptions;
+import io.tenure.client.Transaction;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.hold.LockHold;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Collects a transaction's conditions and mutations. */
+public final class TransactionBuilder implements Transaction {
+  private final ClientEngine engine;
+  private final Writes writes;
+  private final List<Condition> conditions = new ArrayList<>();
+  private final List<Mutation> mutations = new ArrayList<>();
+  private final List<String> keys = new ArrayList<>();
+  private final List<Fence> releasedGrants = new ArrayList<>();
+  private int byteCount;
+
+  public TransactionBuilder(ClientEngine engine, Writes writes) {
+    this.engine = engine;
+    this.writes = writes;
+  }
+
+  @Override
+  public Transaction ifVersion(String key, long version) {
+    Limits.checkRange("expected version", version, 0, Long.MAX_VALUE);
+    conditions.add(new Condition.VersionEquals(Operations.encodeKey(key), version));
+    return this;
+  }
+
+  @Override
+  public Transaction ifAbsent(String key) {
+    conditions.add(new Condition.Absent(Operations.encodeKey(key)));
+    return this;
+  }
+
+  @Override
+  public Transaction fencedBy(String lockName, long fencingToken) {
+    conditions.add(Operations.createFenceCondition(new Fence(lockName, fencingToken)));
+    return this;
+  }
+
+  @Override
+  public Transaction put(String key, byte[] value, PutOptions options) {
+    Mutation.Put put = Operations.createPut(key, value, options);
+    Fence fence = options.getFence();
+    if (fence != null) {
+      conditions.add(Operations.createFenceCondition(fence));
+    }
+    conditions.addAll(
+        Operations.createConditions(
+            put.key(), options.getExpectedVersion(), options.isAbsenceRequired()));
+    return addMutation(key, put, put.key().length + value.length);
+  }
+
+  @Override
+  public Transaction delete(String key) {
+    byte[] keyBytes = Operations.encodeWrittenKey(key);
+    return addMutation(key, new Mutation.Delete(keyBytes), keyBytes.length);
+  }
+
+  Transaction addMutation(String key, Mutation mutation, int mutationBytes) {
+    mutations.add(mutation);
+    keys.add(key);
+    byteCount += mutationBytes;
+    return this;
+  }
+
+  @Override
+  public Transaction release(Lock lock) {
+    if (!(lock instanceof LockHold hold && hold.engine == engine)) {
+      throw new IllegalArgumentException(
+          "lock '%s' was not granted to this client".formatted(lock.name()));
+    }
+    return release(lock.name(), lock.fencingToken());
+  }
+
+  @Override
+  public Transaction release(String lockName, long fencingToken) {
+    Fence grant = new Fence(lockName, fencingToken);
+    mutations.add(Operations.createRelease(grant));
+    releasedGrants.add(grant);
+    return this;
+  }
+
+  @Override
+  public long commit() {
+    return Futures.await(submitTransaction());
+  }
+
+  @Override
+  public CompletableFuture<Long> commitAsync() {
+    return engine.publish(submitTransaction());
+  }
+
+  private CompletableFuture<Long> submitTransaction() {
+    return writes.submitTransaction(
+        new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations)),
+        List.copyOf(keys),
+        List.copyOf(releasedGrants),
+        byteCount);
+  }
+}

@@ -1,0 +1,174 @@
+package io.tenure.client.internal.keys;
+
+import io.tenure.client.DeleteOptions;
+import io.tenure.client.DeleteResult;
+import io.tenure.client.Fence;
+import io.tenure.client.PutOptions;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.Invoker;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.hold.LockHold;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses how each put, delete, transaction and release by token is run. Thread-safe. */
+public final class Writes {
+  private final ClientEngine engine;
+  private final Invoker invoker;
+  private final Map<Fence, LockHold> heldLocks;
+
+  public Writes(ClientEngine engine, Invoker invoker, Map<Fence, LockHold> heldLocks) {
+    this.engine = engine;
+    this.invoker = invoker;
+    this.heldLocks = heldLocks;
+  }
+
+  public CompletableFuture<Long> submitPut(
+      String key, byte[] value, PutOptions options, Invoker.Caller caller) {
+    Mutation.Put put = Operations.createPut(key, value, options);
+    List<Condition> conditions =
+        Operations.createConditions(
+            put.key(), options.getExpectedVersion(), options.isAbsenceRequired());
+    return submitKeyWrite(
+        new KeyWrite(key, put.key(), put, conditions, put.key().length + value.length),
+        options.getFence(),
+        Results::toVersion,
+        caller);
+  }
+
+  public CompletableFuture<DeleteResult> submitDelete(
+      String key, DeleteOptions options, Invoker.Caller caller) {
+    byte[] keyBytes = Operations.encodeWrittenKey(key);
+    List<Condition> conditions =
+        Operations.createConditions(keyBytes, options.getExpectedVersion(), false);
+    return submitKeyWrite(
+        new KeyWrite(key, keyBytes, new Mutation.Delete(keyBytes), conditions, keyBytes.length),
+        options.getFence(),
+        Results::toDeleteResult,
+        caller);
+  }
+
+  /** Returns a future that completes on the event loop. */
+  CompletableFuture<Long> submitTransaction(
+      Operation transaction, List<String> keys, List<Fence> releasedGrants, int byteCount) {
+    int partition = invoker.validateOperation(transaction);
+    CompletableFuture<Long> future = new CompletableFuture<>();
+    Runnable starter =
+        () ->
+            startReleasingCall(
+                partition,
+                transaction,
+                Call.Priority.NORMAL,
+                releasedGrants,
+                result -> Futures.completeWithResult(future, result, Results::toVersion));
+    return invoker.submitTask(
+        byteCount, future, () -> invoker.getSequencer().startWrite(keys, starter));
+  }
+
+  /** Returns a future that completes on the event loop. A release is exempt from admission. */
+  public CompletableFuture<Void> submitRelease(Fence grant) {
+    Operation release = Operations.createRelease(grant);
+    int partition = invoker.validateOperation(release);
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    engine
+        .getLoop()
+        .execute(
+            () ->
+                startReleasingCall(
+                    partition,
+                    release,
+                    Call.Priority.URGENT,
+                    List.of(grant),
+                    result -> Futures.completeWithResult(future, result, Results::toVoid)));
+    return future;
+  }
+
+  private <T> CompletableFuture<T> submitKeyWrite(
+      KeyWrite write, @Nullable Fence fence, Function<Result, T> decoder, Invoker.Caller caller) {
+    Operation operation;
+    if (fence == null) {
+      operation =
+          write.conditions().isEmpty()
+              ? write.mutation()
+              : new Operation.Transaction(write.conditions(), List.of(write.mutation()));
+    } else {
+      Operation checkToken = Operations.createCheckToken(fence);
+      int lockPartition = invoker.validateOperation(checkToken);
+      int keyPartition = invoker.validateOperation(write.mutation());
+      if (lockPartition != keyPartition) {
+        RemoteFencedWrite steps =
+            new RemoteFencedWrite(
+                engine,
+                write.keyBytes(),
+                write.mutation(),
+                write.conditions(),
+                keyPartition,
+                checkToken,
+                lockPartition);
+        CompletableFuture<T> future = new CompletableFuture<>();
+        Futures.addCallbacks(
+            steps.getOutcome(),
+            result -> Futures.completeWithResult(future, result, decoder),
+            future::completeExceptionally);
+        CompletableFuture<T> admitted =
+            invoker.submitTask(
+                write.byteCount(),
+                future,
+                () -> invoker.getSequencer().startExclusiveWrite(write.key(), steps::start));
+        return caller == Invoker.Caller.BLOCKING ? admitted : engine.publish(admitted);
+      }
+      operation =
+          Operations.createGuardedWrite(
+              Operations.createFenceCondition(fence), write.conditions(), write.mutation());
+    }
+    return invoker.submitCall(operation, List.of(write.key()), write.byteCount(), decoder, caller);
+  }
+
+  /**
+   * Starts a call after which the server may grant the locks of {@code grants} to others, so this
+   * client's holds on them are suspended first.
+   */
+  private void startReleasingCall(
+      int partition,
+      Operation operation,
+      Call.Priority priority,
+      List<Fence> grants,
+      Consumer<Result> callback) {
+    List<LockHold> holds = grants.stream().map(heldLocks::get).filter(Objects::nonNull).toList();
+    holds.forEach(LockHold::suspendHold);
+    engine.startCall(
+        partition,
+        operation,
+        priority,
+        result -> {
+          for (LockHold hold : holds) {
+            if (result instanceof Result.Written) {
+              hold.markReleased();
+              hold.detachHold();
+            } else if (Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
+              hold.releaseInBackground();
+            }
+            hold.resumeHold();
+          }
+          callback.accept(result);
+        });
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record KeyWrite(
+      String key, byte[] keyBytes, Mutation mutation, List<Condition> conditions, int byteCount) {}
+}

@@ -1,0 +1,2 @@
+/** Writes, transactions, batches and scans of keys. */
+package io.tenure.client.internal.keys;

@@ -1,0 +1,93 @@
+package io.tenure.client.internal.route;
+
+import io.tenure.client.TenureException;
+import io.tenure.client.internal.link.NodeLink;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Asks the endpoints for the first map. It adds one endpoint at a time, so that a healthy cluster
+ * sends the map once.
+ */
+public final class Bootstrap {
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final EventLoop loop;
+  private final List<NodeLink> endpoints;
+  private final long deadlineNanos;
+  private final Consumer<TenureException> onFailure;
+  private int startedCount;
+  private boolean stopped;
+
+  public Bootstrap(
+      EventLoop loop,
+      List<NodeLink> endpoints,
+      Duration timeout,
+      Consumer<TenureException> onFailure) {
+    this.loop = loop;
+    this.endpoints = new ArrayList<>(endpoints);
+    this.deadlineNanos = loop.getNanos() + timeout.toNanos();
+    this.onFailure = onFailure;
+    Collections.rotate(this.endpoints, loop.getRandom().nextInt(endpoints.size()));
+  }
+
+  public void runStep() {
+    if (stopped) {
+      return;
+    }
+    long remainingNanos = deadlineNanos - loop.getNanos();
+    if (remainingNanos <= 0) {
+      reportFailure();
+    } else {
+      requestMaps();
+      loop.schedule(Math.min(STEP_NANOS, remainingNanos), this::runStep);
+    }
+  }
+
+  /** Fails at once if no endpoint is left that may be starting or slow. */
+  public void handleDisconnect() {
+    if (stopped) {
+      return;
+    }
+    if (endpoints.stream()
+        .allMatch(link -> link.isUnreachable() || link.getFailureCode() != ErrorCode.UNAVAILABLE)) {
+      reportFailure();
+    } else {
+      requestMaps();
+    }
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private void requestMaps() {
+    startedCount = Math.min(startedCount + 1, endpoints.size());
+    endpoints.subList(0, startedCount).forEach(link -> link.requestMap(0, loop.getNanos()));
+  }
+
+  private void reportFailure() {
+    stopped = true;
+    ErrorCode code =
+        endpoints.stream()
+            .map(NodeLink::getFailureCode)
+            .filter(candidate -> candidate != ErrorCode.UNAVAILABLE)
+            .findFirst()
+            .orElse(ErrorCode.UNAVAILABLE);
+    onFailure.accept(
+        Errors.toException(
+            code,
+            endpoints.stream()
+                .map(NodeLink::describeFailure)
+                .sorted()
+                .collect(Collectors.joining("; ", "cannot connect to any endpoint (", ")"))));
+  }
+}

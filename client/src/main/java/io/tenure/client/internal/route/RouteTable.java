@@ -1,0 +1,143 @@
+package io.tenure.client.internal.route;
+
+import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RouteNotice;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.MalformedDataException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the cluster map that routing needs, in 12 bytes per partition. Use it on the event
+ * loop only.
+ */
+public final class RouteTable {
+  private static final int NODE_BITS = 20;
+  private static final int SECONDARY_COUNT = 2;
+
+  /** The primary epoch above {@link #NODE_BITS} bits of the primary's id plus one. */
+  private final long[] primaries;
+
+  /** Ids plus one, or zero. */
+  private final char[] secondaries;
+
+  private @Nullable Address[] addresses = new Address[0];
+  private long version;
+
+  public RouteTable(int partitionCount) {
+    primaries = new long[partitionCount];
+    secondaries = new char[partitionCount * SECONDARY_COUNT];
+  }
+
+  public int getPartitionCount() {
+    return primaries.length;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /**
+   * Returns the primary's node id, or {@link PartitionConfig#NO_NODE} before the first placement.
+   */
+  public int getPrimary(int partition) {
+    return (int) (primaries[partition] & ((1 << NODE_BITS) - 1)) - 1;
+  }
+
+  public long getPrimaryEpoch(int partition) {
+    return primaries[partition] >>> NODE_BITS;
+  }
+
+  /** Returns up to two other nodes with a replica, in-sync members first. */
+  public int[] getSecondaries(int partition) {
+    int first = secondaries[partition * SECONDARY_COUNT] - 1;
+    int second = secondaries[partition * SECONDARY_COUNT + 1] - 1;
+    return first < 0 ? new int[0] : second < 0 ? new int[] {first} : new int[] {first, second};
+  }
+
+  /** Returns the address, or null if the node is unknown or removed. */
+  public @Nullable Address findAddress(int nodeId) {
+    return nodeId >= 0 && nodeId < addresses.length ? addresses[nodeId] : null;
+  }
+
+  List<Address> getAddresses() {
+    return Arrays.stream(addresses).filter(Objects::nonNull).toList();
+  }
+
+  /** Applies {@code update} unless it is not newer or would leave a gap. */
+  public void applyUpdate(MapUpdate update) {
+    if (update.partitionCount() != primaries.length) {
+      throw new MalformedDataException(
+          "map has %d partitions; expected %d"
+              .formatted(update.partitionCount(), primaries.length));
+    }
+    if (update.version() <= version || update.baseVersion() > version) {
+      return;
+    }
+    version = update.version();
+    update.nodes().forEach(this::storeAddress);
+    for (PartitionConfig config : update.configs()) {
+      // A redirect may have supplied a newer configuration than this map has.
+      if (config.primaryEpoch() >= getPrimaryEpoch(config.partition())) {
+        storeConfig(config);
+      }
+    }
+  }
+
+  /** Applies {@code config} and returns true if it has a new primary epoch. */
+  public boolean applyRedirect(PartitionConfig config) {
+    if (config.partition() >= primaries.length
+        || config.primaryEpoch() <= getPrimaryEpoch(config.partition())) {
+      return false;
+    }
+    storeConfig(config);
+    return true;
+  }
+
+  /** Applies {@code notice} and returns true if it has a new primary epoch or a missing address. */
+  public boolean applyNotice(RouteNotice notice) {
+    boolean changed = applyRedirect(notice.config()) || findAddress(notice.primary().id()) == null;
+    if (changed) {
+      storeAddress(notice.primary());
+    }
+    return changed;
+  }
+
+  private void storeAddress(NodeInfo node) {
+    if (node.id() >= addresses.length) {
+      addresses = Arrays.copyOf(addresses, Math.max(node.id() + 1, 2 * addresses.length));
+    }
+    addresses[node.id()] = node.lifecycle() == NodeInfo.Lifecycle.REMOVED ? null : node.address();
+  }
+
+  private void storeConfig(PartitionConfig config) {
+    int offset = config.partition() * SECONDARY_COUNT;
+    primaries[config.partition()] =
+        (config.primaryEpoch() << NODE_BITS) | (config.primary().nodeId() + 1);
+    Arrays.fill(secondaries, offset, offset + SECONDARY_COUNT, (char) 0);
+    for (Member member : config.inSync()) {
+      addSecondary(config.partition(), member.nodeId());
+    }
+    for (int nodeId : config.assigned()) {
+      addSecondary(config.partition(), nodeId);
+    }
+  }
+
+  private void addSecondary(int partition, int nodeId) {
+    if (nodeId == getPrimary(partition) || nodeId >= Character.MAX_VALUE) {
+      return;
+    }
+    int offset = partition * SECONDARY_COUNT;
+    for (int i = offset; i < offset + SECONDARY_COUNT && secondaries[i] != nodeId + 1; i++) {
+      if (secondaries[i] == 0) {
+        secondaries[i] = (char) (nodeId + 1);
+        return;
+      }
+    }
+  }
+}

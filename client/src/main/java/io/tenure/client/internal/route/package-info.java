@@ -1,0 +1,2 @@
+/** The cluster map, and how the client learns of new primaries. */
+package io.tenure.client.internal.route;

@@ -1,0 +1,103 @@
+package io.tenure.client.internal.support;
+
+import io.tenure.client.Fence;
+import io.tenure.client.Lease;
+import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts the arguments of the public API to operations. */
+public final class Operations {
+  private Operations() {}
+
+  /**
+   * Encodes {@code text} as UTF-8. An unpaired surrogate is an error, because its replacement would
+   * merge distinct keys.
+   */
+  public static byte[] encodeText(String parameter, String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+          throw new IllegalArgumentException(
+              "%s '%s' has an unpaired surrogate".formatted(parameter, text));
+        }
+        break;
+      }
+    }
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  public static byte[] encodeKey(String key) {
+    return encodeText("key", key);
+  }
+
+  public static byte[] encodeWrittenKey(String key) {
+    byte[] bytes = encodeKey(key);
+    if (Keys.isInternal(bytes)) {
+      throw new IllegalArgumentException(
+          "key %s has the prefix of Tenure's own keys".formatted(Keys.formatKey(bytes)));
+    }
+    return bytes;
+  }
+
+  public static byte[] encodeLockName(String name) {
+    return encodeText("lock name", name);
+  }
+
+  /** Copies {@code value}, so that the caller may reuse the array while the call is retried. */
+  public static Mutation.Put createPut(String key, byte[] value, PutOptions options) {
+    Duration ttl = options.getTtl();
+    return new Mutation.Put(
+        encodeWrittenKey(key),
+        value.clone(),
+        ttl == null ? 0 : ttl.toMillis(),
+        options.getLeaseId());
+  }
+
+  public static List<Condition> createConditions(
+      byte[] key, long expectedVersion, boolean absenceRequired) {
+    if (expectedVersion != 0) {
+      return List.of(new Condition.VersionEquals(key, expectedVersion));
+    }
+    return absenceRequired ? List.of(new Condition.Absent(key)) : List.of();
+  }
+
+  /** Returns a transaction of {@code mutation} whose condition 0 is {@code firstCondition}. */
+  public static Operation createGuardedWrite(
+      Condition firstCondition, List<Condition> otherConditions, Mutation mutation) {
+    List<Condition> conditions = new ArrayList<>(otherConditions.size() + 1);
+    conditions.add(firstCondition);
+    conditions.addAll(otherConditions);
+    return new Operation.Transaction(conditions, List.of(mutation));
+  }
+
+  public static Condition createFenceCondition(Fence grant) {
+    return new Condition.LockHeld(encodeLockName(grant.lockName()), grant.fencingToken());
+  }
+
+  public static Operation createCheckToken(Fence grant) {
+    return new Operation.CheckToken(encodeLockName(grant.lockName()), grant.fencingToken());
+  }
+
+  public static Mutation createRelease(Fence grant) {
+    return new Mutation.Release(encodeLockName(grant.lockName()), grant.fencingToken());
+  }
+
+  public static Mutation.Acquire createAcquire(String name, LockOptions options) {
+    Lease lease = options.getLease();
+    return new Mutation.Acquire(
+        encodeLockName(name),
+        lease == null ? LeaseIds.NONE : lease.id(),
+        options.getLeaseOptions().getTtl().toMillis(),
+        options.getHolder(),
+        !options.getWaitTime().isZero());
+  }
+}

@@ -1,0 +1,299 @@
+package io.tenure.client.internal.hold;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.ClientOptions;
+import io.tenure.client.ConditionFailedException;
+import io.tenure.client.Lease;
+import io.tenure.client.LeaseOptions;
+import io.tenure.client.Lock;
+import io.tenure.client.LockHeldException;
+import io.tenure.client.LockOptions;
+import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.TenureClient;
+import io.tenure.client.internal.ScriptedCluster;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.EventLoop;
+import io.tenure.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests R13. */
+class HoldTest {
+  private static final long TOKEN = 5;
+  private static final long LEASE_ID = LeaseIds.createLeaseId(0, TOKEN);
+  private static final Result GRANTED = new Result.LockGranted(TOKEN, LEASE_ID);
+  private static final Result RENEWED = new Result.LeaseGranted(LEASE_ID, 10_000);
+  private static final Result LEASE_ENDED = new Result.Failure(ErrorCode.LEASE_NOT_FOUND, "ended");
+  private static final LockOptions WAITING = LockOptions.defaults().waitUpTo(Duration.ofMinutes(1));
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final Simulation simulation = cluster.simulation;
+  private final EventLoop loop = cluster.clientProcess.getEventLoop();
+  private final TenureClient client =
+      cluster.await(cluster.connectAsync(ClientOptions.endpoints("node-0:1")));
+  private final String name = cluster.getKey(0);
+  private final Map<Class<?>, Result> results = new HashMap<>();
+  private final List<Long> lossTimes = new ArrayList<>();
+
+  @BeforeEach
+  void scriptResults() {
+    results.put(Mutation.Acquire.class, GRANTED);
+    results.put(Operation.CheckToken.class, GRANTED);
+    results.put(Operation.GrantLease.class, RENEWED);
+    results.put(Operation.RenewLease.class, RENEWED);
+    List.of(Mutation.Release.class, Operation.CancelWait.class, Operation.RevokeLease.class)
+        .forEach(type -> results.put(type, new Result.Written(9, 0)));
+    cluster.script = attempt -> results.get(attempt.getOperation().getClass());
+  }
+
+  @Test
+  void renewsEveryThirdOfThePeriodThroughFailover() {
+    Lock lock = acquireLock(LockOptions.defaults());
+    List<Long> deadlines = new ArrayList<>();
+    lock.onRenewed(deadlines::add);
+    cluster.nodes.get(0).machine.losePower();
+    simulation.schedule(ofSeconds(9), () -> cluster.promoteNode(0, 1));
+    simulation.runFor(ofSeconds(100));
+
+    assertThat(lock.isHeld()).isTrue();
+    assertThat(deadlines).hasSizeBetween(25, 32).isSorted().endsWith(lock.deadlineNanos());
+    assertThat(lossTimes).isEmpty();
+  }
+
+  @Test
+  void countsThePeriodFromTheFirstSend() {
+    results.remove(Mutation.Acquire.class);
+    long startNanos = loop.getNanos();
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name);
+    cluster.awaitAttempt(Mutation.Acquire.class, 0);
+    simulation.runFor(ofSeconds(2));
+    cluster.promoteNode(0, 1);
+    cluster.awaitAttempt(Mutation.Acquire.class, 1).sendResult(GRANTED);
+    assertThat(Duration.ofNanos(cluster.await(acquisition).deadlineNanos() - startNanos))
+        .isBetween(ofMillis(9_980), ofMillis(9_981));
+  }
+
+  @Test
+  void reportsLossBeforeTheDeadlineWhileARenewalHangs() {
+    results.remove(Operation.RenewLease.class);
+    Lock lock = acquireLock(LockOptions.defaults());
+    long deadlineNanos = lock.deadlineNanos();
+    simulation.runUntil(() -> !lossTimes.isEmpty(), ofSeconds(11));
+    cluster.awaitAttempt(Operation.RenewLease.class, 0).sendResult(RENEWED);
+    simulation.runFor(ofMillis(5));
+
+    assertThat(lock.isHeld()).isFalse();
+    assertThat(lossTimes)
+        .singleElement()
+        .matches(nanos -> nanos < deadlineNanos && nanos > deadlineNanos - 50_000_000);
+  }
+
+  @Test
+  void staysLostWhenARenewalIsReceivedAfterAPause() {
+    Lock lock = acquireLock(LockOptions.defaults());
+    cluster.awaitAttempt(Operation.RenewLease.class, 0);
+    cluster.clientProcess.pause();
+    simulation.runFor(ofSeconds(8));
+    assertThat(lock.isHeld()).isFalse();
+    cluster.clientProcess.resume();
+    simulation.runFor(ofMillis(10));
+    assertThat(lock.isHeld()).isFalse();
+    assertThat(lossTimes).hasSize(1);
+  }
+
+  @Test
+  void reportsLossWhenARenewalIsRefused() {
+    results.put(Operation.RenewLease.class, LEASE_ENDED);
+    Lock lock = acquireLock(LockOptions.defaults());
+    simulation.runFor(ofSeconds(4));
+    lock.onLost(() -> lossTimes.add(0L));
+    simulation.runFor(ofMillis(1));
+    assertThat(lossTimes).hasSize(2);
+  }
+
+  @Test
+  void renewsALateGrantBeforeReturningIt() {
+    results.remove(Mutation.Acquire.class);
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name);
+    simulation.runFor(ofSeconds(12));
+    cluster.awaitAttempt(Mutation.Acquire.class, 0).sendResult(GRANTED);
+    assertThat(cluster.await(acquisition).timeLeft()).isGreaterThan(ofSeconds(9));
+  }
+
+  @Test
+  void acquiresOnlyOnceIfTheGrantExpiredBeforeItsReply() {
+    results.remove(Mutation.Acquire.class);
+    results.put(Operation.RenewLease.class, LEASE_ENDED);
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name);
+    simulation.runFor(ofSeconds(12));
+    cluster.awaitAttempt(Mutation.Acquire.class, 0).sendResult(GRANTED);
+    assertThat(cluster.awaitFailure(acquisition)).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(cluster.findAttempts(Mutation.Acquire.class)).hasSize(1);
+  }
+
+  @Test
+  void renewsAWaitersLeaseWithoutHoldingBackRequestIds() {
+    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, WAITING.withoutRenewal());
+    cluster.awaitAttempt(Operation.AwaitGrant.class, 3).sendResult(GRANTED);
+    assertThat(cluster.await(acquisition).timeLeft()).isGreaterThan(ofMillis(9_900));
+
+    var renewals = cluster.findAttempts(Operation.RenewLease.class);
+    assertThat(renewals)
+        .hasSizeGreaterThan(8)
+        .allMatch(
+            attempt -> attempt.request().firstIncompleteSequence() == attempt.request().sequence());
+    simulation.runFor(ofSeconds(20));
+    assertThat(cluster.findAttempts(Operation.RenewLease.class)).hasSameSizeAs(renewals);
+  }
+
+  @Test
+  void movesAWaitToTheSuccessorOfASilentPrimary() {
+    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, WAITING);
+    cluster.awaitAttempt(Operation.AwaitGrant.class, 0);
+    cluster.nodes.get(0).process.pause();
+    long pauseNanos = simulation.getNanos();
+    results.put(Operation.AwaitGrant.class, GRANTED);
+    simulation.schedule(ofMillis(500), () -> cluster.promoteNode(0, 1));
+    cluster.await(acquisition);
+    assertThat(cluster.getTimeSince(pauseNanos)).isLessThan(ofMillis(550));
+  }
+
+  @Test
+  void queuesAgainWhenAWaitersLeaseEnds() {
+    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, WAITING);
+    cluster.awaitAttempt(Operation.AwaitGrant.class, 0).sendResult(LEASE_ENDED);
+    results.put(Mutation.Acquire.class, GRANTED);
+    assertThat(cluster.await(acquisition).isHeld()).isTrue();
+  }
+
+  @Test
+  void leavesTheQueueWhenTheWaitTimeEnds() {
+    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    assertThat(
+            cluster.await(
+                client.tryAcquireLockAsync(name, LockOptions.defaults().waitUpTo(ofSeconds(2)))))
+        .isEmpty();
+    simulation.runFor(ofSeconds(20));
+    assertThat(cluster.findAttempts(Operation.CancelWait.class)).hasSize(1);
+    assertThat(cluster.findAttempts(Operation.RenewLease.class)).isEmpty();
+  }
+
+  @Test
+  void releasesAGrantWheneverItsFutureIsCancelled() {
+    boolean cancelled = true;
+    for (int eventCount = 0; cancelled; eventCount++) {
+      cluster.attempts.clear();
+      CompletableFuture<Lock> acquisition = client.acquireLockAsync(name);
+      long lastEvent = simulation.getEventCount() + eventCount;
+      simulation.runUntil(() -> simulation.getEventCount() >= lastEvent, ofSeconds(10));
+      cancelled = acquisition.cancel(true);
+      simulation.runFor(ofSeconds(10));
+      int releaseCount =
+          cluster.findAttempts(Operation.CancelWait.class).size()
+              + cluster.findAttempts(Mutation.Release.class).size();
+      assertThat(releaseCount)
+          .isEqualTo(cancelled ? cluster.findAttempts(Mutation.Acquire.class).size() : 0);
+    }
+  }
+
+  @Test
+  void releasesAGrantWhoseReplyWasLostUntilTheTimeout() {
+    results.remove(Mutation.Acquire.class);
+    assertThat(cluster.awaitFailure(client.acquireLockAsync(name)))
+        .isInstanceOf(OutcomeUnknownException.class);
+    results.put(Mutation.Acquire.class, GRANTED);
+    assertThat(cluster.awaitAttempt(Operation.CancelWait.class, 0).getOperation())
+        .hasFieldOrPropertyWithValue("leaseId", LEASE_ID);
+    assertThat(
+            cluster.findAttempts(Mutation.Acquire.class).stream()
+                .map(attempt -> attempt.request().sequence())
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void cancelsAnUnknownGrantOfASharedLeaseBeforeAcquiringAgain() {
+    Lease lease = cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults()));
+    results.remove(Mutation.Acquire.class);
+    results.remove(Operation.CancelWait.class);
+    assertThat(cluster.awaitFailure(client.acquireLockAsync(name, LockOptions.lease(lease))))
+        .isInstanceOf(OutcomeUnknownException.class);
+
+    results.put(Mutation.Acquire.class, GRANTED);
+    CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, LockOptions.lease(lease));
+    var repeatedCancellation = cluster.awaitAttempt(Operation.CancelWait.class, 1);
+    assertThat(acquisition).isNotDone();
+    repeatedCancellation.sendResult(new Result.Written(9, 0));
+    Lock lock = cluster.await(acquisition);
+    assertThat(cluster.awaitFailure(client.acquireLockAsync(name, LockOptions.lease(lease))))
+        .isInstanceOf(LockHeldException.class);
+    assertThat(lock.isHeld()).isTrue();
+    cluster.await(lease.releaseAsync());
+    assertThat(lock.isHeld()).isFalse();
+  }
+
+  @Test
+  void suspendsAHoldWhileATransactionMayReleaseIt() {
+    Lock lock = acquireLock(LockOptions.defaults());
+    CompletableFuture<Long> refused =
+        client.transaction().ifAbsent(name).release(lock).commitAsync();
+    var attempt = cluster.awaitAttempt(Operation.Transaction.class, 0);
+    assertThat(lock.isHeld()).isFalse();
+    attempt.sendResult(new Result.Conflict(ErrorCode.CONDITION_FAILED, "exists", 0, 3, null));
+    assertThat(cluster.awaitFailure(refused)).isInstanceOf(ConditionFailedException.class);
+    assertThat(lock.isHeld()).isTrue();
+
+    CompletableFuture<Long> committed = client.transaction().release(lock).commitAsync();
+    results.put(Operation.RenewLease.class, LEASE_ENDED);
+    simulation.runFor(ofSeconds(5));
+    cluster.awaitAttempt(Operation.Transaction.class, 1).sendResult(new Result.Written(9, 0));
+    cluster.await(committed);
+    simulation.runFor(ofSeconds(20));
+    assertThat(lossTimes).isEmpty();
+  }
+
+  @Test
+  void sendsAReleaseAheadOfQueuedBulkWrites() {
+    Lock lock = acquireLock(LockOptions.defaults());
+    List<CompletableFuture<Long>> puts =
+        IntStream.range(0, 50).mapToObj(i -> client.putAsync(name, new byte[1 << 20])).toList();
+    cluster.await(lock.releaseAsync());
+    assertThat(cluster.attempts.indexOf(cluster.awaitAttempt(Mutation.Release.class, 0)))
+        .isLessThan(puts.size() / 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void releasesOnlyRenewedLocksOnClose(boolean renewed) {
+    acquireLock(renewed ? LockOptions.defaults() : LockOptions.defaults().withoutRenewal());
+    cluster.await(client.closeAsync());
+    simulation.runFor(ofSeconds(20));
+    assertThat(cluster.findAttempts(Mutation.Release.class)).hasSize(renewed ? 1 : 0);
+    assertThat(lossTimes).hasSize(renewed ? 0 : 1);
+  }
+
+  private Lock acquireLock(LockOptions options) {
+    Lock lock = cluster.await(client.acquireLockAsync(name, options));
+    lock.onLost(() -> lossTimes.add(loop.getNanos()));
+    return lock;
+  }
+}
