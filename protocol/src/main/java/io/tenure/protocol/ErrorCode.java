@@ -1,5 +1,8 @@
 package io.tenure.protocol;
 
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+
 /** Why a request or a connection was refused. The ordinal is the wire value. */
 public enum ErrorCode {
   INVALID_ARGUMENT,
@@ -17,5 +20,23 @@ public enum ErrorCode {
   DISK_FULL,
   WRONG_CLUSTER,
   UNSUPPORTED_VERSION,
-  NOT_AUTHORIZED
+  NOT_AUTHORIZED;
+
+  private static final ErrorCode[] VALUES = values();
+
+  /** Writes the code, and whether it is definite for readers that do not know it. */
+  public void encode(ByteWriter writer) {
+    writer.writeEnum(this);
+    writer.writeBoolean(this != OUTCOME_UNKNOWN);
+  }
+
+  /** Reads a code of a later version as {@code UNAVAILABLE} or {@code OUTCOME_UNKNOWN}. */
+  public static ErrorCode decode(ByteReader reader) {
+    int ordinal = reader.readByte();
+    boolean definite = reader.readBoolean();
+    if (ordinal < VALUES.length) {
+      return VALUES[ordinal];
+    }
+    return definite ? UNAVAILABLE : OUTCOME_UNKNOWN;
+  }
 }

@@ -120,6 +120,20 @@ public final class ByteReader {
     return Collections.unmodifiableList(elements);
   }
 
+  /** Returns a reader of the next structure, and skips it. Its unread fields are ignored. */
+  public ByteReader readStructure() {
+    int length = readInt();
+    return new ByteReader(array, advance(length), length);
+  }
+
+  public <T> List<T> readStructures(Function<ByteReader, T> decoder) {
+    return readStructures(Integer.MAX_VALUE, decoder);
+  }
+
+  public <T> List<T> readStructures(int maxCount, Function<ByteReader, T> decoder) {
+    return readList(maxCount, reader -> decoder.apply(reader.readStructure()));
+  }
+
   public void skip(int byteCount) {
     advance(byteCount);
   }

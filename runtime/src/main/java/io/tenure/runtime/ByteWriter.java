@@ -108,6 +108,18 @@ public final class ByteWriter {
     }
   }
 
+  /** Writes {@code value} behind its length, so that a later version can append fields to it. */
+  public <T> void writeStructure(T value, BiConsumer<T, ByteWriter> encoder) {
+    int lengthOffset = size;
+    writeInt(0);
+    encoder.accept(value, this);
+    setInt(lengthOffset, size - lengthOffset - Integer.BYTES);
+  }
+
+  public <T> void writeStructures(List<T> elements, BiConsumer<T, ByteWriter> encoder) {
+    writeList(elements, (element, writer) -> writer.writeStructure(element, encoder));
+  }
+
   public int getSize() {
     return size;
   }

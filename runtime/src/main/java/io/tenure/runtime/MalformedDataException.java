@@ -1,7 +1,7 @@
 package io.tenure.runtime;
 
 /** Bytes from a connection, a file or a user do not follow their format. */
-public final class MalformedDataException extends RuntimeException {
+public class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

@@ -57,7 +57,7 @@ public final class ScriptedCluster {
     }
 
     public void sendResult(Result result) {
-      connection.send(new Response(request.sequence(), request.attempt(), result));
+      connection.send(new Response(request.sequence(), request.attempt(), result, nodeNanos));
     }
   }
 

@@ -17,6 +17,7 @@ import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.UnsupportedOperationTypeException;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -64,10 +65,7 @@ final class ClientSession implements ConnectionHandler {
   @Override
   public void onFrame(int type, ByteReader body) {
     switch (type) {
-      case FrameTypes.REQUEST -> {
-        int frameBytes = body.getRemaining();
-        handleRequest(Request.decode(body), frameBytes, /* relayed= */ false);
-      }
+      case FrameTypes.REQUEST -> handleRequestFrame(body);
       case FrameTypes.RELAYED_GET -> {
         int frameBytes = body.getRemaining();
         handleRequest(RelayedGet.decode(body).request(), frameBytes, /* relayed= */ true);
@@ -85,6 +83,24 @@ final class ClientSession implements ConnectionHandler {
     if (!connection.isWritable()) {
       connection.setReading(false);
     }
+  }
+
+  /** Fails only the call whose operation this version lacks. */
+  private void handleRequestFrame(ByteReader body) {
+    int offset = body.getOffset();
+    int frameBytes = body.getRemaining();
+    Request request;
+    try {
+      request = Request.decode(body);
+    } catch (UnsupportedOperationTypeException e) {
+      connection.send(
+          Request.createResponse(
+              new ByteReader(body.getArray(), offset, frameBytes),
+              new Result.Failure(ErrorCode.UNSUPPORTED_VERSION, String.valueOf(e.getMessage())),
+              loop.getNanos()));
+      return;
+    }
+    handleRequest(request, frameBytes, /* relayed= */ false);
   }
 
   /** Ignores the gets on a busy connection, which already share packets. */
@@ -115,7 +131,8 @@ final class ClientSession implements ConnectionHandler {
           new Response(
               request.sequence(),
               request.attempt(),
-              new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial)));
+              new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial),
+              loop.getNanos()));
     }
   }
 
@@ -132,15 +149,7 @@ final class ClientSession implements ConnectionHandler {
       scopedClientId =
           ByteBuffer.wrap(Sha256.hashText(lastClientId + " " + principal.getName())).getLong();
     }
-    return new Request(
-        scopedClientId,
-        request.sequence(),
-        request.firstIncompleteSequence(),
-        request.attempt(),
-        request.partition(),
-        request.primaryEpoch(),
-        request.deadlineMillis(),
-        request.operation());
+    return request.withClientId(scopedClientId);
   }
 
   private void handleAdminRequest(AdminMessage request) {

@@ -90,7 +90,11 @@ final class PendingCall implements ClientCall {
     boolean refused =
         connection.getQueuedBytes() > MAX_QUEUED_RESULT_BYTES && !request.operation().isWrite();
     connection.send(
-        new Response(request.sequence(), request.attempt(), refused ? UNREAD_RESULTS : result));
+        new Response(
+            request.sequence(),
+            request.attempt(),
+            refused ? UNREAD_RESULTS : result,
+            loop.getNanos()));
   }
 
   int getMemoryBytes() {

@@ -42,7 +42,7 @@ public record FeedNotice(int partition, Kind kind, long value, @Nullable Partiti
     writer.writeVarLong(value);
     writer.writeBoolean(config != null);
     if (config != null) {
-      config.encode(writer);
+      writer.writeStructure(config, PartitionConfig::encode);
     }
   }
 
@@ -51,6 +51,6 @@ public record FeedNotice(int partition, Kind kind, long value, @Nullable Partiti
         reader.readVarInt(),
         reader.readEnum(Kind.values()),
         reader.readVarLong(),
-        reader.readBoolean() ? PartitionConfig.decode(reader) : null);
+        reader.readBoolean() ? PartitionConfig.decode(reader.readStructure()) : null);
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -87,13 +88,19 @@ public final class Acceptor {
           ErrorCode.INVALID_ARGUMENT,
           "first frame has type %d; expected type %d".formatted(type, FrameTypes.HELLO));
     }
-    int wireVersion = body.readInt();
-    if (wireVersion != Hello.WIRE_VERSION) {
+    Hello hello = Hello.decode(body);
+    WireSupport agreed = WireSupport.CURRENT.negotiateWith(hello.support());
+    if (agreed == null) {
       return new Refusal(
           ErrorCode.UNSUPPORTED_VERSION,
-          "wire version is %d; this server supports %d".formatted(wireVersion, Hello.WIRE_VERSION));
+          "wire version is %s; this server supports %s, so upgrade the %s"
+              .formatted(
+                  hello.support().formatVersions(),
+                  WireSupport.CURRENT.formatVersions(),
+                  hello.support().maxVersion() < WireSupport.CURRENT.minVersion()
+                      ? "connecting client or server"
+                      : "server"));
     }
-    Hello hello = Hello.decodeFields(body);
     Principal principal = Principal.getPeer(connection);
     if (!principal.canConnectAs(hello.role())) {
       return new Refusal(
@@ -117,8 +124,16 @@ public final class Acceptor {
       return new Refusal(
           ErrorCode.UNAVAILABLE, "this server is starting or does not serve role " + hello.role());
     }
+    if (hello.targetNodeId() != PartitionConfig.NO_NODE
+        && hello.targetNodeId() != identity.nodeId()) {
+      return new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "target node id is %d; this server is node %d"
+              .formatted(hello.targetNodeId(), identity.nodeId()));
+    }
     connection.setMaxInboundFrameBytes(Connection.MAX_FRAME_BYTES);
-    connection.send(new Welcome(clusterId, identity, loop.getNanos()));
+    connection.send(
+        new Welcome(clusterId, identity, loop.getNanos(), agreed.maxVersion(), agreed.features()));
     connection.setHandler(
         new RefusingHandler(connection, service.acceptConnection(connection, hello)));
     return null;

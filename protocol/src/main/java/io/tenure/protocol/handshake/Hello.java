@@ -3,20 +3,27 @@ package io.tenure.protocol.handshake;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 import java.util.UUID;
 
 /**
- * The first frame on a connection.
+ * The first frame on a connection. It starts with the highest version, where a server of wire
+ * version 1 expects its own, so that one refuses it with a clear message.
  *
  * @param clusterId the expected cluster, or {@link #ANY_CLUSTER}
  * @param sender the connecting node, or {@link Member#NONE}
+ * @param targetNodeId the expected node, or {@link PartitionConfig#NO_NODE} for any
  */
-public record Hello(UUID clusterId, Role role, Member sender) implements Message {
-  public static final int WIRE_VERSION = 1;
+public record Hello(UUID clusterId, Role role, Member sender, WireSupport support, int targetNodeId)
+    implements Message {
   public static final UUID ANY_CLUSTER = new UUID(0, 0);
+
+  public Hello(UUID clusterId, Role role, Member sender) {
+    this(clusterId, role, sender, WireSupport.CURRENT, PartitionConfig.NO_NODE);
+  }
 
   @Override
   public int getType() {
@@ -25,14 +32,25 @@ public record Hello(UUID clusterId, Role role, Member sender) implements Message
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeInt(WIRE_VERSION);
+    writer.writeInt(support.maxVersion());
     writer.writeUuid(clusterId);
     writer.writeEnum(role);
     sender.encode(writer);
+    writer.writeVarInt(support.minVersion());
+    writer.writeVarLong(support.features());
+    writer.writeVarInt(targetNodeId + 1);
   }
 
-  /** Decodes the fields that follow the wire version. */
-  static Hello decodeFields(ByteReader reader) {
-    return new Hello(reader.readUuid(), reader.readEnum(Role.values()), Member.decode(reader));
+  /** Decodes the frame of any version. That of version 1 ends after the sender. */
+  public static Hello decode(ByteReader reader) {
+    int maxVersion = reader.readInt();
+    UUID clusterId = reader.readUuid();
+    Role role = reader.readEnum(Role.values());
+    Member sender = Member.decode(reader);
+    if (maxVersion == 1) {
+      return new Hello(clusterId, role, sender, new WireSupport(1, 1, 0), PartitionConfig.NO_NODE);
+    }
+    WireSupport support = new WireSupport(reader.readVarInt(), maxVersion, reader.readVarLong());
+    return new Hello(clusterId, role, sender, support, reader.readVarInt() - 1);
   }
 }

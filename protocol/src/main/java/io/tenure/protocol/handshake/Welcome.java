@@ -12,8 +12,11 @@ import java.util.UUID;
  *
  * @param sender the accepting node, or {@link Member#NONE} from a manager
  * @param clockNanos the sender's monotonic clock
+ * @param wireVersion with {@code features}, what both ends use on this connection
  */
-public record Welcome(UUID clusterId, Member sender, long clockNanos) implements Message {
+public record Welcome(
+    UUID clusterId, Member sender, long clockNanos, int wireVersion, long features)
+    implements Message {
   @Override
   public int getType() {
     return FrameTypes.WELCOME;
@@ -24,9 +27,16 @@ public record Welcome(UUID clusterId, Member sender, long clockNanos) implements
     writer.writeUuid(clusterId);
     sender.encode(writer);
     writer.writeLong(clockNanos);
+    writer.writeVarInt(wireVersion);
+    writer.writeVarLong(features);
   }
 
   public static Welcome decode(ByteReader reader) {
-    return new Welcome(reader.readUuid(), Member.decode(reader), reader.readLong());
+    return new Welcome(
+        reader.readUuid(),
+        Member.decode(reader),
+        reader.readLong(),
+        reader.readVarInt(),
+        reader.readVarLong());
   }
 }

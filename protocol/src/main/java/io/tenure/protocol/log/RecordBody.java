@@ -31,7 +31,7 @@ public final class RecordBody {
                 reader.readLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readBoolean() ? Result.decode(reader) : null);
+                StoredResult.decodeOptional(reader));
         case Expiry.TYPE -> new Expiry(reader.readVarLong());
         default -> throw new MalformedDataException("unknown record cause " + type);
       };
@@ -55,10 +55,7 @@ public final class RecordBody {
       writer.writeLong(clientId);
       writer.writeVarLong(sequence);
       writer.writeVarLong(firstIncompleteSequence);
-      writer.writeBoolean(result != null);
-      if (result != null) {
-        result.encode(writer);
-      }
+      StoredResult.encodeOptional(result, writer);
     }
   }
 

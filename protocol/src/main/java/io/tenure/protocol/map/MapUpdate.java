@@ -29,8 +29,8 @@ public record MapUpdate(
     writer.writeVarLong(baseVersion);
     writer.writeVarLong(version);
     writer.writeVarInt(partitionCount);
-    writer.writeList(nodes, NodeInfo::encode);
-    writer.writeList(configs, PartitionConfig::encode);
+    writer.writeStructures(nodes, NodeInfo::encode);
+    writer.writeStructures(configs, PartitionConfig::encode);
   }
 
   public static MapUpdate decode(ByteReader reader) {
@@ -39,8 +39,8 @@ public record MapUpdate(
             reader.readVarLong(),
             reader.readVarLong(),
             reader.readVarInt(),
-            reader.readList(NodeInfo::decode),
-            reader.readList(PartitionConfig::decode));
+            reader.readStructures(NodeInfo::decode),
+            reader.readStructures(PartitionConfig::decode));
     if (update.partitionCount < 1
         || update.partitionCount > Limits.MAX_PARTITIONS
         || update.configs.stream()

@@ -14,11 +14,12 @@ public record RouteNotice(PartitionConfig config, NodeInfo primary) implements M
 
   @Override
   public void encode(ByteWriter writer) {
-    config.encode(writer);
-    primary.encode(writer);
+    writer.writeStructure(config, PartitionConfig::encode);
+    writer.writeStructure(primary, NodeInfo::encode);
   }
 
   public static RouteNotice decode(ByteReader reader) {
-    return new RouteNotice(PartitionConfig.decode(reader), NodeInfo.decode(reader));
+    return new RouteNotice(
+        PartitionConfig.decode(reader.readStructure()), NodeInfo.decode(reader.readStructure()));
   }
 }

@@ -2,7 +2,6 @@ package io.tenure.protocol.request;
 
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
-import io.tenure.runtime.MalformedDataException;
 
 /**
  * A precondition of an {@link Operation.Transaction}. {@link LockHeld} fails with {@code
@@ -17,14 +16,13 @@ public sealed interface Condition {
 
   static Condition decode(ByteReader reader) {
     int type = reader.readByte();
-    byte[] key = reader.readBytes();
     return switch (type) {
-      case VersionEquals.TYPE -> new VersionEquals(key, reader.readVarLong());
-      case Absent.TYPE -> new Absent(key);
-      case Present.TYPE -> new Present(key);
-      case UnchangedSince.TYPE -> new UnchangedSince(key, reader.readVarLong());
-      case LockHeld.TYPE -> new LockHeld(key, reader.readVarLong());
-      default -> throw new MalformedDataException("unknown condition type " + type);
+      case VersionEquals.TYPE -> new VersionEquals(reader.readBytes(), reader.readVarLong());
+      case Absent.TYPE -> new Absent(reader.readBytes());
+      case Present.TYPE -> new Present(reader.readBytes());
+      case UnchangedSince.TYPE -> new UnchangedSince(reader.readBytes(), reader.readVarLong());
+      case LockHeld.TYPE -> new LockHeld(reader.readBytes(), reader.readVarLong());
+      default -> throw new UnsupportedOperationTypeException("condition", type);
     };
   }
 

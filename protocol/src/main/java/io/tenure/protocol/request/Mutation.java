@@ -3,7 +3,6 @@ package io.tenure.protocol.request;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
-import io.tenure.runtime.MalformedDataException;
 
 /** A change to one key or lock, sent by itself or in an {@link Operation.Transaction}. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -23,7 +22,7 @@ public sealed interface Mutation extends Operation {
               reader.readString(),
               reader.readBoolean());
       case Release.TYPE -> new Release(reader.readBytes(), reader.readVarLong());
-      default -> throw new MalformedDataException("unknown operation type " + type);
+      default -> throw new UnsupportedOperationTypeException("operation", type);
     };
   }
 

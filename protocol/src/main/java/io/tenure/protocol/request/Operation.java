@@ -56,8 +56,8 @@ public sealed interface Operation
       case Scan.TYPE -> new Scan(reader.readBytes(), reader.readBytes(), reader.readVarInt());
       case Transaction.TYPE ->
           new Transaction(
-              reader.readList(Limits.MAX_TRANSACTION_OPERATIONS, Condition::decode),
-              reader.readList(
+              reader.readStructures(Limits.MAX_TRANSACTION_OPERATIONS, Condition::decode),
+              reader.readStructures(
                   Limits.MAX_TRANSACTION_OPERATIONS,
                   element -> Mutation.decodeFields(element.readByte(), element)));
       case GrantLease.TYPE -> new GrantLease(reader.readVarLong());
@@ -118,8 +118,8 @@ public sealed interface Operation
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeList(conditions, Condition::encode);
-      writer.writeList(mutations, Mutation::encode);
+      writer.writeStructures(conditions, Condition::encode);
+      writer.writeStructures(mutations, Mutation::encode);
     }
   }
 

@@ -13,6 +13,7 @@ import io.tenure.runtime.Message;
  *     sequence
  * @param attempt counts from 1
  * @param deadlineMillis when the attempt becomes stale, on the receiver's monotonic clock
+ * @param predecessorSequence the caller's previous unanswered write to the partition, or 0 (R22)
  */
 public record Request(
     long clientId,
@@ -22,12 +23,54 @@ public record Request(
     int partition,
     long primaryEpoch,
     long deadlineMillis,
-    Operation operation)
+    Operation operation,
+    long predecessorSequence,
+    CallOrigin origin,
+    ClockRange clockRange)
     implements Message {
   /**
    * A {@code firstIncompleteSequence} of at least this value is part of an idempotency key's hash.
    */
   public static final long MIN_KEYED_SEQUENCE = 1L << 62;
+
+  /** Creates an attempt without a predecessor or clock samples. */
+  public Request(
+      long clientId,
+      long sequence,
+      long firstIncompleteSequence,
+      int attempt,
+      int partition,
+      long primaryEpoch,
+      long deadlineMillis,
+      Operation operation) {
+    this(
+        clientId,
+        sequence,
+        firstIncompleteSequence,
+        attempt,
+        partition,
+        primaryEpoch,
+        deadlineMillis,
+        operation,
+        0,
+        CallOrigin.NONE,
+        ClockRange.NONE);
+  }
+
+  public Request withClientId(long newClientId) {
+    return new Request(
+        newClientId,
+        sequence,
+        firstIncompleteSequence,
+        attempt,
+        partition,
+        primaryEpoch,
+        deadlineMillis,
+        operation,
+        predecessorSequence,
+        origin,
+        clockRange);
+  }
 
   /**
    * Returns whether several clients may send this request id, so that a refusal is recorded like a
@@ -59,7 +102,10 @@ public record Request(
     writer.writeVarInt(partition);
     writer.writeVarLong(primaryEpoch);
     writer.writeVarLong(deadlineMillis);
-    operation.encode(writer);
+    writer.writeStructure(operation, Operation::encode);
+    writer.writeVarLong(predecessorSequence);
+    origin.encode(writer);
+    clockRange.encode(writer);
   }
 
   public static Request decode(ByteReader reader) {
@@ -71,6 +117,17 @@ public record Request(
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong(),
-        Operation.decode(reader));
+        Operation.decode(reader.readStructure()),
+        reader.readVarLong(),
+        CallOrigin.decode(reader),
+        ClockRange.decode(reader));
+  }
+
+  /** Returns the response with {@code result} to an encoded request, whatever its operation. */
+  public static Response createResponse(ByteReader encodedRequest, Result result, long clockNanos) {
+    encodedRequest.skip(Long.BYTES);
+    long sequence = encodedRequest.readVarLong();
+    encodedRequest.readVarLong();
+    return new Response(sequence, encodedRequest.readVarInt(), result, clockNanos);
   }
 }

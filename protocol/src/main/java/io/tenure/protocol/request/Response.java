@@ -5,8 +5,13 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 
-/** Answers one attempt. Sequences are unique among a connection's pending requests. */
-public record Response(long sequence, int attempt, Result result) implements Message {
+/**
+ * Answers one attempt. Sequences are unique among a connection's pending requests.
+ *
+ * @param clockNanos the sender's monotonic clock, read after the attempt arrived (R21)
+ */
+public record Response(long sequence, int attempt, Result result, long clockNanos)
+    implements Message {
   @Override
   public int getType() {
     return FrameTypes.RESPONSE;
@@ -16,10 +21,15 @@ public record Response(long sequence, int attempt, Result result) implements Mes
   public void encode(ByteWriter writer) {
     writer.writeVarLong(sequence);
     writer.writeVarInt(attempt);
-    result.encode(writer);
+    writer.writeStructure(result, Result::encode);
+    writer.writeLong(clockNanos);
   }
 
   public static Response decode(ByteReader reader) {
-    return new Response(reader.readVarLong(), reader.readVarInt(), Result.decode(reader));
+    return new Response(
+        reader.readVarLong(),
+        reader.readVarInt(),
+        Result.decode(reader.readStructure()),
+        reader.readLong());
   }
 }

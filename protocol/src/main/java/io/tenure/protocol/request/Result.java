@@ -17,21 +17,25 @@ public sealed interface Result {
   static Result decode(ByteReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case Failure.TYPE -> new Failure(reader.readEnum(ErrorCode.values()), reader.readString());
+      case Failure.TYPE -> new Failure(ErrorCode.decode(reader), reader.readString());
       case Redirect.TYPE ->
-          new Redirect(PartitionConfig.decode(reader), reader.readVarLong(), reader.readBoolean());
+          new Redirect(
+              PartitionConfig.decode(reader.readStructure()),
+              reader.readVarLong(),
+              reader.readBoolean());
       case Found.TYPE -> Found.decodeFields(reader);
       case NotFound.TYPE -> new NotFound(reader.readVarLong());
       case Written.TYPE -> new Written(reader.readVarLong(), reader.readVarInt());
       case Conflict.TYPE ->
           new Conflict(
-              reader.readEnum(ErrorCode.values()),
+              ErrorCode.decode(reader),
               reader.readString(),
               reader.readVarInt() - 1,
               reader.readVarLong(),
-              reader.readBoolean() ? LockStatus.decode(reader) : null);
+              reader.readBoolean() ? LockStatus.decode(reader.readStructure()) : null);
       case KeyPage.TYPE ->
-          new KeyPage(reader.readList(ScanRow::decode), reader.readBoolean(), reader.readVarLong());
+          new KeyPage(
+              reader.readStructures(ScanRow::decode), reader.readBoolean(), reader.readVarLong());
       case LeaseGranted.TYPE -> new LeaseGranted(reader.readVarLong(), reader.readVarLong());
       case LeaseStatus.TYPE ->
           new LeaseStatus(
@@ -46,7 +50,9 @@ public sealed interface Result {
       case Queued.TYPE -> new Queued(reader.readVarLong());
       case LockPage.TYPE ->
           new LockPage(
-              reader.readList(LockStatus::decode), reader.readBoolean(), reader.readVarLong());
+              reader.readStructures(LockStatus::decode),
+              reader.readBoolean(),
+              reader.readVarLong());
       default -> throw new MalformedDataException("unknown result type " + type);
     };
   }
@@ -58,7 +64,7 @@ public sealed interface Result {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeEnum(code);
+      code.encode(writer);
       writer.writeString(message);
     }
   }
@@ -76,7 +82,7 @@ public sealed interface Result {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
-      config.encode(writer);
+      writer.writeStructure(config, PartitionConfig::encode);
       writer.writeVarLong(mapVersion);
       writer.writeBoolean(outcomeUnknown);
     }
@@ -181,13 +187,13 @@ public sealed interface Result {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeEnum(code);
+      code.encode(writer);
       writer.writeString(message);
       writer.writeVarInt(conditionIndex + 1);
       writer.writeVarLong(currentVersion);
       writer.writeBoolean(lock != null);
       if (lock != null) {
-        lock.encode(writer);
+        writer.writeStructure(lock, LockStatus::encode);
       }
     }
   }
@@ -202,7 +208,7 @@ public sealed interface Result {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeList(rows, ScanRow::encode);
+      writer.writeStructures(rows, ScanRow::encode);
       writer.writeBoolean(hasMore);
       writer.writeVarLong(readIndex);
     }
@@ -286,7 +292,7 @@ public sealed interface Result {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeList(locks, LockStatus::encode);
+      writer.writeStructures(locks, LockStatus::encode);
       writer.writeBoolean(hasMore);
       writer.writeVarLong(readIndex);
     }

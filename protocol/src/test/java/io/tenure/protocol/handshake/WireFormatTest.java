@@ -24,7 +24,9 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.AdminMessage;
+import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.ClockProbe;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
@@ -54,7 +56,8 @@ import org.junit.jupiter.api.Test;
  * Pins the bytes of every frame, operation, condition and result that clients exchange with nodes.
  */
 class WireFormatTest {
-  private static final Path GOLDEN_FILE = Path.of("src/test/resources/wire-version-1.txt");
+  private static final Path GOLDEN_FILE = Path.of("src/test/resources/wire-version-2.txt");
+  private static final Path ACTUAL_FILE = Path.of("target/wire-version-2.txt");
   private static final UUID CLUSTER_ID = new UUID(0x0102030405060708L, 0x090A0B0C0D0E0F10L);
   private static final byte[] KEY = {'k', 'e', 'y'};
   private static final byte[] VALUE = {0, (byte) 0xFF};
@@ -90,18 +93,16 @@ class WireFormatTest {
             NodeInfo.Lifecycle.class)) {
       lines.add(type.getSimpleName() + " " + Arrays.toString(type.getEnumConstants()));
     }
+    Files.write(ACTUAL_FILE, lines);
     assertThat(String.join("\n", lines))
+        .as("frames, as written to %s", ACTUAL_FILE)
         .isEqualTo(String.join("\n", Files.readAllLines(GOLDEN_FILE)));
   }
 
   private void addConnectionFrames() {
     addFrame(
-        new Hello(CLUSTER_ID, Role.CLIENT, MEMBER),
-        reader -> {
-          assertThat(reader.readInt()).isEqualTo(1);
-          return Hello.decodeFields(reader);
-        });
-    addFrame(new Welcome(CLUSTER_ID, MEMBER, 300), Welcome::decode);
+        new Hello(CLUSTER_ID, Role.CLIENT, MEMBER, new WireSupport(2, 3, 5), 6), Hello::decode);
+    addFrame(new Welcome(CLUSTER_ID, MEMBER, 300, 2, 5), Welcome::decode);
     addFrame(new Refusal(ErrorCode.WRONG_CLUSTER, "reason"), Refusal::decode);
     addFrame(new Authenticate("token", "principal"), Authenticate::decode);
     addFrame(new MapRequest(300), MapRequest::decode);
@@ -154,7 +155,8 @@ class WireFormatTest {
             new Operation.ListLocks(KEY, VALUE, 300))) {
       addFrame(
           "Request." + operation.getClass().getSimpleName(),
-          new Request(7, 6, 5, 1, 3, 4, 300, operation),
+          new Request(
+              7, 6, 5, 1, 3, 4, 300, operation, 2, new CallOrigin(3, 200), new ClockRange(8, 9)),
           Request::decode);
     }
   }
@@ -176,7 +178,7 @@ class WireFormatTest {
             new Result.LockPage(List.of(LOCK), false, 5))) {
       addFrame(
           "Response." + result.getClass().getSimpleName(),
-          new Response(6, 1, result),
+          new Response(6, 1, result, 300),
           Response::decode);
     }
   }

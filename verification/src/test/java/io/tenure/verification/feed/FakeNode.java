@@ -287,7 +287,8 @@ final class FakeNode implements CommittedLogs {
               new Response(
                   request.sequence(),
                   request.attempt(),
-                  scanPartition(request.partition(), request.operation())));
+                  scanPartition(request.partition(), request.operation()),
+                  machine.getNanos()));
         }
       }
     }

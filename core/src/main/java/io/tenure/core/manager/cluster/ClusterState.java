@@ -1,6 +1,5 @@
 package io.tenure.core.manager.cluster;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Bootstrap;
 import io.tenure.core.manager.proto.FailoverRecord;
@@ -15,8 +14,6 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.ByteReader;
-import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -51,7 +48,7 @@ public final class ClusterState {
 
   static ClusterState fromSnapshot(StateSnapshot snapshot) {
     ClusterState state = new ClusterState(snapshot.getBootstrap());
-    MapUpdate update = MapUpdate.decode(new ByteReader(snapshot.getMap().toByteArray()));
+    MapUpdate update = StoredMap.decodeMap(snapshot.getMap());
     state.nodes.addAll(snapshot.getNodesList());
     state.failovers.addAll(snapshot.getFailoversList());
     update.configs().forEach(state::putConfig);
@@ -61,12 +58,11 @@ public final class ClusterState {
   }
 
   StateSnapshot toSnapshot() {
-    ByteWriter writer = new ByteWriter();
-    map.createUpdate(0).encode(writer);
+
     return StateSnapshot.newBuilder()
         .setBootstrap(settings)
         .addAllNodes(nodes)
-        .setMap(ByteString.copyFrom(writer.getArray(), 0, writer.getSize()))
+        .setMap(StoredMap.encodeMap(map.createUpdate(0)))
         .addAllFailovers(failovers)
         .build();
   }

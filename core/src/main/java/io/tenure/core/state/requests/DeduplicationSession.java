@@ -1,5 +1,6 @@
 package io.tenure.core.state.requests;
 
+import io.tenure.protocol.log.StoredResult;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -86,11 +87,7 @@ public final class DeduplicationSession {
     for (int slot = start; slot < end; slot++) {
       writer.writeVarLong(pairs[2 * slot]);
       writer.writeVarLong(pairs[2 * slot + 1]);
-      Result result = getExplicitResult(slot);
-      writer.writeBoolean(result != null);
-      if (result != null) {
-        result.encode(writer);
-      }
+      StoredResult.encodeOptional(getExplicitResult(slot), writer);
     }
   }
 
@@ -100,9 +97,7 @@ public final class DeduplicationSession {
     session.lastTimeMicros = reader.readVarLong();
     for (int count = reader.readVarInt(); count > 0; count--) {
       session.addResult(
-          reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readBoolean() ? Result.decode(reader) : null);
+          reader.readVarLong(), reader.readVarLong(), StoredResult.decodeOptional(reader));
     }
     return session;
   }

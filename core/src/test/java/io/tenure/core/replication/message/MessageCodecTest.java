@@ -73,7 +73,7 @@ class MessageCodecTest {
         new Example(
             new TransferChunk(position, new byte[] {1, 2}, records, true), TransferChunk::decode),
         new Example(new MapUpdate(1, 2, 64, List.of(node), List.of(config)), MapUpdate::decode),
-        new Example(new Welcome(new UUID(1, 2), member, 3), Welcome::decode),
+        new Example(new Welcome(new UUID(1, 2), member, 3, 2, 5), Welcome::decode),
         new Example(new Refusal(ErrorCode.WRONG_CLUSTER, "message"), Refusal::decode),
         new Example(new ClockProbe(1, 2), ClockProbe::decode));
   }

@@ -1,0 +1,89 @@
+package io.tenure.core.manager.cluster;
+
+import com.google.protobuf.ByteString;
+import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+
+/**
+ * The codec of the map in a manager's snapshot. It is independent of the wire's, and its layout is
+ * fixed: a new field goes into {@code StateSnapshot}.
+ */
+final class StoredMap {
+  private StoredMap() {}
+
+  static ByteString encodeMap(MapUpdate map) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(map.baseVersion());
+    writer.writeVarLong(map.version());
+    writer.writeVarInt(map.partitionCount());
+    writer.writeList(map.nodes(), StoredMap::encodeNode);
+    writer.writeList(map.configs(), StoredMap::encodeConfig);
+    return ByteString.copyFrom(writer.getArray(), 0, writer.getSize());
+  }
+
+  static MapUpdate decodeMap(ByteString bytes) {
+    ByteReader reader = new ByteReader(bytes.toByteArray());
+    return new MapUpdate(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readList(StoredMap::decodeNode),
+        reader.readList(StoredMap::decodeConfig));
+  }
+
+  private static void encodeNode(NodeInfo node, ByteWriter writer) {
+    writer.writeVarInt(node.id());
+    writer.writeString(node.name());
+    writer.writeString(node.address().host());
+    writer.writeVarInt(node.address().port());
+    writer.writeString(node.host());
+    writer.writeString(node.zone());
+    writer.writeVarLong(node.incarnation());
+    writer.writeBoolean(node.up());
+    writer.writeEnum(node.lifecycle());
+  }
+
+  private static NodeInfo decodeNode(ByteReader reader) {
+    return new NodeInfo(
+        reader.readVarInt(),
+        reader.readString(),
+        new Address(reader.readString(), reader.readVarInt()),
+        reader.readString(),
+        reader.readString(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readEnum(NodeInfo.Lifecycle.values()));
+  }
+
+  private static void encodeConfig(PartitionConfig config, ByteWriter writer) {
+    writer.writeVarInt(config.partition());
+    writer.writeVarLong(config.epoch());
+    writer.writeVarLong(config.primaryEpoch());
+    config.primary().encode(writer);
+    writer.writeList(config.inSync(), Member::encode);
+    writer.writeList(config.assigned(), (nodeId, target) -> target.writeVarInt(nodeId));
+    writer.writeVarInt(config.handoverTarget() + 1);
+    writer.writeBoolean(config.handedOver());
+    writer.writeVarLong(config.baseIndex());
+    writer.writeBoolean(config.holdersStopped());
+  }
+
+  private static PartitionConfig decodeConfig(ByteReader reader) {
+    return new PartitionConfig(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        Member.decode(reader),
+        reader.readList(Member::decode),
+        reader.readList(ByteReader::readVarInt),
+        reader.readVarInt() - 1,
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readBoolean());
+  }
+}

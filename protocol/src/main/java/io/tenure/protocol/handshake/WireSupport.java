@@ -1,0 +1,26 @@
+package io.tenure.protocol.handshake;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire versions and the optional features that one end of a connection supports.
+ *
+ * @param features one bit for each group of optional frames; both ends need it
+ */
+public record WireSupport(int minVersion, int maxVersion, long features) {
+  public static final WireSupport CURRENT = new WireSupport(2, 2, 0);
+
+  /** Returns the highest version and the features that both ends support, or null. */
+  public @Nullable WireSupport negotiateWith(WireSupport peer) {
+    int version = Math.min(maxVersion, peer.maxVersion);
+    return version < Math.max(minVersion, peer.minVersion)
+        ? null
+        : new WireSupport(version, version, features & peer.features);
+  }
+
+  String formatVersions() {
+    return minVersion == maxVersion
+        ? Integer.toString(maxVersion)
+        : minVersion + " to " + maxVersion;
+  }
+}

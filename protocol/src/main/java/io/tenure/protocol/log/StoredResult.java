@@ -1,0 +1,106 @@
+package io.tenure.protocol.log;
+
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.LockStatus;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The codec of a write's result in log records and request rows. It is independent of the wire's,
+ * so that a response can gain fields without changing stored data. A new layout needs a new type.
+ */
+public final class StoredResult {
+  private static final int FAILURE = 0;
+  private static final int WRITTEN = 4;
+  private static final int CONFLICT = 5;
+  private static final int LEASE_GRANTED = 7;
+  private static final int LOCK_GRANTED = 9;
+  private static final int QUEUED = 10;
+
+  private StoredResult() {}
+
+  public static void encodeOptional(@Nullable Result result, ByteWriter writer) {
+    writer.writeBoolean(result != null);
+    if (result == null) {
+      return;
+    }
+    if (result instanceof Result.Written written) {
+      writer.writeByte(WRITTEN);
+      writer.writeVarLong(written.index());
+      writer.writeVarInt(written.deletedCount());
+    } else if (result instanceof Result.LockGranted grant) {
+      writer.writeByte(LOCK_GRANTED);
+      writer.writeVarLong(grant.token());
+      writer.writeVarLong(grant.leaseId());
+    } else if (result instanceof Result.LeaseGranted grant) {
+      writer.writeByte(LEASE_GRANTED);
+      writer.writeVarLong(grant.leaseId());
+      writer.writeVarLong(grant.periodMillis());
+    } else if (result instanceof Result.Queued queued) {
+      writer.writeByte(QUEUED);
+      writer.writeVarLong(queued.leaseId());
+    } else if (result instanceof Result.Failure failure) {
+      writer.writeByte(FAILURE);
+      writer.writeEnum(failure.code());
+      writer.writeString(failure.message());
+    } else if (result instanceof Result.Conflict conflict) {
+      writer.writeByte(CONFLICT);
+      encodeConflict(conflict, writer);
+    } else {
+      throw new IllegalArgumentException(result + " is not the result of a write");
+    }
+  }
+
+  public static @Nullable Result decodeOptional(ByteReader reader) {
+    if (!reader.readBoolean()) {
+      return null;
+    }
+    int type = reader.readByte();
+    return switch (type) {
+      case WRITTEN -> new Result.Written(reader.readVarLong(), reader.readVarInt());
+      case LOCK_GRANTED -> new Result.LockGranted(reader.readVarLong(), reader.readVarLong());
+      case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong());
+      case QUEUED -> new Result.Queued(reader.readVarLong());
+      case FAILURE -> new Result.Failure(reader.readEnum(ErrorCode.values()), reader.readString());
+      case CONFLICT -> decodeConflict(reader);
+      default -> throw new MalformedDataException("unknown stored result type " + type);
+    };
+  }
+
+  private static void encodeConflict(Result.Conflict conflict, ByteWriter writer) {
+    writer.writeEnum(conflict.code());
+    writer.writeString(conflict.message());
+    writer.writeVarInt(conflict.conditionIndex() + 1);
+    writer.writeVarLong(conflict.currentVersion());
+    LockStatus lock = conflict.lock();
+    writer.writeBoolean(lock != null);
+    if (lock != null) {
+      writer.writeBytes(lock.name());
+      writer.writeString(lock.holder());
+      writer.writeVarLong(lock.token());
+      writer.writeVarLong(lock.leaseId());
+      writer.writeVarLong(lock.remainingMillis());
+      writer.writeVarInt(lock.waiterCount());
+    }
+  }
+
+  private static Result.Conflict decodeConflict(ByteReader reader) {
+    return new Result.Conflict(
+        reader.readEnum(ErrorCode.values()),
+        reader.readString(),
+        reader.readVarInt() - 1,
+        reader.readVarLong(),
+        reader.readBoolean()
+            ? new LockStatus(
+                reader.readBytes(),
+                reader.readString(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarInt())
+            : null);
+  }
+}
