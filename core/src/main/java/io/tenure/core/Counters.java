@@ -35,6 +35,12 @@ public final class Counters {
     READS_DELAYED,
     /** Gets of hot keys that this node took for another primary. */
     GETS_RELAYED,
+    /** Checks that this node's fenced writes sent to the locks of other partitions. */
+    GRANT_CHECKS,
+    /**
+     * Attempts of fenced writes that were refused because their lock's partition did not answer.
+     */
+    GRANT_CHECK_FAILURES,
     RETRIES_DEDUPLICATED,
     FEED_FRAMES_ENCODED,
     FEED_BYTES_SENT,

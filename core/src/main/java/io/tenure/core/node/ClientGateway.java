@@ -5,6 +5,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.replication.Replicas;
 import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
@@ -43,7 +44,9 @@ final class ClientGateway implements Acceptor.Service {
   private final CallScheduler<PendingCall> scheduler;
   private final RouteWatches routeWatches;
   private final HotKeyDetector hotKeys;
+  private final PrimaryReader primaryReader;
   private final GetRelay relay;
+  private final GrantChecks grantChecks;
   private final long[] requestCounts;
   private final ParkedCalls<PendingCall> parkedCalls;
   private long pendingBytes;
@@ -62,7 +65,9 @@ final class ClientGateway implements Acceptor.Service {
             context.loop(), this::dispatchCall, this::refuseCall, PendingCall::canOvertake);
     this.routeWatches = new RouteWatches(context.loop(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
-    this.relay = new GetRelay(context, self, map);
+    this.primaryReader = new PrimaryReader(context, self, replicas);
+    this.relay = new GetRelay(context, self, map, primaryReader);
+    this.grantChecks = new GrantChecks(context, map, primaryReader);
     this.requestCounts = new long[map.getPartitionCount()];
   }
 
@@ -84,6 +89,10 @@ final class ClientGateway implements Acceptor.Service {
 
   long getTickCount() {
     return tickCount;
+  }
+
+  GrantChecker getGrantChecker() {
+    return grantChecks;
   }
 
   HotKeyDetector getHotKeys() {
@@ -155,9 +164,12 @@ final class ClientGateway implements Acceptor.Service {
 
   void handleServingChange(int partition, List<ClientCall> unansweredCalls) {
     for (ClientCall unanswered : unansweredCalls) {
-      PendingCall call = (PendingCall) unanswered;
-      call.markEvaluated();
-      parkedCalls.parkCall(partition, call);
+      if (unanswered instanceof PendingCall call) {
+        call.markEvaluated();
+        parkedCalls.parkCall(partition, call);
+      } else {
+        primaryReader.repeatLocalRead(unanswered);
+      }
     }
     if (unansweredCalls.isEmpty()) {
       parkedCalls.resumeCalls(partition);
@@ -172,7 +184,8 @@ final class ClientGateway implements Acceptor.Service {
 
   void handleTick(long nowNanos) {
     tickCount++;
-    relay.handleTick(nowNanos);
+    primaryReader.handleTick(nowNanos);
+    grantChecks.handleTick(nowNanos);
     parkedCalls.refuseExpiredCalls(nowNanos);
   }
 

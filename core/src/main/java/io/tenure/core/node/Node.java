@@ -38,6 +38,7 @@ public final class Node {
 
   private final NodeContext context;
   private final ManagerLink manager;
+  private final StateService states;
   private final ReplicaLogs logs;
   private final Checkpointer checkpointer;
   private final Acceptor acceptor;
@@ -48,6 +49,7 @@ public final class Node {
   public Node(NodeContext context, LogStore logStore, StateService states, ManagerLink manager) {
     this.context = context;
     this.manager = manager;
+    this.states = states;
     this.logs = new ReplicaLogs(context, logStore, states);
     this.checkpointer = new Checkpointer(context, logs);
     this.acceptor = new Acceptor(context.loop(), context.clusterId());
@@ -117,6 +119,7 @@ public final class Node {
     Services(Member self, ClusterMap map) {
       replicas = new Replicas(context, self, map, manager, logs, this);
       gateway = new ClientGateway(context, self, replicas, manager);
+      states.setGrantChecker(gateway.getGrantChecker());
       feed = new FeedService(context, replicas, logs.getStore());
     }
 

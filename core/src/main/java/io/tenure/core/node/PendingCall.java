@@ -106,9 +106,13 @@ final class PendingCall implements ClientCall {
     return request.operation().isUrgent();
   }
 
-  /** Only renewals skip queues: a release must not overtake its holder's fenced writes. */
+  /**
+   * Only renewals, and the checks that other partitions' calls wait for (R18), skip queues. A
+   * release must not overtake its holder's fenced writes.
+   */
   boolean canOvertake() {
-    return request.operation() instanceof Operation.RenewLease;
+    return request.operation() instanceof Operation.RenewLease
+        || request.operation() instanceof Operation.CheckToken;
   }
 
   /**

@@ -16,6 +16,9 @@ public interface StateService {
    */
   PartitionState getPartitionState(int partition);
 
+  /** Sets how primaries check the grants of other partitions. Called before any replica serves. */
+  void setGrantChecker(GrantChecker checker);
+
   /** Makes every record applied so far durable. Concurrent calls share a flush. */
   void checkpoint(Runnable onDurable);
 

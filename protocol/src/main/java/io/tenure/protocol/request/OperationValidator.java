@@ -29,7 +29,8 @@ public final class OperationValidator {
   }
 
   /**
-   * Returns the partition of the operation's keys, locks and leases, or {@link #ANY_PARTITION}.
+   * Returns the partition of the operation's keys, locks and leases, or {@link #ANY_PARTITION}. A
+   * transaction's fences may name locks of other partitions (R18).
    *
    * @throws IllegalArgumentException if a limit is exceeded or they span partitions
    */
@@ -143,11 +144,15 @@ public final class OperationValidator {
       }
     }
     Limits.checkRange("transaction size in bytes", byteCount, 0, Limits.MAX_TRANSACTION_BYTES);
+    if (partition == ANY_PARTITION) { // The transaction has only fences.
+      partition = Slots.getPartition(transaction.conditions().get(0).key(), partitionCount);
+    }
   }
 
   private void checkCondition(Condition condition) {
     if (condition instanceof Condition.LockHeld held) {
-      checkGrant(held.key(), held.token());
+      checkKeySize("lock name", held.key());
+      Limits.checkRange("token", held.token(), 0, Long.MAX_VALUE);
       return;
     }
     checkKey("key", condition.key());
@@ -182,12 +187,16 @@ public final class OperationValidator {
     Limits.checkRange("token", token, 0, Long.MAX_VALUE);
   }
 
-  private void checkKey(String parameter, byte[] key) {
+  private void checkKeySize(String parameter, byte[] key) {
     if (key.length == 0
         || key.length > Limits.MAX_KEY_BYTES) { // Avoids the concatenation for a valid key.
       Limits.checkRange(parameter + " size in bytes", key.length, 1, Limits.MAX_KEY_BYTES);
     }
     byteCount += key.length;
+  }
+
+  private void checkKey(String parameter, byte[] key) {
+    checkKeySize(parameter, key);
     int keyPartition = Slots.getPartition(key, partitionCount);
     if (partition != ANY_PARTITION && partition != keyPartition) {
       throw createPartitionError(parameter + " " + Keys.formatKey(key), keyPartition);

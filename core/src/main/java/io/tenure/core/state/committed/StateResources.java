@@ -2,6 +2,7 @@ package io.tenure.core.state.committed;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.requests.RefusalTable;
 import io.tenure.core.state.rows.RowCache;
 import io.tenure.core.state.rows.RowLoader;
@@ -9,6 +10,8 @@ import io.tenure.core.state.rows.RowPrefetcher;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What the states of all of a node's replicas share. */
 public final class StateResources {
@@ -38,6 +41,9 @@ public final class StateResources {
   public long delayedResultBytes;
   public int replicaCount;
 
+  /** Null until the node has registered, before which no replica serves. */
+  public @Nullable GrantChecker grantChecker;
+
   public StateResources(NodeContext context, StateStore store) {
     loop = context.loop();
     counters = context.counters();
@@ -48,6 +54,10 @@ public final class StateResources {
     scanner = context.workers().createWorker("state-scanner");
     digester = context.workers().createWorker("state-digester");
     tableBudgetBytes = Math.max(MIN_TABLE_BUDGET_BYTES, context.settings().rowCacheBytes / 2);
+  }
+
+  public GrantChecker getGrantChecker() {
+    return Objects.requireNonNull(grantChecker, "the node has no grant checker");
   }
 
   /**

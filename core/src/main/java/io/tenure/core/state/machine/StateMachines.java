@@ -1,6 +1,7 @@
 package io.tenure.core.state.machine;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.StateService;
 import io.tenure.core.state.committed.CommittedState;
@@ -70,6 +71,11 @@ public final class StateMachines implements StateService {
         _ ->
             new ReplicaState(
                 resources, new CommittedState(resources, new Keyspace(partition, (byte) 0))));
+  }
+
+  @Override
+  public void setGrantChecker(GrantChecker checker) {
+    resources.grantChecker = checker;
   }
 
   @Override

@@ -109,6 +109,10 @@ public final class CacheEntry extends EntryMap.Entry<CacheEntry> {
     arrayShared &= keyAndValue != sharedRow.array();
   }
 
+  public boolean hasUncommittedRow() {
+    return uncommitted != null;
+  }
+
   /** Returns the row after all of the primary's records. The entry must be loaded. */
   public Row getLatestRow() {
     return uncommitted != null ? uncommitted : getCommittedRow();

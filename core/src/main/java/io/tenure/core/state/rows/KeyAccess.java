@@ -36,7 +36,15 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
         }
         transaction.mutations().forEach(this::addOperation);
       }
-      default -> {}
+      case Operation.Scan _,
+          Operation.GrantLease _,
+          Operation.RenewLease _,
+          Operation.RevokeLease _,
+          Operation.ShowLease _,
+          Operation.AwaitGrant _,
+          Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ -> {}
     }
   }
 }

@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Answers gets and scans from committed state.
+ * Answers gets and scans from committed state, after the commit of fenced writes (R18).
  *
  * <p>A key that is past its deadline is expired by a record before the reply. Merely hiding it
  * would let it reappear under a new primary whose clock is behind.
@@ -66,8 +66,9 @@ final class KeyReader {
 
   /** Answers a get of the loaded {@code entry}. */
   void readKey(ClientCall call, CacheEntry entry) {
-    Row row = entry.getCommittedRow();
-    long readIndex = committed.header.appliedIndex;
+    boolean readsLatest = state.hasUncommittedFencedWrite() && entry.hasUncommittedRow();
+    Row row = readsLatest ? entry.getLatestRow() : entry.getCommittedRow();
+    long readIndex = readsLatest ? state.getLastIndex() : committed.header.appliedIndex;
     boolean canExpire = row.deadlineMicros() != 0 || row.leaseId() != LeaseIds.NONE;
     if (canExpire && isExpired(row, state.readClock())) {
       expireDueState.accept(List.of(new Key(entry.copyKey())));
@@ -89,7 +90,15 @@ final class KeyReader {
   }
 
   /** Answers a scan with a page in which no key was due at {@code arrivalMicros}. */
-  void scanKeys(ClientCall call, Operation.Scan scan, long arrivalMicros) {
+  void startScan(ClientCall call, Operation.Scan scan, long arrivalMicros) {
+    if (state.hasUncommittedFencedWrite()) {
+      scanAfterCommit(call, scan, arrivalMicros);
+    } else {
+      scanKeys(call, scan, arrivalMicros);
+    }
+  }
+
+  private void scanKeys(ClientCall call, Operation.Scan scan, long arrivalMicros) {
     long readIndex = committed.header.appliedIndex;
     if (committed.leases.getFirstDeadlineMicros() <= arrivalMicros) {
       expireAndRescan(call, scan, arrivalMicros, List.of());
@@ -128,6 +137,10 @@ final class KeyReader {
       return;
     }
     expireDueState.accept(dueKeys);
+    scanAfterCommit(call, scan, arrivalMicros);
+  }
+
+  private void scanAfterCommit(ClientCall call, Operation.Scan scan, long arrivalMicros) {
     log.awaitReply(
         state.getLastIndex(),
         responder.createContinuation(call, () -> scanKeys(call, scan, arrivalMicros)));

@@ -38,11 +38,16 @@ final class LeaseReader {
           case Operation.ShowLease show -> showLease(show.leaseId(), call);
           default -> throw new IllegalStateException(operation + " does not read leases or locks");
         };
+    responder.sendObservedResult(call, getObservedIndex(operation, result), result);
+  }
+
+  private long getObservedIndex(Operation operation, Result result) {
+    if (result instanceof Result.LockGranted granted) {
+      // No record has ended the grant, so it is current in committed state from its own record on.
+      return granted.token();
+    }
     // Any put or delete can change a lease's keys.
-    responder.sendObservedResult(
-        call,
-        operation instanceof Operation.ShowLease ? state.getLastIndex() : state.getLeaseIndex(),
-        result);
+    return operation instanceof Operation.ShowLease ? state.getLastIndex() : state.getLeaseIndex();
   }
 
   private Result checkToken(Operation.CheckToken check) {

@@ -17,10 +17,11 @@ import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a serving primary's calls: validation, loading of rows, admission, expiry of what is due,
- * evaluation, then a record or a reply.
+ * Routes a serving primary's calls: validation, the fence queue, loading of rows, admission, expiry
+ * of what is due, evaluation, then a record or a reply.
  */
 public final class PrimaryState {
   private final PrimaryLog log;
@@ -29,6 +30,7 @@ public final class PrimaryState {
   private final SpeculativeState state;
   private final Responder responder;
   private final WriteAdmission admission;
+  private final FenceQueue fenceQueue;
   private final LeaseLifecycle lifecycle;
   private final WriteEvaluator evaluator;
   private final KeySweeper sweeper;
@@ -44,6 +46,9 @@ public final class PrimaryState {
     state = new SpeculativeState(committed, log, resources.cache.hashSeed);
     responder = new Responder(resources, log);
     admission = new WriteAdmission(resources, state, log, responder);
+    fenceQueue =
+        new FenceQueue(
+            state, responder, admission, resources.getGrantChecker(), this::evaluateCall);
     lifecycle = new LeaseLifecycle(state);
     evaluator = new WriteEvaluator(state, lifecycle);
     sweeper = new KeySweeper(state, log, resources.loop);
@@ -64,6 +69,9 @@ public final class PrimaryState {
           new Result.Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
       return;
     }
+    if (fenceQueue.offerCall(call)) {
+      return;
+    }
     CacheEntry entry =
         operation instanceof Operation.Get get ? loads.findReadyEntry(new Key(get.key())) : null;
     if (entry != null) {
@@ -72,15 +80,15 @@ public final class PrimaryState {
         && (operation instanceof Mutation.Put
             || operation instanceof Mutation.Acquire
             || operation instanceof Mutation.Release)) {
-      evaluateWrite(call, List.of());
+      evaluateWrite(call, List.of(), null);
     } else {
       KeyAccess access = KeyAccess.fromOperation(operation);
       if (loads.isReady(access)) {
-        evaluateCall(call, access.readKeys());
+        evaluateCall(call, access.readKeys(), null);
       } else {
         loads.addTask(
             access,
-            responder.createContinuation(call, () -> evaluateCall(call, access.readKeys())));
+            responder.createContinuation(call, () -> evaluateCall(call, access.readKeys(), null)));
       }
     }
   }
@@ -100,6 +108,7 @@ public final class PrimaryState {
     leaseTimer.cancelTimer();
     sweeper.stopSweeping();
     loads.discardTasks();
+    fenceQueue.discardCalls();
     List<ClientCall> unansweredCalls = new ArrayList<>();
     state.discardRecords(unansweredCalls);
     responder.drainCalls(unansweredCalls);
@@ -117,29 +126,45 @@ public final class PrimaryState {
     }
   }
 
-  private void evaluateCall(ClientCall call, List<Key> readKeys) {
-    Operation operation = call.getRequest().operation();
-    if (operation.isWrite()) {
-      evaluateWrite(call, readKeys);
-    } else if (operation instanceof Operation.Get) {
-      keyReader.readKey(call, state.committed.rows.getEntry(readKeys.getFirst()));
-    } else {
-      lifecycle.expireDueLeases();
-      switch (operation) {
-        case Operation.Scan scan -> keyReader.scanKeys(call, scan, state.getTimeMicros());
-        case Operation.AwaitGrant await -> polls.startPoll(call, await);
-        default -> leaseReader.answerRead(call);
+  private void evaluateCall(ClientCall call, List<Key> readKeys, @Nullable Result fenceRefusal) {
+    switch (call.getRequest().operation()) {
+      case Mutation _,
+          Operation.Transaction _,
+          Operation.GrantLease _,
+          Operation.RenewLease _,
+          Operation.RevokeLease _,
+          Operation.CancelWait _ ->
+          evaluateWrite(call, readKeys, fenceRefusal);
+      case Operation.Get _ ->
+          keyReader.readKey(call, state.committed.rows.getEntry(readKeys.getFirst()));
+      case Operation.Scan scan -> {
+        lifecycle.expireDueLeases();
+        keyReader.startScan(call, scan, state.getTimeMicros());
+      }
+      case Operation.AwaitGrant await -> {
+        lifecycle.expireDueLeases();
+        polls.startPoll(call, await);
+      }
+      case Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _,
+          Operation.ShowLease _ -> {
+        lifecycle.expireDueLeases();
+        leaseReader.answerRead(call);
       }
     }
   }
 
-  private void evaluateWrite(ClientCall call, List<Key> readKeys) {
+  private void evaluateWrite(ClientCall call, List<Key> readKeys, @Nullable Result fenceRefusal) {
     if (!admission.admitCall(call)) {
       return;
     }
     expireDueState(readKeys);
     Result result =
-        evaluator.evaluateWrite(call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
+        fenceRefusal != null
+            ? fenceRefusal
+            : evaluator.evaluateWrite(
+                call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
     if (state.hasEffects() || (call.getRequest().hasIdempotencyKey() && isFinal(result))) {
       state.appendCallRecord(call, result);
     } else {

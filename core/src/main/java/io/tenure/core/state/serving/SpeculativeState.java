@@ -7,6 +7,7 @@ import io.tenure.core.state.format.EntryMap;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.LeaseTable;
 import io.tenure.core.state.rows.Row;
+import io.tenure.protocol.Slots;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
@@ -57,6 +58,7 @@ final class SpeculativeState {
   private Consumer<Effect> leaseListener = _ -> {};
   private long timeMicros;
   private long lastLeaseChangeIndex;
+  private long fencedIndex;
 
   SpeculativeState(CommittedState committed, PrimaryLog log, long hashSeed) {
     this.pendingByRequestId = new EntryMap<>(hashSeed);
@@ -95,6 +97,28 @@ final class SpeculativeState {
   /** Returns an index at which leases and locks, apart from attached keys, were as they are now. */
   long getLeaseIndex() {
     return Math.max(lastLeaseChangeIndex, committed.header.appliedIndex);
+  }
+
+  int getPartition(byte[] name) {
+    return Slots.getPartition(name, log.getPartitionCount());
+  }
+
+  /** Returns whether the lock {@code name} belongs to another partition. */
+  boolean isRemoteLock(byte[] name) {
+    return getPartition(name) != committed.keyspace.partition();
+  }
+
+  /** Notes that a write with a fence in another partition has been evaluated. */
+  void markFencedWrite() {
+    fencedIndex = log.getLastIndex();
+  }
+
+  /**
+   * Returns whether a write with a fence in another partition may be uncommitted. The next grant
+   * does not wait for that commit, so reads must (R18).
+   */
+  boolean hasUncommittedFencedWrite() {
+    return fencedIndex > committed.header.appliedIndex;
   }
 
   /** Returns the row of a loaded key after all appended records. */

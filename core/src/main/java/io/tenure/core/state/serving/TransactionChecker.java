@@ -82,7 +82,8 @@ final class TransactionChecker {
 
   private @Nullable Result checkCondition(Condition condition, int conditionIndex) {
     if (condition instanceof Condition.LockHeld(byte[] name, long token)) {
-      return state.leases.findGrant(name, token) != null
+      // The FenceQueue has checked the grants of other partitions.
+      return state.leases.findGrant(name, token) != null || state.isRemoteLock(name)
           ? null
           : Refusals.createStaleToken(state, name, token, conditionIndex);
     }

@@ -40,14 +40,7 @@ final class WriteAdmission {
   boolean admitCall(ClientCall call) {
     Request request = call.getRequest();
     DeduplicationSession session = requests.findSession(request.clientId());
-    Result committedResult = session == null ? null : session.findResult(request.getIdSequence());
-    if (committedResult != null) {
-      sendOriginalResult(call, state.committed.header.appliedIndex, committedResult);
-      return false;
-    }
-    SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
-    if (pending != null) {
-      sendOriginalResult(call, pending.record.getIndex(), pending.result);
+    if (answerDuplicate(call, session)) {
       return false;
     }
     Result refusal;
@@ -70,6 +63,25 @@ final class WriteAdmission {
       call.sendResult(refusal);
     }
     return refusal == null;
+  }
+
+  /** Returns true if the request of {@code call} has a record, whose result the call then gets. */
+  boolean answerDuplicate(ClientCall call) {
+    return answerDuplicate(call, requests.findSession(call.getRequest().clientId()));
+  }
+
+  private boolean answerDuplicate(ClientCall call, @Nullable DeduplicationSession session) {
+    Request request = call.getRequest();
+    Result committedResult = session == null ? null : session.findResult(request.getIdSequence());
+    if (committedResult != null) {
+      sendOriginalResult(call, state.committed.header.appliedIndex, committedResult);
+      return true;
+    }
+    SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
+    if (pending != null) {
+      sendOriginalResult(call, pending.record.getIndex(), pending.result);
+    }
+    return pending != null;
   }
 
   /**

@@ -33,6 +33,10 @@ final class StateFixture {
   final MemoryStateStore store = new MemoryStateStore();
   final Counters counters = new Counters();
   final List<LogRecord> committedRecords = new ArrayList<>();
+
+  /** The callbacks of the grant checks that were sent to other partitions, oldest first. */
+  final List<Consumer<Result>> grantCheckCallbacks = new ArrayList<>();
+
   StateMachines machines;
   PartitionState state;
   FakePrimaryLog log;
@@ -183,6 +187,7 @@ final class StateFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    machines.setGrantChecker((_, _, callback) -> grantCheckCallbacks.add(callback));
     state = machines.getPartitionState(0);
   }
 }

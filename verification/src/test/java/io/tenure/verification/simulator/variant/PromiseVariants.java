@@ -49,8 +49,8 @@ final class PromiseVariants {
                 "GetRelayTest.answersNoGetWithResponseThatWasReadBeforeIt")
             .replaceSource(
                 "core.node.GetRelay",
-                "answerCalls(group, group.forwardedCount,",
-                "answerCalls(group, group.calls.size(),"),
+                "calls.size() : forwardedCount",
+                "calls.size() : calls.size()"),
         new BrokenVariant(
                 "Retries are not deduplicated",
                 "LockContentionTest.returnsOriginalGrantWhenReplyIsLostWithPrimary")

@@ -1,0 +1,105 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.leases.Claim;
+import io.tenure.core.state.rows.KeyAccess;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Request;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Decides whether a call must wait behind those in a {@link FenceQueue} that is not empty. */
+final class FenceConflicts {
+  private final SpeculativeState state;
+
+  /** For each key or lock name, the number of its uses by queued fenced writes. */
+  private final Map<Key, Integer> useCountsByName = new HashMap<>();
+
+  /** For each client, the number of its queued writes, which its later writes follow (R22). */
+  private final Map<Long, Integer> writeCountsByClient = new HashMap<>();
+
+  /**
+   * The queued fenced writes that acquire or release a lock. They can change leases, waiters and
+   * keys that they do not name, so they conflict with everything.
+   */
+  private int lockChangeCount;
+
+  FenceConflicts(SpeculativeState state) {
+    this.state = state;
+  }
+
+  /** Counts a call that enters the queue, with {@code delta} 1, or leaves it, with -1. */
+  void countCall(Request request, KeyAccess access, boolean fenced, int delta) {
+    if (request.operation().isWrite()) {
+      addCount(writeCountsByClient, request.clientId(), delta);
+    }
+    if (fenced) {
+      access.readKeys().forEach(key -> addCount(useCountsByName, key, delta));
+      access.otherNames().forEach(name -> addCount(useCountsByName, name, delta));
+      if (((Operation.Transaction) request.operation())
+          .mutations().stream().anyMatch(FenceConflicts::changesLock)) {
+        lockChangeCount += delta;
+      }
+    }
+  }
+
+  boolean hasConflict(Request request) {
+    Operation operation = request.operation();
+    // A check that waited could close a cycle between two partitions' queues. A renewal changes
+    // nothing that a write depends on, and a lease must not expire behind the queue.
+    if (operation instanceof Operation.CheckToken || operation instanceof Operation.RenewLease) {
+      return false;
+    }
+    return lockChangeCount > 0
+        || (operation.isWrite() && writeCountsByClient.containsKey(request.clientId()))
+        || coversQueuedName(operation);
+  }
+
+  private boolean coversQueuedName(Operation operation) {
+    return switch (operation) {
+      case Operation.Get get -> isUsed(get.key());
+      case Mutation.Put put -> isUsed(put.key());
+      case Mutation.Delete delete -> isUsed(delete.key());
+      case Mutation.Acquire acquire -> isUsed(acquire.name());
+      case Mutation.Release release -> isUsed(release.name()) || canRemoveKeys(release);
+      case Operation.Transaction transaction ->
+          transaction.conditions().stream().anyMatch(condition -> isUsed(condition.key()))
+              || transaction.mutations().stream().anyMatch(this::coversQueuedName);
+      case Operation.Scan scan ->
+          useCountsByName.keySet().stream()
+              .anyMatch(name -> Keys.hasPrefix(name.bytes, 0, name.bytes.length, scan.prefix()));
+      // These list or remove a lease's keys, and any put or delete can change that set.
+      case Operation.ShowLease _, Operation.RevokeLease _, Operation.CancelWait _ -> true;
+      case Operation.GrantLease _,
+          Operation.RenewLease _,
+          Operation.AwaitGrant _,
+          Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ ->
+          false;
+    };
+  }
+
+  private boolean isUsed(byte[] name) {
+    return useCountsByName.containsKey(new Key(name));
+  }
+
+  /** A put that waits for the store can still attach a key before {@code release} is evaluated. */
+  private boolean canRemoveKeys(Mutation.Release release) {
+    Claim grant = state.leases.findGrant(release.name(), release.token());
+    return !state.committed.loads.isEmpty() || (grant != null && !grant.lease.getKeys().isEmpty());
+  }
+
+  private static boolean changesLock(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.Put _, Mutation.Delete _ -> false;
+      case Mutation.Acquire _, Mutation.Release _ -> true;
+    };
+  }
+
+  private static <K> void addCount(Map<K, Integer> counts, K key, int delta) {
+    counts.merge(key, delta, (count, _) -> count + delta == 0 ? null : count + delta);
+  }
+}

@@ -1,0 +1,197 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.GrantChecker;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.rows.KeyAccess;
+import io.tenure.core.state.rows.LoadQueue;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the writes that a lock of another partition fences while their grants are checked, and the
+ * calls that must not overtake them, in arrival order (R18).
+ *
+ * <p>A write is queued before its check is sent. If the grant is current after that, every call
+ * that starts after the next grant arrives behind the write. See journal/fenced-writes.md.
+ */
+final class FenceQueue {
+  /** Evaluates a call whose rows are loaded. */
+  interface Evaluator {
+    /**
+     * @param fenceRefusal if not null, the result of the write unless it is a duplicate
+     */
+    void evaluateCall(ClientCall call, List<Key> readKeys, @Nullable Result fenceRefusal);
+  }
+
+  private record Fence(Key lockName, long token) {}
+
+  private static final class QueuedCall {
+    final ClientCall call;
+    final KeyAccess access;
+    final boolean fenced;
+
+    /** The checks without an answer, plus one until all of them have been sent. */
+    int openCheckCount = 1;
+
+    /** The refusal of the first condition whose grant was not current. */
+    Result.@Nullable Conflict refusal;
+
+    QueuedCall(ClientCall call, boolean fenced) {
+      this.call = call;
+      this.access = KeyAccess.fromOperation(call.getRequest().operation());
+      this.fenced = fenced;
+    }
+  }
+
+  private final SpeculativeState state;
+  private final LoadQueue loads;
+  private final Responder responder;
+  private final WriteAdmission admission;
+  private final GrantChecker checker;
+  private final Evaluator evaluator;
+  private final FenceConflicts conflicts;
+  private final SequencedSet<QueuedCall> calls = new LinkedHashSet<>();
+
+  /** Whether the first call has been started, and is being evaluated or waits for its rows. */
+  private boolean firstCallStarted;
+
+  private boolean advancing;
+
+  FenceQueue(
+      SpeculativeState state,
+      Responder responder,
+      WriteAdmission admission,
+      GrantChecker checker,
+      Evaluator evaluator) {
+    this.state = state;
+    this.loads = state.committed.loads;
+    this.responder = responder;
+    this.admission = admission;
+    this.checker = checker;
+    this.evaluator = evaluator;
+    this.conflicts = new FenceConflicts(state);
+  }
+
+  /** Takes over {@code call} and returns true, unless it can be evaluated ahead of the queue. */
+  boolean offerCall(ClientCall call) {
+    if (call.getRequest().operation() instanceof Operation.Transaction transaction
+        && hasRemoteFence(transaction)) {
+      QueuedCall queued = addCall(call, /* fenced= */ true);
+      sendChecks(queued, transaction.conditions());
+      closeCheck(queued);
+      return true;
+    }
+    if (calls.isEmpty() || !conflicts.hasConflict(call.getRequest())) {
+      return false;
+    }
+    closeCheck(addCall(call, /* fenced= */ false));
+    return true;
+  }
+
+  /** Voids the answers of all checks. The {@link Responder} has the unanswered calls. */
+  void discardCalls() {
+    calls.clear();
+  }
+
+  private boolean hasRemoteFence(Operation.Transaction transaction) {
+    for (int i = 0; i < transaction.conditions().size(); i++) {
+      if (transaction.conditions().get(i) instanceof Condition.LockHeld held
+          && state.isRemoteLock(held.key())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private QueuedCall addCall(ClientCall call, boolean fenced) {
+    QueuedCall queued = new QueuedCall(call, fenced);
+    responder.suspendCall(call);
+    calls.add(queued);
+    conflicts.countCall(call.getRequest(), queued.access, fenced, 1);
+    if (!queued.access.readKeys().isEmpty() && !loads.isReady(queued.access)) {
+      loads.addTask(queued.access, () -> {}); // Loads the rows while the call waits.
+    }
+    return queued;
+  }
+
+  private void removeCall(QueuedCall queued) {
+    calls.remove(queued);
+    responder.resumeCall(queued.call);
+    conflicts.countCall(queued.call.getRequest(), queued.access, queued.fenced, -1);
+  }
+
+  private void sendChecks(QueuedCall queued, List<Condition> conditions) {
+    Set<Fence> checkedFences = new HashSet<>();
+    for (int i = 0; i < conditions.size() && calls.contains(queued); i++) {
+      if (conditions.get(i) instanceof Condition.LockHeld(byte[] name, long token)
+          && state.isRemoteLock(name)
+          && checkedFences.add(new Fence(new Key(name), token))) {
+        int conditionIndex = i;
+        queued.openCheckCount++;
+        checker.checkGrant(
+            state.getPartition(name),
+            new Operation.CheckToken(name, token),
+            answer -> handleAnswer(queued, conditionIndex, answer));
+      }
+    }
+  }
+
+  private void handleAnswer(QueuedCall queued, int conditionIndex, Result answer) {
+    if (!calls.contains(queued)) {
+      return;
+    }
+    if (answer instanceof Result.Conflict stale) {
+      if (queued.refusal == null || conditionIndex < queued.refusal.conditionIndex()) {
+        queued.refusal =
+            new Result.Conflict(stale.code(), stale.message(), conditionIndex, 0, stale.lock());
+      }
+    } else if (!(answer instanceof Result.LockGranted)) {
+      removeCall(queued);
+      if (!admission.answerDuplicate(queued.call)) {
+        queued.call.sendResult(answer);
+      }
+    }
+    closeCheck(queued);
+  }
+
+  private void closeCheck(QueuedCall queued) {
+    queued.openCheckCount--;
+    advanceQueue();
+  }
+
+  /** A call stays in the queue until it has been evaluated, so that none overtakes its load. */
+  private void advanceQueue() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    while (!firstCallStarted && !calls.isEmpty() && calls.getFirst().openCheckCount == 0) {
+      QueuedCall first = calls.getFirst();
+      firstCallStarted = true;
+      if (loads.isEmpty() && loads.isReady(first.access)) {
+        evaluateFirstCall(first);
+      } else {
+        loads.addTask(first.access, () -> evaluateFirstCall(first));
+      }
+    }
+    advancing = false;
+  }
+
+  private void evaluateFirstCall(QueuedCall first) {
+    removeCall(first);
+    evaluator.evaluateCall(first.call, first.access.readKeys(), first.refusal);
+    if (first.fenced) {
+      state.markFencedWrite();
+    }
+    firstCallStarted = false;
+    advanceQueue();
+  }
+}
