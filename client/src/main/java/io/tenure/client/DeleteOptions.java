@@ -32,7 +32,8 @@ public final class DeleteOptions {
   }
 
   public DeleteOptions fencedBy(String lockName, long fencingToken) {
-    return new DeleteOptions(expectedVersion, new Fence(lockName, fencingToken));
+    return new DeleteOptions(
+        expectedVersion, new Fence(lockName, fencingToken).replaceFence(fence));
   }
 
   /** Returns the required version, or 0 if there is none. */

@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import java.nio.charset.StandardCharsets;
+import io.tenure.client.internal.support.Operations;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +26,7 @@ public interface KeyOperations {
   }
 
   default long put(String key, String value, PutOptions options) {
-    return put(key, value.getBytes(StandardCharsets.UTF_8), options);
+    return put(key, Operations.encodeText("value", value), options);
   }
 
   /**
@@ -47,7 +47,7 @@ public interface KeyOperations {
   }
 
   default CompletableFuture<Long> putAsync(String key, String value, PutOptions options) {
-    return putAsync(key, value.getBytes(StandardCharsets.UTF_8), options);
+    return putAsync(key, Operations.encodeText("value", value), options);
   }
 
   CompletableFuture<Long> putAsync(String key, byte[] value, PutOptions options);

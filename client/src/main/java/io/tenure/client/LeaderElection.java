@@ -129,7 +129,14 @@ public final class LeaderElection {
       while (true) {
         if (refreshPending) {
           Optional<Leader> previous = leader;
-          leader = LeaderElection.this.getLeader();
+          try {
+            leader = LeaderElection.this.getLeader();
+          } catch (OutcomeUnknownException exception) {
+            if (Thread.currentThread().isInterrupted()) {
+              return false;
+            }
+            throw exception;
+          }
           refreshPending = false;
           if (!leader.equals(previous)) {
             return true;

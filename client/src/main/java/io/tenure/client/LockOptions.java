@@ -1,84 +1,128 @@
 package io.tenure.client;
 
+import io.tenure.client.internal.support.Operations;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable options of a lock acquisition, such as {@code
  * LockOptions.ttl(ofSeconds(10)).waitUpTo(ofSeconds(30))}.
  */
-public final class LockOptions {
-  private static final LockOptions DEFAULTS =
-      new LockOptions(LeaseOptions.defaults(), Duration.ZERO, "", null);
-
-  private final LeaseOptions leaseOptions;
-  private final Duration waitTime;
-  private final String holder;
-  private final @Nullable Lease lease;
-
-  private LockOptions(
-      LeaseOptions leaseOptions, Duration waitTime, String holder, @Nullable Lease lease) {
-    this.leaseOptions = leaseOptions;
-    this.waitTime = waitTime;
-    this.holder = holder;
-    this.lease = lease;
-  }
-
-  /** Returns {@code ttl(Duration.ofSeconds(10))}. */
-  public static LockOptions defaults() {
-    return DEFAULTS;
+// An interface, because a static method of a class also compiles at the end of a chain, where it
+// would discard the earlier options.
+public sealed interface LockOptions {
+  /** Holds the lock under its own automatically renewed lease with a period of 10 s. */
+  static Builder defaults() {
+    return Builder.DEFAULTS;
   }
 
   /**
    * Holds the lock under its own automatically renewed lease with period {@code ttl}, from 1 s to 1
    * h. Does not wait.
    */
-  public static LockOptions ttl(Duration ttl) {
-    return new LockOptions(LeaseOptions.ttl(ttl), Duration.ZERO, "", null);
+  static Builder ttl(Duration ttl) {
+    return defaults().ttl(ttl);
   }
 
   /**
    * Holds the lock under {@code lease}, which this client holds in the lock's partition. Does not
    * wait.
    */
-  public static LockOptions lease(Lease lease) {
-    return new LockOptions(LeaseOptions.defaults(), Duration.ZERO, "", lease);
+  static Builder lease(Lease lease) {
+    return defaults().lease(lease);
   }
 
   /** Queues for a held lock for at most {@code waitTime}. */
-  public LockOptions waitUpTo(Duration waitTime) {
-    Durations.checkRange("wait time", waitTime, 0, Long.MAX_VALUE);
-    return new LockOptions(leaseOptions, waitTime, holder, lease);
-  }
+  Builder waitUpTo(Duration waitTime);
 
   /** Sets the label that tells operators who holds the lock. */
-  public LockOptions holder(String holder) {
-    return new LockOptions(leaseOptions, waitTime, holder, lease);
-  }
+  Builder holder(String holder);
 
-  /** Lets the lock expire one period after the grant. Closing the client does not release it. */
-  public LockOptions withoutRenewal() {
-    if (lease != null) {
-      throw new IllegalArgumentException(
-          "withoutRenewal does not apply to the existing lease " + lease.id());
-    }
-    return new LockOptions(leaseOptions.withoutRenewal(), waitTime, holder, null);
-  }
+  /**
+   * Lets the lock expire one period after the grant. Closing the client does not release it, and
+   * any client of the same principal can release it by its token.
+   */
+  Builder withoutRenewal();
 
   /** Returns the options of the lease that is created if {@link #getLease} is null. */
-  public LeaseOptions getLeaseOptions() {
-    return leaseOptions;
-  }
+  LeaseOptions getLeaseOptions();
 
-  public String getHolder() {
-    return holder;
-  }
+  String getHolder();
 
-  public Duration getWaitTime() {
-    return waitTime;
-  }
+  Duration getWaitTime();
 
-  public @Nullable Lease getLease() {
-    return lease;
+  @Nullable Lease getLease();
+
+  /** Complete, immutable options on which {@code ttl} and {@code lease} keep the others. */
+  final class Builder implements LockOptions {
+    private static final Builder DEFAULTS = new Builder(null, Duration.ZERO, "", null);
+
+    /** Null unless an option of the lock's own lease is set. */
+    private final LeaseOptions.@Nullable Builder leaseOptions;
+
+    private final Duration waitTime;
+    private final String holder;
+    private final @Nullable Lease lease;
+
+    private Builder(
+        LeaseOptions.@Nullable Builder leaseOptions,
+        Duration waitTime,
+        String holder,
+        @Nullable Lease lease) {
+      if (leaseOptions != null && lease != null) {
+        throw new IllegalArgumentException(
+            "ttl and withoutRenewal do not apply to the existing lease " + lease.id());
+      }
+      this.leaseOptions = leaseOptions;
+      this.waitTime = waitTime;
+      this.holder = holder;
+      this.lease = lease;
+    }
+
+    public Builder ttl(Duration ttl) {
+      return new Builder(getLeaseOptions().ttl(ttl), waitTime, holder, lease);
+    }
+
+    public Builder lease(Lease lease) {
+      return new Builder(leaseOptions, waitTime, holder, Objects.requireNonNull(lease, "lease"));
+    }
+
+    @Override
+    public Builder waitUpTo(Duration waitTime) {
+      Durations.checkRange("wait time", waitTime, 0, Long.MAX_VALUE);
+      return new Builder(leaseOptions, waitTime, holder, lease);
+    }
+
+    @Override
+    public Builder holder(String holder) {
+      Operations.checkText("holder", holder);
+      return new Builder(leaseOptions, waitTime, holder, lease);
+    }
+
+    @Override
+    public Builder withoutRenewal() {
+      return new Builder(getLeaseOptions().withoutRenewal(), waitTime, holder, lease);
+    }
+
+    @Override
+    public LeaseOptions.Builder getLeaseOptions() {
+      return leaseOptions != null ? leaseOptions : LeaseOptions.defaults();
+    }
+
+    @Override
+    public String getHolder() {
+      return holder;
+    }
+
+    @Override
+    public Duration getWaitTime() {
+      return waitTime;
+    }
+
+    @Override
+    public @Nullable Lease getLease() {
+      return lease;
+    }
   }
 }

@@ -79,7 +79,11 @@ public final class PutOptions {
 
   public PutOptions fencedBy(String lockName, long fencingToken) {
     return new PutOptions(
-        expectedVersion, absenceRequired, ttl, leaseId, new Fence(lockName, fencingToken));
+        expectedVersion,
+        absenceRequired,
+        ttl,
+        leaseId,
+        new Fence(lockName, fencingToken).replaceFence(fence));
   }
 
   /** Returns the required version, or 0 if there is none. */

@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import java.nio.charset.StandardCharsets;
+import io.tenure.client.internal.support.Operations;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,7 +25,7 @@ public interface Transaction {
   }
 
   default Transaction put(String key, String value) {
-    return put(key, value.getBytes(StandardCharsets.UTF_8));
+    return put(key, Operations.encodeText("value", value));
   }
 
   /** Adds a put. The conditions and the fence of {@code options} apply to the whole transaction. */

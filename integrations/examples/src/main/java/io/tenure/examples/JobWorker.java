@@ -1,5 +1,6 @@
 package io.tenure.examples;
 
+import io.tenure.client.ConditionFailedException;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockHeldException;
@@ -12,8 +13,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Runs queued jobs on a {@link Machine}. Each step runs once, however many workers compete, crash
- * or pause.
+ * Runs queued jobs on a {@link Machine}. Each step of a submission runs once, however many workers
+ * compete, crash or pause. Writing a job's key again replaces its submission.
  */
 public final class JobWorker {
   private static final String QUEUE_PREFIX = "queue/";
@@ -69,8 +70,9 @@ public final class JobWorker {
         return;
       }
       long token = lock.fencingToken();
+      long version = specification.get().version();
       String[] steps = specification.get().valueAsString().split(",", -1);
-      for (int index = machine.claimJob(job, token); index < steps.length; index++) {
+      for (int index = machine.claimJob(job, version, token); index < steps.length; index++) {
         if (!lock.isHeld()) {
           return;
         }
@@ -80,12 +82,15 @@ public final class JobWorker {
       }
       client
           .transaction()
+          .ifVersion(QUEUE_PREFIX + job, version)
           .delete(QUEUE_PREFIX + job)
           .put("done/" + job, specification.get().value())
           .release(lock)
           .commit();
     } catch (LockHeldException exception) {
       // Another worker runs this job.
+    } catch (ConditionFailedException exception) {
+      // The job was submitted again while it ran, and stays queued.
     } catch (Machine.FencedException | StaleTokenException exception) {
       progressListener.accept("%s: lock lost: %s".formatted(job, exception.getMessage()));
     }

@@ -14,6 +14,10 @@ public final class Machine {
   private final Map<String, Long> highestTokensByJob = new HashMap<>();
   private final Map<String, List<String>> executedStepsByJob = new HashMap<>();
 
+  private final Map<String, Submission> submissionsByJob = new HashMap<>();
+
+  private record Submission(long version, int firstStepIndex) {}
+
   /** Reports a command from a worker that has been replaced. */
   public static final class FencedException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -23,10 +27,19 @@ public final class Machine {
     }
   }
 
-  /** Fences earlier workers of {@code job}, and returns how many steps they have executed. */
-  public synchronized int claimJob(String job, long token) {
+  /**
+   * Fences earlier workers of {@code job}, and returns how many steps they have executed of the
+   * submission with {@code version}.
+   */
+  public synchronized int claimJob(String job, long version, long token) {
     checkToken(job, token);
-    return getExecutedSteps(job).size();
+    int stepCount = getExecutedSteps(job).size();
+    Submission submission = submissionsByJob.get(job);
+    if (submission == null || submission.version() != version) {
+      submission = new Submission(version, stepCount);
+      submissionsByJob.put(job, submission);
+    }
+    return stepCount - submission.firstStepIndex();
   }
 
   public synchronized void executeStep(String job, String step, long token) {

@@ -68,6 +68,22 @@ final class JobWorkerTest {
     assertJobRanOnce("{paused}");
   }
 
+  @Test
+  void runsEveryStepOfAJobThatIsSubmittedAgainWhileItRuns() throws Exception {
+    client.put("queue/{again}", "cut,drill");
+    startWorker(
+            LockOptions.defaults(),
+            message -> {
+              if (message.contains("cut")) {
+                client.put("queue/{again}", "paint");
+              }
+            })
+        .get();
+
+    assertThat(machine.getExecutedSteps("{again}")).containsExactly("cut", "drill", "paint");
+    assertThat(client.get("done/{again}").orElseThrow().valueAsString()).isEqualTo("paint");
+  }
+
   private Future<Boolean> startWorker(LockOptions lockOptions, Consumer<String> progressListener) {
     return executor.submit(
         () -> {

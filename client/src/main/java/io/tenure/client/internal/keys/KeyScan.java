@@ -5,10 +5,12 @@ import io.tenure.client.Scan;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.support.Futures;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The user's side of a scan of keys. */
 public final class KeyScan implements Scan {
@@ -17,6 +19,9 @@ public final class KeyScan implements Scan {
   private CompletableFuture<List<KeyValue>> lastPage = CompletableFuture.completedFuture(List.of());
   private CompletableFuture<List<KeyValue>> lastDelivery = lastPage;
 
+  /** The iterator that has taken over this scan. A failed page ends its ownership. */
+  private @Nullable Iterator<KeyValue> owner;
+
   public KeyScan(ClientEngine engine, MergedScan<KeyValue> merge) {
     this.engine = engine;
     this.merge = merge;
@@ -24,22 +29,36 @@ public final class KeyScan implements Scan {
 
   @Override
   public List<KeyValue> nextPage() {
-    lastDelivery = requestPage();
-    return Futures.await(lastDelivery);
+    checkNotIterated();
+    return awaitPage();
   }
 
   @Override
   public CompletableFuture<List<KeyValue>> nextPageAsync() {
+    checkNotIterated();
     lastDelivery = engine.publish(requestPage());
     return lastDelivery;
   }
 
   @Override
   public Iterator<KeyValue> iterator() {
-    return Stream.generate(this::nextPage)
-        .takeWhile(page -> !page.isEmpty())
-        .flatMap(List::stream)
-        .iterator();
+    checkNotIterated();
+    Iterator<KeyValue> iterator = new EntryIterator();
+    owner = iterator;
+    return iterator;
+  }
+
+  private void checkNotIterated() {
+    if (owner != null) {
+      throw new IllegalStateException(
+          "this scan already has an iterator or a stream, which holds entries that no other can"
+              + " return; start a new scan");
+    }
+  }
+
+  private List<KeyValue> awaitPage() {
+    lastDelivery = requestPage();
+    return Futures.await(lastDelivery);
   }
 
   private CompletableFuture<List<KeyValue>> requestPage() {
@@ -53,5 +72,33 @@ public final class KeyScan implements Scan {
       lastPage = page;
     }
     return lastPage;
+  }
+
+  private final class EntryIterator implements Iterator<KeyValue> {
+    private Iterator<KeyValue> entries = Collections.emptyIterator();
+    private boolean finished;
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasNext() {
+      if (!entries.hasNext() && !finished) {
+        if (owner != this) {
+          checkNotIterated();
+        }
+        owner = null;
+        entries = awaitPage().iterator();
+        owner = this;
+        finished = !entries.hasNext();
+      }
+      return !finished;
+    }
+
+    @Override
+    public KeyValue next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException("the scan has ended");
+      }
+      return entries.next();
+    }
   }
 }

@@ -18,21 +18,25 @@ import java.util.List;
 public final class Operations {
   private Operations() {}
 
-  /**
-   * Encodes {@code text} as UTF-8. An unpaired surrogate is an error, because its replacement would
-   * merge distinct keys.
-   */
+  /** Encodes {@code text} as UTF-8, after {@link #checkText}. */
   public static byte[] encodeText(String parameter, String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+    checkText(parameter, text);
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Refuses an unpaired surrogate, which encoding would silently replace with a question mark. */
+  public static void checkText(String parameter, String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        int codePoint = text.codePointAt(index);
+        if (Character.isBmpCodePoint(codePoint)) {
           throw new IllegalArgumentException(
-              "%s '%s' has an unpaired surrogate".formatted(parameter, text));
+              "%s '%.100s' has an unpaired surrogate U+%04X at index %d"
+                  .formatted(parameter, text, codePoint, index));
         }
-        break;
+        index++;
       }
     }
-    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   public static byte[] encodeKey(String key) {

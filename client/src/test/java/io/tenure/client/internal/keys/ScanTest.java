@@ -2,9 +2,11 @@ package io.tenure.client.internal.keys;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.KeyValue;
+import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.Scan;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
@@ -116,6 +118,24 @@ class ScanTest {
     maxReplyRowCount = 64;
     assertThat(readKeys(client.scan("key-"))).isEqualTo(List.copyOf(keys));
     assertThat(sentRowCount).isLessThan(2 * keys.size());
+  }
+
+  @Test
+  void refusesSecondConsumerOfAnIteratedScan() {
+    Scan scan = client.scan("key-");
+    var unused = scan.iterator();
+    assertThatIllegalStateException().isThrownBy(scan::iterator);
+    assertThatIllegalStateException().isThrownBy(() -> scan.stream().iterator().hasNext());
+    assertThatIllegalStateException().isThrownBy(scan::nextPageAsync);
+  }
+
+  @Test
+  void iteratesAgainFromThePositionOfAFailure() {
+    Scan scan = client.scan("key-", ScanOptions.defaults().pageSize(50));
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(scan.iterator()::hasNext).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(readKeys(scan)).containsExactlyElementsOf(keys);
   }
 
   private List<String> readKeys(Scan scan) {
