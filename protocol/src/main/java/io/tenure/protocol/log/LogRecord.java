@@ -1,5 +1,6 @@
 package io.tenure.protocol.log;
 
+import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ public final class LogRecord {
   public enum Kind {
     /** Changes the state. Only this kind has a body. */
     EFFECTS,
-    /** The first record of a primary (R1). */
+    /** The first record of a primary (R1). Only this kind can skip indexes (R7). */
     EPOCH_START,
     /** Makes every replica compute a digest of its state. */
     SCRUB
@@ -37,6 +38,7 @@ public final class LogRecord {
     this.index = reader.readVarLong();
     this.primaryEpoch = reader.readVarLong();
     this.timeMicros = reader.readVarLong();
+    readPreviousIndex(reader, kind, index);
     this.bodyOffset = reader.getOffset();
   }
 
@@ -47,6 +49,38 @@ public final class LogRecord {
     writer.writeVarLong(index);
     writer.writeVarLong(primaryEpoch);
     writer.writeVarLong(timeMicros);
+  }
+
+  /** Creates an epoch-start record that follows the record at {@code previousIndex}. */
+  public static LogRecord createEpochStart(
+      long previousIndex, long index, long primaryEpoch, long timeMicros) {
+    ByteWriter writer = new ByteWriter(40);
+    writeHeader(writer, Kind.EPOCH_START, index, primaryEpoch, timeMicros);
+    if (previousIndex != index - 1) {
+      writer.writeVarLong(previousIndex);
+    }
+    return new LogRecord(writer.toByteArray());
+  }
+
+  /** Reads only the index of the record before an encoded record. */
+  public static long decodePreviousIndex(ByteReader reader) {
+    Kind kind = reader.readEnum(KINDS);
+    long index = reader.readVarLong();
+    reader.readVarLong();
+    reader.readVarLong();
+    return readPreviousIndex(reader, kind, index);
+  }
+
+  private static long readPreviousIndex(ByteReader reader, Kind kind, long index) {
+    if (kind != Kind.EPOCH_START || reader.getRemaining() == 0) {
+      return index - 1;
+    }
+    long previousIndex = reader.readVarLong();
+    if (previousIndex < 0 || previousIndex >= index) {
+      throw new MalformedDataException(
+          "previousIndex %d of a record is not below its index %d".formatted(previousIndex, index));
+    }
+    return previousIndex;
   }
 
   /** Reads only the position of an encoded record. */
@@ -62,6 +96,14 @@ public final class LogRecord {
 
   public long getIndex() {
     return index;
+  }
+
+  /**
+   * Returns the index of the record before this one. A record is said to cover the indexes after
+   * that one, up to its own.
+   */
+  public long getPreviousIndex() {
+    return kind == Kind.EPOCH_START ? decodePreviousIndex(new ByteReader(bytes)) : index - 1;
   }
 
   public long getPrimaryEpoch() {

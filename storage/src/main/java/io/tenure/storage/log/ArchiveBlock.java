@@ -6,6 +6,8 @@ import io.tenure.runtime.ByteWriter;
 /**
  * An entry of an archive file's index: consecutive records of one partition and one primary epoch.
  *
+ * @param firstIndex the first index that the block covers
+ * @param skippedCount how many indexes its first record skips
  * @param location the file id in the high half and the offset in the low half
  * @param previousLocation the block with the preceding records, or {@link #NO_LOCATION}
  */
@@ -13,8 +15,7 @@ record ArchiveBlock(
     int partition,
     long resetCount,
     long primaryEpoch,
-    long firstIndex,
-    int recordCount,
+    long firstIndex, long skippedCount, int recordCount,
     int rawBytes,
     long location,
     long previousLocation) {
@@ -33,7 +34,7 @@ record ArchiveBlock(
   }
 
   long getLastIndex() {
-    return firstIndex + recordCount - 1;
+    return firstIndex + skippedCount + recordCount - 1;
   }
 
   void encode(ByteWriter writer) {
@@ -41,6 +42,11 @@ record ArchiveBlock(
     writer.writeVarLong(resetCount);
     writer.writeVarLong(primaryEpoch);
     writer.writeVarLong(firstIndex);
+    if (skippedCount > 0) {
+      // No block has a record count of 0.
+      writer.writeVarInt(0);
+      writer.writeVarLong(skippedCount);
+    }
     writer.writeVarInt(recordCount);
     writer.writeVarInt(rawBytes);
     writer.writeVarInt(toOffset(location));
@@ -48,14 +54,15 @@ record ArchiveBlock(
   }
 
   static ArchiveBlock decode(int fileId, ByteReader reader) {
-    return new ArchiveBlock(
-        LogTable.decodePartition(reader),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        toLocation(fileId, reader.readVarInt()),
+    int partition = LogTable.decodePartition(reader);
+    long resetCount = reader.readVarLong();
+    long primaryEpoch = reader.readVarLong();
+    long firstIndex = reader.readVarLong();
+    int recordCount = reader.readVarInt();
+    return new ArchiveBlock(partition, resetCount, primaryEpoch, firstIndex,
+        recordCount == 0 ? reader.readVarLong() : 0,
+        recordCount == 0 ? reader.readVarInt() : recordCount,
+        reader.readVarInt(), toLocation(fileId, reader.readVarInt()),
         reader.readVarLong());
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.storage.log;
 
+import io.tenure.core.store.IndexGaps;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class ArchiveIndex {
   private static final int MAX_EXTENT_BYTES = 256 << 10;
 
   private final List<Extent> extents = new ArrayList<>();
+ private final IndexGaps gaps = new IndexGaps();
 
   /**
    * The retained part of a chain of blocks.
@@ -58,8 +60,12 @@ final class ArchiveIndex {
     }
   }
 
-  void appendBlock(ArchiveBlock block) {
-    removeFrom(block.firstIndex());
+  IndexGaps getGaps() {
+    return gaps;
+  }
+
+  void appendBlock(ArchiveBlock block) { removeFrom(block.firstIndex());
+ addGap(block);
     if (block.previousLocation() != ArchiveBlock.NO_LOCATION
         && block.previousLocation() == getChainLocation()) {
       Extent last = extents.getLast();
@@ -83,6 +89,10 @@ final class ArchiveIndex {
   void prependBlock(ArchiveBlock block) {
     removeThrough(block.getLastIndex());
     extents.addFirst(new Extent(block));
+ addGap(block); }
+
+  private void addGap(ArchiveBlock block) {
+    gaps.addRecord(block.firstIndex() - 1, block.firstIndex() + block.skippedCount());
   }
 
   /** Returns the location to which the next appended block links. */
@@ -96,7 +106,8 @@ final class ArchiveIndex {
     if (extents.isEmpty() || extents.getLast().lastIndex < fromIndex) {
       return;
     }
-    extents.subList(countStartingBefore(fromIndex), extents.size()).clear();
+    gaps.removeFrom(fromIndex);
+ extents.subList(countStartingBefore(fromIndex), extents.size()).clear();
     if (!extents.isEmpty()) {
       Extent last = extents.removeLast();
       extents.add(last.withRange(last.firstIndex, Math.min(last.lastIndex, fromIndex - 1), true));
@@ -104,7 +115,8 @@ final class ArchiveIndex {
   }
 
   void removeThrough(long toIndex) {
-    int count = countStartingBefore(toIndex + 1);
+    gaps.removeThrough(toIndex);
+ int count = countStartingBefore(toIndex + 1);
     if (count > 0 && extents.get(count - 1).lastIndex > toIndex) {
       Extent first = extents.get(--count);
       extents.set(count, first.withRange(toIndex + 1, first.lastIndex, first.truncated));

@@ -65,8 +65,7 @@ final class ArchiveReader implements Closeable {
               "%s belongs to partition %d, not to partition %d"
                   .formatted(header.describe(), header.partition(), partition));
         }
-        if (header.firstIndex() <= toIndex) {
-          blocks.add(new ChainBlock(header, lastIndex));
+        if (header.firstIndex() <= toIndex) { blocks.add(new ChainBlock(header, lastIndex));
         }
         location = header.previousLocation();
         lastIndex = Math.min(lastIndex, header.firstIndex() - 1);
@@ -118,20 +117,24 @@ final class ArchiveReader implements Closeable {
               ? decompressPayload(header, payload)
               : new ByteReader(payload, 0, header.storedBytes());
       List<LogRecord> records = new ArrayList<>();
-      for (long index = header.firstIndex();
-          index <= toIndex && reader.getRemaining() > 0;
-          index++) {
-        if (index < fromIndex) {
+      long index = header.firstIndex();
+      while (index <= toIndex && reader.getRemaining() > 0) {
+        // Only a block's first record can skip indexes.
+        if (index < fromIndex && index > header.firstIndex()) {
           reader.skip(reader.readVarInt());
+          index++;
           continue;
         }
         LogRecord record = LogRecord.decode(reader);
-        if (record.getIndex() != index) {
+        if (record.getPreviousIndex() != index - 1) {
           throw new DataDamagedException(
               "%s holds index %d where %d is expected"
                   .formatted(header.describe(), record.getIndex(), index));
         }
-        records.add(record);
+        if (record.getIndex() >= fromIndex) {
+          records.add(record);
+        }
+        index = record.getIndex() + 1;
       }
       return records;
     } catch (LZ4Exception | MalformedDataException failure) {

@@ -40,10 +40,10 @@ final class HistoryBuffer {
    */
   void addRecords(PartitionLog log, List<LogRecord> records, Consumer<Boolean> callback) {
     long byteCount = 0;
-    long expectedIndex = log.getFirstIndex() - records.size();
+    long expectedIndex = log.getFirstIndex() - 1;
     boolean adjoining = log.damagedIndex == 0;
-    for (LogRecord record : records) {
-      adjoining &= record.getIndex() == expectedIndex++;
+    for (LogRecord record : records.reversed()) { adjoining &= record.getIndex() == expectedIndex;
+ expectedIndex = record.getPreviousIndex();
       byteCount += record.getSize();
     }
     if (!adjoining || !retention.hasCapacityFor(flushingBytes + bufferedBytes + byteCount)) {
@@ -83,7 +83,7 @@ final class HistoryBuffer {
     for (Chunk chunk : chunks) {
       if (chunk.log.resetCount == chunk.resetCount) {
         chunk.log.pendingHistory.subList(0, chunk.records.size()).clear();
-        chunk.log.base = new LogPosition(0, chunk.records.getFirst().getIndex() - 1);
+        chunk.log.base = new LogPosition(0, chunk.records.getFirst().getPreviousIndex());
       }
     }
   }

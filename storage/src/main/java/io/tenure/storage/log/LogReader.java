@@ -47,8 +47,7 @@ final class LogReader implements Closeable {
       Consumer<List<LogRecord>> callback) {
     Runnable retry = () -> read(log, fromIndex, toIndex, backward, maxBytes, callback);
     long startIndex = backward ? toIndex : fromIndex;
-    long durableIndex =
-        log.archivedIndex + log.journalRecords.countBefore(journal.getDurablePosition());
+    long durableIndex = log.toLastIndex(log.journalRecords.countBefore(journal.getDurablePosition()));
     if (startIndex > durableIndex && startIndex <= log.getLastIndex()) {
       journal.requestSync(retry);
       return;
@@ -150,10 +149,10 @@ final class LogReader implements Closeable {
 
     /** Like the other two kinds of step, returns the index at which the next step starts. */
     private long addMemoryStep(long index) {
-      LogRecord record = log.pendingHistory.get((int) (log.base.index() - index));
+      LogRecord record = log.getPendingRecord(index);
       steps.add(collector -> collector.addRecords(List.of(record)));
       plannedBytes += record.getSize();
-      return index + direction;
+      return backward ? record.getPreviousIndex() : record.getIndex() + 1;
     }
 
     private long addArchiveStep(long index) {
@@ -173,15 +172,18 @@ final class LogReader implements Closeable {
       RecordLocations locations = log.journalRecords;
       int first = log.toJournalIndex(startIndex);
       JournalSegment segment = journal.findSegment(locations.getPosition(first));
+      int next = first;
       long index = startIndex;
-      for (; index > log.archivedIndex && needsRecord(index); index += direction) {
-        long position = locations.getPosition(log.toJournalIndex(index));
+      while (index > log.archivedIndex && needsRecord(index)) {
+        long position = locations.getPosition(next);
         if (position < segment.startPosition || position >= segment.getEndPosition()) {
           break;
         }
-        plannedBytes += locations.getLength(log.toJournalIndex(index));
+        plannedBytes += locations.getLength(next);
+        index = backward ? log.toLastIndex(next) : log.toLastIndex(next + 1) + 1;
+        next += direction;
       }
-      int last = log.toJournalIndex(index - direction);
+      int last = next - direction;
       RecordLocations range = locations.copyRange(Math.min(first, last), Math.max(first, last) + 1);
       steps.add(collector -> collector.addRecords(range.readRecords(segment)));
       return index;

@@ -1,5 +1,7 @@
 package io.tenure.storage.log;
 
+import io.tenure.core.store.LogStore;
+import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.ClockSample;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
@@ -17,6 +19,7 @@ final class PartitionLog {
   final int partition;
   final RecordLocations journalRecords = new RecordLocations();
   final ArchiveIndex archiveIndex = new ArchiveIndex();
+ private final IndexGaps journalGaps = new IndexGaps();
 
   /** Prepended records that are only in memory, in descending order from the base. */
   final List<LogRecord> pendingHistory = new ArrayList<>();
@@ -47,12 +50,58 @@ final class PartitionLog {
     this.partition = partition;
   }
 
+  /** Returns the first index that a retained record covers. */
   long getFirstIndex() {
-    return damagedIndex > 0 ? damagedIndex + 1 : base.index() + 1 - pendingHistory.size();
+    if (damagedIndex > 0) {
+      return damagedIndex + 1;
+    }
+    return (pendingHistory.isEmpty() ? base.index() : pendingHistory.getLast().getPreviousIndex()) + 1;
   }
 
   long getLastIndex() {
-    return archivedIndex + journalRecords.getCount();
+    return toLastIndex(journalRecords.getCount());
+  }
+
+  /** Returns the log index at which the first {@code count} of {@link #journalRecords} end. */
+  long toLastIndex(int count) {
+    return journalGaps.toLastIndex(archivedIndex, count);
+  }
+
+  /** Adds the next record, whose bytes are at {@code position} of the journal. */
+  void addRecord(LogRecord record, long position) {
+    journalRecords.addRecord(position, record.getBytes());
+    journalGaps.addRecord(record.getPreviousIndex(), record.getIndex());
+  }
+
+  /** Implements {@link LogStore#countRecords}. */
+  long countRecords(long afterIndex, long toIndex) {
+    long count =
+        Math.max(0, toIndex - Math.max(afterIndex, base.index()))
+            - archiveIndex.getGaps().countSkipped(afterIndex, toIndex)
+            - journalGaps.countSkipped(afterIndex, toIndex);
+    if (afterIndex < base.index()) {
+      count += countPendingAbove(afterIndex) - countPendingAbove(Math.max(afterIndex, toIndex));
+    }
+    return count;
+  }
+
+  /** Returns the record of {@link #pendingHistory} that covers {@code index}. */
+  LogRecord getPendingRecord(long index) {
+    return pendingHistory.get(countPendingAbove(index - 1) - 1);
+  }
+
+  private int countPendingAbove(long index) {
+    int low = 0;
+    int high = pendingHistory.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (pendingHistory.get(middle).getIndex() > index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   boolean isRetained(long index) {
@@ -61,7 +110,7 @@ final class PartitionLog {
 
   /** Converts a log index above {@link #archivedIndex} to an index of {@link #journalRecords}. */
   int toJournalIndex(long index) {
-    return (int) (index - archivedIndex - 1);
+    return journalGaps.toOffset(archivedIndex, index);
   }
 
   /** Returns the last extent that needs {@code block}, or null. */
@@ -71,9 +120,11 @@ final class PartitionLog {
 
   void truncate(long fromIndex) {
     damagedIndex = fromIndex - 1 > base.index() ? Math.min(damagedIndex, fromIndex - 1) : 0;
+    journalRecords.truncate(
+        fromIndex <= archivedIndex ? 0 : toJournalIndex(Math.min(fromIndex, getLastIndex() + 1)));
+    journalGaps.removeFrom(fromIndex);
     archivedIndex = Math.min(archivedIndex, fromIndex - 1);
     archiveIndex.removeFrom(fromIndex);
-    journalRecords.truncate(toJournalIndex(Math.min(fromIndex, getLastIndex() + 1)));
     removalCount++;
   }
 
@@ -109,7 +160,8 @@ final class PartitionLog {
   void markArchived(long endPosition) {
     int count = journalRecords.countBefore(endPosition);
     journalRecords.removeFirst(count);
-    archivedIndex += count;
+    archivedIndex = toLastIndex(count);
+ journalGaps.removeThrough(archivedIndex);
     // The blocks include any records that were truncated while the file was written.
     archiveIndex.removeFrom(archivedIndex + 1);
   }
