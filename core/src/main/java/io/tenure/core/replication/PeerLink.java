@@ -10,6 +10,7 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink implements ConnectionHandler {
   private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int RECONNECT_FAILURE_TIMEOUTS = 4;
+  private static final long NO_LEASE = Long.MIN_VALUE;
 
   private final ReplicationContext context;
   private final Peers peers;
@@ -55,7 +57,10 @@ final class PeerLink implements ConnectionHandler {
   private long lastPingNanos;
   private long answeredPingSequence;
   private long leaseNanos;
-  private long leaseEndNanos;
+
+  /** When the last answered ping was sent. */
+  private long leaseStartNanos = NO_LEASE;
+
   private long syncLatencyNanos;
   private long roundTripNanos;
 
@@ -138,11 +143,11 @@ final class PeerLink implements ConnectionHandler {
   }
 
   /** Returns whether the lease is valid, and renews it at half-life. */
-  boolean useLease(long nowNanos) {
+  boolean useLease(long nowNanos, ClockRange clockRange) {
     if (nowNanos - lastPingNanos > leaseNanos / 2) {
       deferPing();
     }
-    return nowNanos < leaseEndNanos;
+    return isCovered(leaseStartNanos, nowNanos, clockRange);
   }
 
   /**
@@ -150,14 +155,24 @@ final class PeerLink implements ConnectionHandler {
    *
    * @param pingSequence the sequence of this node's last ping at the time of the observation
    */
-  boolean confirmObservation(long observedNanos, long pingSequence) {
-    if (observedNanos < leaseEndNanos || answeredPingSequence > pingSequence) {
+  boolean confirmObservation(long observedNanos, ClockRange clockRange, long pingSequence) {
+    if (isCovered(leaseStartNanos, observedNanos, clockRange)
+        || answeredPingSequence > pingSequence) {
       return true;
     }
-    if (lastPingSequence <= pingSequence && observedNanos >= lastPingNanos + leaseNanos) {
+    if (lastPingSequence <= pingSequence && !isCovered(lastPingNanos, observedNanos, clockRange)) {
       deferPing();
     }
     return false;
+  }
+
+  /**
+   * Returns whether a lease from {@code startNanos} covers an observation. This machine's clock
+   * omits a freeze, but the caller's estimate includes any freeze after its sample (R21).
+   */
+  private boolean isCovered(long startNanos, long observedNanos, ClockRange clockRange) {
+    return clockRange.sampleNanos() < startNanos
+        && Math.max(observedNanos, clockRange.upperEstimateNanos()) < startNanos + leaseNanos;
   }
 
   void connect() {
@@ -172,7 +187,7 @@ final class PeerLink implements ConnectionHandler {
       connection = null;
     }
     blockedStreams.clear();
-    leaseEndNanos = 0;
+    leaseStartNanos = NO_LEASE;
     answeredPingSequence = 0;
     syncLatencyNanos = 0;
     roundTripNanos = 0;
@@ -271,7 +286,7 @@ final class PeerLink implements ConnectionHandler {
     answeredPingSequence = pong.ping().sequence();
     leaseNanos =
         Limits.discountDrift(Math.min(pong.leaseNanos(), context.settings.readLease.toNanos()));
-    leaseEndNanos = pong.ping().sentNanos() + leaseNanos;
+    leaseStartNanos = pong.ping().sentNanos();
     syncLatencyNanos = pong.syncLatencyNanos();
     health.setSyncAllowanceNanos(pong.syncAllowanceNanos());
     roundTripNanos = context.loop.getNanos() - pong.ping().sentNanos();

@@ -8,6 +8,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +122,11 @@ final class Primary implements PrimaryLog {
   }
 
   @Override
+  public long getBaseIndex() {
+    return membership.getConfig().baseIndex();
+  }
+
+  @Override
   public long getTimeMicros() {
     return startTimeMicros + (context.loop.getNanos() - startNanos) / 1000;
   }
@@ -173,25 +179,26 @@ final class Primary implements PrimaryLog {
   }
 
   @Override
-  public boolean canReply(long observedIndex) {
-    return replies.canReply(observedIndex);
+  public boolean canReply(long observedIndex, ClockRange clockRange) {
+    return replies.canReply(observedIndex, clockRange);
   }
 
   @Override
-  public void awaitReply(long observedIndex, Runnable reply) {
-    replies.addReply(observedIndex, reply);
+  public void awaitReply(long observedIndex, ClockRange clockRange, Runnable reply) {
+    replies.addReply(observedIndex, clockRange, reply);
     markActive();
   }
 
   /** Gives {@code callback} the commit index under R8, or -1 if serving stops first. */
-  void confirmCommitIndex(LongConsumer callback) {
-    if (canReply(0)) {
+  void readCommitIndex(ClockRange clockRange, LongConsumer callback) {
+    if (canReply(0, clockRange)) {
       callback.accept(log.getAppliedIndex());
       return;
     }
     commitIndexCallbacks.add(callback);
     awaitReply(
         0,
+        clockRange,
         () -> {
           commitIndexCallbacks.remove(callback);
           callback.accept(log.getAppliedIndex());

@@ -14,6 +14,7 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -216,11 +217,16 @@ public final class Replicas implements CommittedLogs {
 
   @Override
   public void confirmCommitIndex(int partition, LongConsumer callback) {
+    readCommitIndex(partition, ClockRange.NONE, callback);
+  }
+
+  /** Gives {@code callback} the commit index under R8 and R21, or -1 if this node cannot serve. */
+  public void readCommitIndex(int partition, ClockRange clockRange, LongConsumer callback) {
     Primary primary = findServingPrimary(partition);
     if (primary == null || primary.isStalled()) {
       callback.accept(-1);
     } else {
-      primary.confirmCommitIndex(callback);
+      primary.readCommitIndex(clockRange, callback);
     }
   }
 

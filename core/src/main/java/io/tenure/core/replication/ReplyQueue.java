@@ -2,6 +2,7 @@ package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
 import io.tenure.core.log.ReplicaLog;
+import io.tenure.protocol.request.ClockRange;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,13 +11,14 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * Holds a primary's replies until every required member has confirmed its role (R8) and the
+ * Holds a primary's replies until every required member has confirmed its role (R8, R21) and the
  * observed records have committed (R9).
  */
 final class ReplyQueue {
   private record Reply(
       long observedIndex,
       long observedNanos,
+      ClockRange clockRange,
       long runningNanos,
       long pingSequence,
       long order,
@@ -40,23 +42,26 @@ final class ReplyQueue {
     this.membership = membership;
   }
 
-  boolean canReply(long observedIndex) {
+  boolean canReply(long observedIndex, ClockRange clockRange) {
     if (observedIndex > log.getAppliedIndex() || membership.requiresEndedIncarnation()) {
       return false;
     }
     long nowNanos = context.loop.getNanos();
     boolean leased = true;
     for (FollowerStream stream : membership.getRequiredStreams()) {
-      leased &= stream.getLink().useLease(nowNanos) && stream.getLastAcknowledgement() != null;
+      leased &=
+          stream.getLink().useLease(nowNanos, clockRange)
+              && stream.getLastAcknowledgement() != null;
     }
     return leased;
   }
 
-  void addReply(long observedIndex, Runnable action) {
+  void addReply(long observedIndex, ClockRange clockRange, Runnable action) {
     Reply reply =
         new Reply(
             observedIndex,
             context.loop.getNanos(),
+            clockRange,
             context.health.getRunningNanos(),
             context.lastPingSequence,
             replyCount++,
@@ -138,7 +143,9 @@ final class ReplyQueue {
   }
 
   private static boolean confirmWithFollower(Reply reply, FollowerStream stream) {
-    return stream.getLink().confirmObservation(reply.observedNanos, reply.pingSequence)
+    return stream
+            .getLink()
+            .confirmObservation(reply.observedNanos, reply.clockRange, reply.pingSequence)
         && stream.getLastAcknowledgement() != null;
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.core.state;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,16 @@ import org.jspecify.annotations.Nullable;
 public interface PrimaryLog {
   int getPartitionCount();
 
-  /** Reads the partition clock (R11). It advances at the rate of the event loop's clock. */
+  /**
+   * Returns the base index (R7). A record up to it may conflict with an acknowledged record of a
+   * lost history, and every record of this primary is above it.
+   */
+  long getBaseIndex();
+
+  /**
+   * Reads the partition clock (R11). It advances with the event loop's clock, and jumps when a
+   * member reports a later time. That happens before the member's acknowledgement commits anything.
+   */
   long getTimeMicros();
 
   /**
@@ -35,13 +45,14 @@ public interface PrimaryLog {
 
   /**
    * Returns whether a reply that observed the log up to {@code observedIndex} may be sent now (R8,
-   * R9).
+   * R9), which takes read leases that cover the caller's {@code clockRange} (R21).
    */
-  boolean canReply(long observedIndex);
+  boolean canReply(long observedIndex, ClockRange clockRange);
 
   /**
    * Runs {@code reply} once what was observed until now may be revealed. It never runs if serving
-   * stops first.
+   * stops first. With {@link ClockRange#NONE} no clock is trusted: every required member must
+   * answer a message that is sent after this call.
    */
-  void awaitReply(long observedIndex, Runnable reply);
+  void awaitReply(long observedIndex, ClockRange clockRange, Runnable reply);
 }

@@ -1,8 +1,8 @@
 package io.tenure.protocol.log;
 
-import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

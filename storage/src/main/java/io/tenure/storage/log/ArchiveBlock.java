@@ -15,7 +15,9 @@ record ArchiveBlock(
     int partition,
     long resetCount,
     long primaryEpoch,
-    long firstIndex, long skippedCount, int recordCount,
+    long firstIndex,
+    long skippedCount,
+    int recordCount,
     int rawBytes,
     long location,
     long previousLocation) {
@@ -59,10 +61,15 @@ record ArchiveBlock(
     long primaryEpoch = reader.readVarLong();
     long firstIndex = reader.readVarLong();
     int recordCount = reader.readVarInt();
-    return new ArchiveBlock(partition, resetCount, primaryEpoch, firstIndex,
+    return new ArchiveBlock(
+        partition,
+        resetCount,
+        primaryEpoch,
+        firstIndex,
         recordCount == 0 ? reader.readVarLong() : 0,
         recordCount == 0 ? reader.readVarInt() : recordCount,
-        reader.readVarInt(), toLocation(fileId, reader.readVarInt()),
+        reader.readVarInt(),
+        toLocation(fileId, reader.readVarInt()),
         reader.readVarLong());
   }
 }

@@ -17,7 +17,7 @@ final class ArchiveIndex {
   private static final int MAX_EXTENT_BYTES = 256 << 10;
 
   private final List<Extent> extents = new ArrayList<>();
- private final IndexGaps gaps = new IndexGaps();
+  private final IndexGaps gaps = new IndexGaps();
 
   /**
    * The retained part of a chain of blocks.
@@ -64,8 +64,9 @@ final class ArchiveIndex {
     return gaps;
   }
 
-  void appendBlock(ArchiveBlock block) { removeFrom(block.firstIndex());
- addGap(block);
+  void appendBlock(ArchiveBlock block) {
+    removeFrom(block.firstIndex());
+    addGap(block);
     if (block.previousLocation() != ArchiveBlock.NO_LOCATION
         && block.previousLocation() == getChainLocation()) {
       Extent last = extents.getLast();
@@ -89,7 +90,8 @@ final class ArchiveIndex {
   void prependBlock(ArchiveBlock block) {
     removeThrough(block.getLastIndex());
     extents.addFirst(new Extent(block));
- addGap(block); }
+    addGap(block);
+  }
 
   private void addGap(ArchiveBlock block) {
     gaps.addRecord(block.firstIndex() - 1, block.firstIndex() + block.skippedCount());
@@ -107,7 +109,7 @@ final class ArchiveIndex {
       return;
     }
     gaps.removeFrom(fromIndex);
- extents.subList(countStartingBefore(fromIndex), extents.size()).clear();
+    extents.subList(countStartingBefore(fromIndex), extents.size()).clear();
     if (!extents.isEmpty()) {
       Extent last = extents.removeLast();
       extents.add(last.withRange(last.firstIndex, Math.min(last.lastIndex, fromIndex - 1), true));
@@ -116,7 +118,7 @@ final class ArchiveIndex {
 
   void removeThrough(long toIndex) {
     gaps.removeThrough(toIndex);
- int count = countStartingBefore(toIndex + 1);
+    int count = countStartingBefore(toIndex + 1);
     if (count > 0 && extents.get(count - 1).lastIndex > toIndex) {
       Extent first = extents.get(--count);
       extents.set(count, first.withRange(toIndex + 1, first.lastIndex, first.truncated));

@@ -65,7 +65,8 @@ final class ArchiveReader implements Closeable {
               "%s belongs to partition %d, not to partition %d"
                   .formatted(header.describe(), header.partition(), partition));
         }
-        if (header.firstIndex() <= toIndex) { blocks.add(new ChainBlock(header, lastIndex));
+        if (header.firstIndex() <= toIndex) {
+          blocks.add(new ChainBlock(header, lastIndex));
         }
         location = header.previousLocation();
         lastIndex = Math.min(lastIndex, header.firstIndex() - 1);

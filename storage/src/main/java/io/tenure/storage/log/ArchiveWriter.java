@@ -39,7 +39,7 @@ final class ArchiveWriter {
   private long previousLocation;
   private long primaryEpoch;
   private long firstIndex;
- private long skippedCount;
+  private long skippedCount;
   private int recordCount;
   private int backoffBlockCount;
   private int remainingSkipCount;
@@ -97,13 +97,15 @@ final class ArchiveWriter {
   void addRecord(byte[] array, int offset, int length) throws IOException {
     LogPosition position = LogRecord.decodePosition(new ByteReader(array, offset, length));
     // With one epoch per block, retention finds the epoch of a new base in the file's index.
-    if (position.primaryEpoch() != primaryEpoch || position.index() != firstIndex + skippedCount + recordCount || rawBlock.getSize() + length > BLOCK_BYTES) {
+    if (position.primaryEpoch() != primaryEpoch
+        || position.index() != firstIndex + skippedCount + recordCount
+        || rawBlock.getSize() + length > BLOCK_BYTES) {
       finishBlock();
     }
     if (recordCount++ == 0) {
       primaryEpoch = position.primaryEpoch();
       firstIndex = LogRecord.decodePreviousIndex(new ByteReader(array, offset, length)) + 1;
- skippedCount = position.index() - firstIndex;
+      skippedCount = position.index() - firstIndex;
     }
     rawBlock.writeVarInt(length);
     rawBlock.writeRaw(array, offset, length);
@@ -131,7 +133,10 @@ final class ArchiveWriter {
         new ArchiveBlock(
             partition,
             resetCount,
-            primaryEpoch, firstIndex, skippedCount, recordCount,
+            primaryEpoch,
+            firstIndex,
+            skippedCount,
+            recordCount,
             rawBytes,
             location,
             previousLocation));

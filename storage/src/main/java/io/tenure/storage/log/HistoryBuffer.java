@@ -42,8 +42,9 @@ final class HistoryBuffer {
     long byteCount = 0;
     long expectedIndex = log.getFirstIndex() - 1;
     boolean adjoining = log.damagedIndex == 0;
-    for (LogRecord record : records.reversed()) { adjoining &= record.getIndex() == expectedIndex;
- expectedIndex = record.getPreviousIndex();
+    for (LogRecord record : records.reversed()) {
+      adjoining &= record.getIndex() == expectedIndex;
+      expectedIndex = record.getPreviousIndex();
       byteCount += record.getSize();
     }
     if (!adjoining || !retention.hasCapacityFor(flushingBytes + bufferedBytes + byteCount)) {

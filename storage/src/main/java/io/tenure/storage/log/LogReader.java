@@ -47,7 +47,8 @@ final class LogReader implements Closeable {
       Consumer<List<LogRecord>> callback) {
     Runnable retry = () -> read(log, fromIndex, toIndex, backward, maxBytes, callback);
     long startIndex = backward ? toIndex : fromIndex;
-    long durableIndex = log.toLastIndex(log.journalRecords.countBefore(journal.getDurablePosition()));
+    long durableIndex =
+        log.toLastIndex(log.journalRecords.countBefore(journal.getDurablePosition()));
     if (startIndex > durableIndex && startIndex <= log.getLastIndex()) {
       journal.requestSync(retry);
       return;

@@ -1,8 +1,8 @@
 package io.tenure.storage.log;
 
-import io.tenure.core.store.LogStore;
-import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.ClockSample;
+import io.tenure.core.store.IndexGaps;
+import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ final class PartitionLog {
   final int partition;
   final RecordLocations journalRecords = new RecordLocations();
   final ArchiveIndex archiveIndex = new ArchiveIndex();
- private final IndexGaps journalGaps = new IndexGaps();
+  private final IndexGaps journalGaps = new IndexGaps();
 
   /** Prepended records that are only in memory, in descending order from the base. */
   final List<LogRecord> pendingHistory = new ArrayList<>();
@@ -55,7 +55,8 @@ final class PartitionLog {
     if (damagedIndex > 0) {
       return damagedIndex + 1;
     }
-    return (pendingHistory.isEmpty() ? base.index() : pendingHistory.getLast().getPreviousIndex()) + 1;
+    return (pendingHistory.isEmpty() ? base.index() : pendingHistory.getLast().getPreviousIndex())
+        + 1;
   }
 
   long getLastIndex() {
@@ -161,7 +162,7 @@ final class PartitionLog {
     int count = journalRecords.countBefore(endPosition);
     journalRecords.removeFirst(count);
     archivedIndex = toLastIndex(count);
- journalGaps.removeThrough(archivedIndex);
+    journalGaps.removeThrough(archivedIndex);
     // The blocks include any records that were truncated while the file was written.
     archiveIndex.removeFrom(archivedIndex + 1);
   }

@@ -55,6 +55,7 @@ final class DecoderPropertiesTest {
             3,
             primaryEpoch,
             firstIndex,
+            primaryEpoch % 2 == 0 ? 0 : 1L << 32,
             4,
             5,
             ArchiveBlock.toLocation(fileId, offset),

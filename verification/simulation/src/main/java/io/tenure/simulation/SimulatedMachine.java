@@ -18,6 +18,7 @@ public final class SimulatedMachine {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private boolean powered;
   private boolean frozen;
+  private long lastFreezeNanos = Long.MIN_VALUE;
   private UUID bootId;
   private double clockDrift;
   private long baseClockNanos;
@@ -46,6 +47,7 @@ public final class SimulatedMachine {
    */
   public void losePower() {
     powered = false;
+    lastFreezeNanos = Long.MIN_VALUE;
     changeClock(clockDrift, /* frozen= */ false);
     List.copyOf(processes).forEach(SimulatedProcess::kill);
     disk.losePower();
@@ -102,6 +104,7 @@ public final class SimulatedMachine {
    * so nothing on the machine can measure the freeze. A power loss ends it.
    */
   public void freeze() {
+    lastFreezeNanos = getNanos();
     changeClock(clockDrift, powered);
   }
 
@@ -112,6 +115,11 @@ public final class SimulatedMachine {
       processes.forEach(SimulatedProcess::scheduleResumeActions);
       simulation.getNetwork().retransmitStalledSegments();
     }
+  }
+
+  /** Returns the clock's value during the last freeze of this boot, or {@code Long.MIN_VALUE}. */
+  public long getLastFreezeNanos() {
+    return lastFreezeNanos;
   }
 
   public boolean isFrozen() {

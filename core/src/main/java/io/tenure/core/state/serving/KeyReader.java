@@ -143,6 +143,7 @@ final class KeyReader {
   private void scanAfterCommit(ClientCall call, Operation.Scan scan, long arrivalMicros) {
     log.awaitReply(
         state.getLastIndex(),
+        call.getRequest().clockRange(),
         responder.createContinuation(call, () -> scanKeys(call, scan, arrivalMicros)));
   }
 

@@ -9,6 +9,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
@@ -163,7 +164,7 @@ final class KeySweeper {
   private void expirePage(IndexPage page) {
     state.readClock();
     expireDueKeys(page.dueKeys());
-    log.awaitReply(state.getLastIndex(), () -> finishSweep(page));
+    log.awaitReply(state.getLastIndex(), ClockRange.NONE, () -> finishSweep(page));
   }
 
   private void finishSweep(IndexPage page) {

@@ -6,6 +6,7 @@ import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.rows.CacheEntry;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Result;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,7 +33,8 @@ final class Responder {
    * confirmed.
    */
   void sendObservedResult(ClientCall call, long observedIndex, Result result) {
-    if (log.canReply(observedIndex)) {
+    ClockRange clockRange = call.getRequest().clockRange();
+    if (log.canReply(observedIndex, clockRange)) {
       call.sendResult(result);
       return;
     }
@@ -50,6 +52,7 @@ final class Responder {
     addDelayedBytes(byteCount);
     log.awaitReply(
         observedIndex,
+        clockRange,
         createContinuation(
             call,
             () -> {

@@ -4,6 +4,7 @@ import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ final class FakePrimaryLog implements PrimaryLog {
   Consumer<LogRecord> appendListener = _ -> {};
   ErrorCode admissionError;
   boolean readLeaseValid = true;
+  long baseIndex;
 
   private final EventLoop loop;
   private final PartitionState state;
@@ -42,7 +44,7 @@ final class FakePrimaryLog implements PrimaryLog {
   void releaseReplies() {
     for (int count = replies.size(); count > 0; count--) {
       WaitingReply reply = replies.remove();
-      if (canReply(reply.observedIndex())) {
+      if (canReply(reply.observedIndex(), ClockRange.NONE)) {
         reply.action().run();
       } else {
         replies.add(reply);
@@ -53,6 +55,11 @@ final class FakePrimaryLog implements PrimaryLog {
   @Override
   public int getPartitionCount() {
     return 1;
+  }
+
+  @Override
+  public long getBaseIndex() {
+    return baseIndex;
   }
 
   @Override
@@ -86,12 +93,12 @@ final class FakePrimaryLog implements PrimaryLog {
   }
 
   @Override
-  public boolean canReply(long observedIndex) {
+  public boolean canReply(long observedIndex, ClockRange clockRange) {
     return readLeaseValid && observedIndex <= state.getAppliedPosition().index();
   }
 
   @Override
-  public void awaitReply(long observedIndex, Runnable reply) {
+  public void awaitReply(long observedIndex, ClockRange clockRange, Runnable reply) {
     replies.add(new WaitingReply(observedIndex, reply));
   }
 }

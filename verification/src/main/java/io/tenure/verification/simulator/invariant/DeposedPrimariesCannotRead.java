@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.invariant;
 import io.tenure.core.replication.Replicas;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.util.List;
@@ -31,8 +32,9 @@ public final class DeposedPrimariesCannotRead extends Invariant {
             .getEventLoop()
             .execute(
                 () ->
-                    replicas.confirmCommitIndex(
+                    replicas.readCommitIndex(
                         partition,
+                        createExactRange(node),
                         index ->
                             checkCondition(
                                 index < 0 || index >= record.getIndex(),
@@ -44,5 +46,10 @@ public final class DeposedPrimariesCannotRead extends Invariant {
                                 record)));
       }
     }
+  }
+
+  /** Returns the range of a caller with a perfect clock, which the most leases cover (R21). */
+  private static ClockRange createExactRange(SimulatedNode node) {
+    return new ClockRange(node.getMachine().getLastFreezeNanos(), node.getMachine().getNanos());
   }
 }
