@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The checksummed start of every file: its kind, the format version, the cluster id and a body. */
 public final class FileHeader {
-  private static final int FORMAT_VERSION = 1;
+  /** The version of new files. Every earlier version is read too. */
+  public static final int FORMAT_VERSION = 2;
+
+  private static final int VERSION_OFFSET = 12;
   private static final int FIXED_BYTES = 32;
 
   private FileHeader() {}
@@ -30,7 +33,7 @@ public final class FileHeader {
    * Returns the body of the header at the start of {@code content}, or null if the header is torn
    * or damaged.
    *
-   * @throws IOException if an intact header has another format version or cluster id
+   * @throws IOException if an intact header has an unknown format version or another cluster id
    */
   public static @Nullable ByteReader decode(
       String fileName, int magic, UUID clusterId, byte[] content) throws IOException {
@@ -47,9 +50,9 @@ public final class FileHeader {
       return null;
     }
     int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "file %s has format version %d; this build reads version %d"
+          "file %s has format version %d; this build reads versions 1 to %d"
               .formatted(fileName, version, FORMAT_VERSION));
     }
     UUID fileClusterId = reader.readUuid();
@@ -59,6 +62,11 @@ public final class FileHeader {
               .formatted(fileName, fileClusterId, clusterId));
     }
     return new ByteReader(content, FIXED_BYTES, length - FIXED_BYTES);
+  }
+
+  /** Returns the format version of a header that {@link #decode} has accepted. */
+  public static int getVersion(byte[] content) {
+    return new ByteReader(content, VERSION_OFFSET, Integer.BYTES).readInt();
   }
 
   private static int computeChecksum(byte[] header, int length) {

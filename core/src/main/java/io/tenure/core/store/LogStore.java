@@ -109,8 +109,26 @@ public interface LogStore {
   /** Returns whether the retained history is below its size limit. */
   boolean hasCapacityForHistory();
 
-  /** Saves the highest map version that this node has seen (R17), and starts a sync. */
-  void saveMapVersion(long mapVersion);
+  /**
+   * Saves the highest map version that this node has seen, with the id of the manager leader that
+   * wrote it (R17), and starts a sync.
+   */
+  void saveMapVersion(long mapVersion, long leaderId);
 
   long getMapVersion();
+
+  /** Returns the id that was saved with {@link #getMapVersion}, or 0 if none was. */
+  long getMapLeaderId();
+
+  /**
+   * Returns the counter of the last synced batch (R19). Until {@link #startIncarnation} it is the
+   * counter that was found at start-up.
+   */
+  StoreCounter getSyncedCounter();
+
+  /**
+   * Makes the counter rise under {@code incarnation}, with every sync and at least once a second.
+   * {@code onDurable} runs when the first such counter is synced.
+   */
+  void startIncarnation(long incarnation, Runnable onDurable);
 }

@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.Worker;
+import io.tenure.storage.FileHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -339,7 +340,8 @@ final class Archiver {
             journal.getOldestSegment().generation,
             List.copyOf(retention.getFilesById().values()),
             marker,
-            table.encodeSnapshot());
+            table.encodeSnapshot(),
+            FileHeader.FORMAT_VERSION);
     journal.getBuffer().writeEnum(EntryType.SNAPSHOT_MARKER);
     journal.getBuffer().writeLong(marker);
     journal.requestSync(() -> writeManifest(manifest, onDurable));

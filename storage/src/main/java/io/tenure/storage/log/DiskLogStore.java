@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteWriter;
@@ -27,9 +28,6 @@ import java.util.function.LongConsumer;
  */
 public final class DiskLogStore implements LogStore, Closeable {
   static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Bounds the elapsed time that retention forgets when an idle node loses power. */
-  private static final long CLOCK_SAVE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   /**
    * A segment that fills slowly is archived after this fraction of the retention time, so that its
@@ -57,6 +55,10 @@ public final class DiskLogStore implements LogStore, Closeable {
   private boolean changedSinceTick;
   private boolean segmentChanged;
   private long segmentStartNanos;
+  private StoreCounter syncedCounter;
+
+  /** 0 until the process has registered. */
+  private long incarnation;
 
   private DiskLogStore(NodeContext context, UUID bootId, DiskSpace space, Recovery recovery) {
     this.context = context;
@@ -64,6 +66,7 @@ public final class DiskLogStore implements LogStore, Closeable {
     this.space = space;
     table = recovery.table;
     damage = recovery.damage;
+    syncedCounter = table.counter;
     SegmentPool pool =
         new SegmentPool(context, recovery.directory, space, recovery.segments.getLast());
     journal = new Journal(context, space, pool, recovery.segments, new JournalListener());
@@ -239,11 +242,12 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
-  public void saveMapVersion(long mapVersion) {
+  public void saveMapVersion(long mapVersion, long leaderId) {
     if (mapVersion > table.mapVersion) {
       table.mapVersion = mapVersion;
-      journal.getBuffer().writeEnum(EntryType.MAP_VERSION);
-      journal.getBuffer().writeVarLong(mapVersion);
+      table.mapLeaderId = leaderId;
+      journal.getBuffer().writeEnum(EntryType.MAP_VERSION_AND_LEADER);
+      table.encodeMapVersion(journal.getBuffer());
       changedSinceTick = true;
       journal.requestSync();
     }
@@ -252,6 +256,22 @@ public final class DiskLogStore implements LogStore, Closeable {
   @Override
   public long getMapVersion() {
     return table.mapVersion;
+  }
+
+  @Override
+  public long getMapLeaderId() {
+    return table.mapLeaderId;
+  }
+
+  @Override
+  public StoreCounter getSyncedCounter() {
+    return syncedCounter;
+  }
+
+  @Override
+  public void startIncarnation(long newIncarnation, Runnable onDurable) {
+    incarnation = newIncarnation;
+    journal.requestSync(onDurable);
   }
 
   @Override
@@ -316,14 +336,10 @@ public final class DiskLogStore implements LogStore, Closeable {
   private void onTick() {
     tick = context.loop().schedule(TICK_NANOS, this::onTick);
     long nowNanos = context.loop().getNanos();
-    // A batch after the last change proves that it was synced, so that damage to it is not mistaken
-    // for a torn write.
-    if (changedSinceTick
-        || !dirtyLogs.isEmpty()
-        || nowNanos - table.clock.localNanos >= CLOCK_SAVE_INTERVAL_NANOS) {
-      saveStoreClock();
-      journal.requestSync();
-    }
+    // This batch raises the counter of an idle node (R19). It also proves that the previous batch
+    // was synced, so that damage to that one is not mistaken for a torn write.
+    saveStoreClock();
+    journal.requestSync();
     segmentChanged |= changedSinceTick;
     changedSinceTick = false;
     if (segmentChanged
@@ -351,10 +367,17 @@ public final class DiskLogStore implements LogStore, Closeable {
         log.clockSampleDirty = false;
       }
       dirtyLogs.clear();
+      if (incarnation > 0) {
+        table.counter = table.counter.advance(incarnation);
+        journal.getBuffer().writeEnum(EntryType.COUNTER);
+        table.counter.encode(journal.getBuffer());
+      }
     }
 
     @Override
     public void onDurable(long sequence) {
+      // The next batch closes only after this call.
+      syncedCounter = table.counter;
       syncListener.accept(sequence);
     }
 

@@ -7,8 +7,11 @@ enum EntryType {
   RESET,
   COMMIT,
   CLOCK_SAMPLE,
+  /** Written only by format version 1. */
   MAP_VERSION,
   STORE_CLOCK,
   /** The point of the journal at which a manifest's snapshot was taken. */
-  SNAPSHOT_MARKER
+  SNAPSHOT_MARKER,
+  MAP_VERSION_AND_LEADER,
+  COUNTER
 }

@@ -1,6 +1,7 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteReader;
@@ -91,10 +92,12 @@ final class JournalReplay {
         case COMMIT -> decodeLog(reader).commitIndex = reader.readVarLong();
         case CLOCK_SAMPLE -> decodeLog(reader).clockSample = LogTable.decodeSample(reader);
         case MAP_VERSION -> table.mapVersion = reader.readVarLong();
+        case MAP_VERSION_AND_LEADER -> table.decodeMapVersion(reader);
+        case COUNTER -> table.counter = StoreCounter.decode(reader);
         case STORE_CLOCK -> table.decodeClock(reader);
         case SNAPSHOT_MARKER -> {
           if (reader.readLong() == manifest.marker() && !snapshotRestored) {
-            table.restoreSnapshot(new ByteReader(manifest.snapshot()));
+            table.restoreSnapshot(new ByteReader(manifest.snapshot()), manifest.snapshotVersion());
             snapshotRestored = true;
           }
         }

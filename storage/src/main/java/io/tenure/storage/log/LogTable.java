@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.ByteReader;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class LogTable {
   final StoreClock clock = new StoreClock();
   long mapVersion;
+  long mapLeaderId;
+
+  /** The counter of the last batch that was closed. */
+  StoreCounter counter = StoreCounter.ZERO;
 
   private final List<PartitionLog> logs = new ArrayList<>();
   private @Nullable PartitionLog[] logsByPartition = new PartitionLog[0];
@@ -89,10 +94,21 @@ final class LogTable {
     clock.elapsedNanos = reader.readVarLong();
   }
 
+  void encodeMapVersion(ByteWriter writer) {
+    writer.writeVarLong(mapVersion);
+    writer.writeLong(mapLeaderId);
+  }
+
+  void decodeMapVersion(ByteReader reader) {
+    mapVersion = reader.readVarLong();
+    mapLeaderId = reader.readLong();
+  }
+
   byte[] encodeSnapshot() {
     ByteWriter writer = new ByteWriter(64 + 32 * logs.size());
     encodeClock(writer);
-    writer.writeVarLong(mapVersion);
+    encodeMapVersion(writer);
+    counter.encode(writer);
     for (PartitionLog log : logs) {
       writer.writeVarInt(log.partition);
       writer.writeVarLong(log.resetCount);
@@ -112,9 +128,14 @@ final class LogTable {
    * Restores everything but the locations of records, which replay has rebuilt up to the point of
    * the snapshot.
    */
-  void restoreSnapshot(ByteReader reader) throws DataDamagedException {
+  void restoreSnapshot(ByteReader reader, int formatVersion) throws DataDamagedException {
     decodeClock(reader);
-    mapVersion = reader.readVarLong();
+    if (formatVersion == 1) {
+      mapVersion = reader.readVarLong();
+    } else {
+      decodeMapVersion(reader);
+      counter = StoreCounter.decode(reader);
+    }
     while (reader.getRemaining() > 0) {
       PartitionLog log = getLog(decodePartition(reader));
       log.resetCount = reader.readVarLong();

@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.storage.FileHeader;
 import java.util.List;
 
 /**
@@ -11,24 +12,34 @@ import java.util.List;
  * @param files the archive's files in order of id
  * @param marker identifies the journal entry at which {@code snapshot} was taken
  * @param snapshot the encoded {@link LogTable}
+ * @param snapshotVersion the format version of {@code snapshot}, which an upgrade does not
+ *     re-encode
  */
 @SuppressWarnings("ArrayRecordComponent") // Manifests are never compared.
-record Manifest(int firstGeneration, List<ArchiveFile> files, long marker, byte[] snapshot) {
+record Manifest(
+    int firstGeneration,
+    List<ArchiveFile> files,
+    long marker,
+    byte[] snapshot,
+    int snapshotVersion) {
   /** The manifest of a new store, which has no snapshot. */
-  static final Manifest INITIAL = new Manifest(1, List.of(), 0, new byte[0]);
+  static final Manifest INITIAL =
+      new Manifest(1, List.of(), 0, new byte[0], FileHeader.FORMAT_VERSION);
 
   void encode(ByteWriter writer) {
     writer.writeVarInt(firstGeneration);
     writer.writeList(files, ArchiveFile::encode);
     writer.writeLong(marker);
     writer.writeBytes(snapshot);
+    writer.writeVarInt(snapshotVersion);
   }
 
-  static Manifest decode(ByteReader reader) {
+  static Manifest decode(ByteReader reader, int formatVersion) {
     return new Manifest(
         reader.readVarInt(),
         reader.readList(ArchiveFile::decode),
         reader.readLong(),
-        reader.readBytes());
+        reader.readBytes(),
+        formatVersion == 1 ? 1 : reader.readVarInt());
   }
 }

@@ -22,6 +22,7 @@ final class ManifestFiles {
 
   private final LogDirectory directory;
   private long sequence;
+  private int formatVersion = FileHeader.FORMAT_VERSION;
 
   ManifestFiles(LogDirectory directory) {
     this.directory = directory;
@@ -43,11 +44,22 @@ final class ManifestFiles {
         long fileSequence = body == null ? 0 : body.readLong();
         if (body != null && fileSequence > sequence) {
           sequence = fileSequence;
-          newest = Manifest.decode(body);
+          formatVersion = FileHeader.getVersion(content);
+          newest = Manifest.decode(body, formatVersion);
         }
       }
     }
     return newest;
+  }
+
+  /**
+   * Rewrites {@code manifest}, which was just read, if it has an earlier format version. An earlier
+   * release then refuses the store, instead of taking its new journal entries for damage.
+   */
+  void upgradeFormat(Manifest manifest) throws IOException {
+    if (formatVersion < FileHeader.FORMAT_VERSION) {
+      writeManifest(manifest);
+    }
   }
 
   /** Durably replaces the older manifest, and keeps room in both files for a larger one. */

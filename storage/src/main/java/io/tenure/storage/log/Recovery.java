@@ -65,6 +65,7 @@ final class Recovery {
       recoverJournal(manifest);
       recoverArchive(manifest);
       eraseTornBatch(segments.getLast());
+      manifestFiles.upgradeFormat(manifest);
       for (String name : unusedNames) {
         directory.directory().deleteFile(name);
       }

@@ -182,13 +182,13 @@ final class DamageDetectionTest {
 
   @Test
   void rejectsOtherFormatVersion() {
-    ByteBuffer manifest = ByteBuffer.wrap(intactFiles.get("manifest-0")).putInt(12, 2);
+    ByteBuffer manifest = ByteBuffer.wrap(intactFiles.get("manifest-0")).putInt(12, 3);
     CRC32C checksum = new CRC32C();
     checksum.update(manifest.slice(4, manifest.getInt(4) - 4));
     manifest.putInt(0, (int) checksum.getValue());
     node.directory.restoreFiles(intactFiles);
     assertThatThrownBy(node::openStore)
         .isExactlyInstanceOf(IOException.class)
-        .hasMessage("file manifest-0 has format version 2; this build reads version 1");
+        .hasMessage("file manifest-0 has format version 3; this build reads versions 1 to 2");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.RecoveredLog;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import java.io.IOException;
@@ -31,6 +32,36 @@ final class DiskLogStoreTest {
     store.saveClockSample(0, new ClockSample(1, 2));
     node.simulation.runFor(Duration.ofMillis(100));
     assertThat(durableSequences).containsExactly(lastSequence);
+  }
+
+  @Test
+  void raisesCounterOfIdleStoreOnlyAfterRegistration() throws IOException {
+    node.openStore();
+    node.appendRecords(0, 1, 3);
+    node.runForSeconds(3);
+    assertThat(node.store.getSyncedCounter()).isEqualTo(StoreCounter.ZERO);
+
+    List<StoreCounter> firstCounters = new ArrayList<>();
+    node.store.startIncarnation(7, () -> firstCounters.add(node.store.getSyncedCounter()));
+    assertThat(node.store.getSyncedCounter()).isEqualTo(StoreCounter.ZERO);
+    node.runForSeconds(5);
+    assertThat(firstCounters).containsExactly(new StoreCounter(7, 1));
+    assertThat(node.store.getSyncedCounter()).isGreaterThanOrEqualTo(new StoreCounter(7, 5));
+  }
+
+  @Test
+  void recoversSyncedCounterAfterPowerLossAndArchiving() throws IOException {
+    node.openStore().startIncarnation(2, () -> {});
+    node.appendRecords(0, 1, 100);
+    StoreCounter reportedCounter = node.store.getSyncedCounter();
+    node.machine.losePower();
+    StoreCounter recoveredCounter = node.openStore().getSyncedCounter();
+    assertThat(recoveredCounter).isGreaterThanOrEqualTo(reportedCounter);
+
+    // These records archive every segment that holds a counter entry.
+    node.appendRecords(0, 101, 200);
+    node.runForSeconds(2);
+    assertThat(node.openStore().getSyncedCounter()).isEqualTo(recoveredCounter);
   }
 
   @Test

@@ -144,7 +144,7 @@ final class LogStoreModelTest {
       resetLog(partition);
     } else if (choice < 99) {
       states.add(new ModelState(states.getLast().logs, states.getLast().mapVersion + 1));
-      node.store.saveMapVersion(states.getLast().mapVersion);
+      node.store.saveMapVersion(states.getLast().mapVersion, -states.getLast().mapVersion);
     } else if (choice < 107) {
       long toIndex = node.store.getFirstIndex(partition) - 1;
       pendingCallCount++;
@@ -271,6 +271,7 @@ final class LogStoreModelTest {
             .filter(
                 candidate ->
                     candidate.mapVersion == node.store.getMapVersion()
+                        && -candidate.mapVersion == node.store.getMapLeaderId()
                         && recoveredLogs.stream()
                             .allMatch(
                                 log ->

@@ -3,6 +3,7 @@ package io.tenure.verification.simulator;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import java.time.Duration;
@@ -176,13 +177,28 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
-  public void saveMapVersion(long mapVersion) {
-    store.saveMapVersion(mapVersion);
+  public void saveMapVersion(long mapVersion, long leaderId) {
+    store.saveMapVersion(mapVersion, leaderId);
   }
 
   @Override
   public long getMapVersion() {
     return store.getMapVersion();
+  }
+
+  @Override
+  public long getMapLeaderId() {
+    return store.getMapLeaderId();
+  }
+
+  @Override
+  public StoreCounter getSyncedCounter() {
+    return store.getSyncedCounter();
+  }
+
+  @Override
+  public void startIncarnation(long incarnation, Runnable onDurable) {
+    store.startIncarnation(incarnation, onDurable);
   }
 
   private Consumer<List<LogRecord>> createReadObserver(int partition) {

@@ -324,7 +324,7 @@ public final class NetworkManagerLink implements ManagerLink {
     if (map != null && map.getVersion() > savedMapVersion && loop.getNanos() >= nextSaveNanos) {
       savedMapVersion = map.getVersion();
       nextSaveNanos = loop.getNanos() + SAVE_INTERVAL_NANOS;
-      logStore.saveMapVersion(savedMapVersion);
+      logStore.saveMapVersion(savedMapVersion, /* leaderId= */ 0);
     }
   }
 
