@@ -97,19 +97,12 @@ public final class KeyApi {
             ? List.of(
                 new Condition.VersionEquals(key, query.getLong("if_version", 0, Long.MAX_VALUE)))
             : List.of();
-    if (query.hasField("lock") || query.hasField("token")) {
-      Fence fence = new Fence(query.getText("lock"), LockApi.getToken(query));
-      return ResultJson.requireResult(
-          clients
-              .getOperationClient(exchange)
-              .submitFencedWrite(key, mutation, conditions, fence, exchange.findIdempotencyKey())
-              .join(),
-          Result.Written.class);
-    }
+    Fence fence =
+        query.hasField("lock") || query.hasField("token")
+            ? new Fence(query.getText("lock"), LockApi.getToken(query))
+            : null;
     return clients.runOperation(
-        exchange,
-        conditions.isEmpty() ? mutation : new Operation.Transaction(conditions, List.of(mutation)),
-        Result.Written.class);
+        exchange, Operations.createKeyWrite(mutation, conditions, fence), Result.Written.class);
   }
 
   private void commitTransaction(Exchange exchange) {

@@ -20,7 +20,7 @@ public sealed interface Condition {
       case VersionEquals.TYPE -> new VersionEquals(reader.readBytes(), reader.readVarLong());
       case Absent.TYPE -> new Absent(reader.readBytes());
       case Present.TYPE -> new Present(reader.readBytes());
-      case UnchangedSince.TYPE -> new UnchangedSince(reader.readBytes(), reader.readVarLong());
+
       case LockHeld.TYPE -> new LockHeld(reader.readBytes(), reader.readVarLong());
       default -> throw new UnsupportedOperationTypeException("condition", type);
     };
@@ -61,22 +61,9 @@ public sealed interface Condition {
   }
 
   /**
-   * The key was neither written nor deleted after the read that returned {@code readIndex}. For an
-   * absent key this can fail spuriously, so the caller reads again and retries. It never passes
-   * wrongly.
+   * The current grant of the lock named {@code key} has {@code token}. The lock may be in any
+   * partition (R18).
    */
-  record UnchangedSince(byte[] key, long readIndex) implements Condition {
-    static final int TYPE = 3;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(TYPE);
-      writer.writeBytes(key);
-      writer.writeVarLong(readIndex);
-    }
-  }
-
-  /** The current grant of the lock named {@code key} has {@code token}. */
   record LockHeld(byte[] key, long token) implements Condition {
     static final int TYPE = 4;
 

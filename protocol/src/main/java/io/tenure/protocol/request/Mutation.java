@@ -49,11 +49,7 @@ public sealed interface Mutation extends Operation {
     }
   }
 
-  /**
-   * Deletes a key. Gets {@link Result.Written}. Deleting an absent key has no effect, except under
-   * a {@link Condition.UnchangedSince} on that key, where it must fence off earlier holders'
-   * writes.
-   */
+  /** Deletes a key. Gets {@link Result.Written}. Deleting an absent key has no effect. */
   record Delete(byte[] key) implements Mutation {
     static final int TYPE = 1;
 

@@ -133,7 +133,6 @@ class WireFormatTest {
             new Condition.VersionEquals(KEY, 1),
             new Condition.Absent(KEY),
             new Condition.Present(KEY),
-            new Condition.UnchangedSince(KEY, 2),
             new Condition.LockHeld(KEY, 3));
     for (Operation operation :
         List.<Operation>of(

@@ -8,7 +8,6 @@ import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,16 +29,12 @@ public final class Invoker {
 
   private final ClientEngine engine;
   private final int partitionCount;
-  private final WriteSequencer sequencer = new WriteSequencer();
+
   private final AtomicLong usage = new AtomicLong();
 
   public Invoker(ClientEngine engine, int partitionCount) {
     this.engine = engine;
     this.partitionCount = partitionCount;
-  }
-
-  public WriteSequencer getSequencer() {
-    return sequencer;
   }
 
   /** Checks the limits and returns the operation's partition. */
@@ -50,16 +45,13 @@ public final class Invoker {
   /** Runs an operation that writes no key. */
   public <T extends @Nullable Object> CompletableFuture<T> submitCall(
       Operation operation, Function<Result, T> decoder, Caller caller) {
-    return submitCall(operation, List.of(), 0, decoder, caller);
+    return submitCall(operation, 0, decoder, caller);
   }
 
-  /** Runs an operation after the earlier writes of {@code writtenKeys} have been started. */
+  /** Runs an operation whose keys and values take {@code byteCount} bytes. */
   public <T extends @Nullable Object> CompletableFuture<T> submitCall(
-      Operation operation,
-      List<String> writtenKeys,
-      int byteCount,
-      Function<Result, T> decoder,
-      Caller caller) {
+      Operation operation, int byteCount, Function<Result, T> decoder, Caller caller) {
+
     int partition = validateOperation(operation);
     CompletableFuture<T> future = new CompletableFuture<>();
     if (admitCall(byteCount, future)) {
@@ -78,9 +70,7 @@ public final class Invoker {
                             byteCount); // Releasing this late bounds the callback queue too.
                         Futures.completeWithResult(future, result, decoder);
                       }));
-      engine
-          .getLoop()
-          .execute(() -> sequencer.startWrite(writtenKeys, () -> engine.startCall(call)));
+      engine.getLoop().execute(() -> engine.startCall(call));
     }
     return future;
   }

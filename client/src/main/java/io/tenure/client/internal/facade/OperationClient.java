@@ -1,6 +1,5 @@
 package io.tenure.client.internal.facade;
 
-import io.tenure.client.Fence;
 import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
@@ -8,13 +7,9 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.call.Results;
-import io.tenure.client.internal.keys.RemoteFencedWrite;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.IdempotencyKey;
-import io.tenure.client.internal.support.Operations;
-import io.tenure.protocol.request.Condition;
-import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
@@ -64,38 +59,6 @@ public final class OperationClient {
     call.idempotencyKey = operation.isWrite() ? key : null;
     engine.getLoop().execute(() -> engine.startCall(call));
     return future;
-  }
-
-  /**
-   * Runs a put or delete of {@code writtenKey} that {@code fence}, a grant in any partition,
-   * protects.
-   */
-  public CompletableFuture<Result> submitFencedWrite(
-      byte[] writtenKey,
-      Mutation mutation,
-      List<Condition> conditions,
-      Fence fence,
-      @Nullable IdempotencyKey key) {
-    Operation checkToken = Operations.createCheckToken(fence);
-    int lockPartition = invoker.validateOperation(checkToken);
-    int keyPartition = invoker.validateOperation(mutation);
-    if (lockPartition == keyPartition) {
-      return submitOperation(
-          Operations.createGuardedWrite(
-              Operations.createFenceCondition(fence), conditions, mutation),
-          key);
-    }
-    RemoteFencedWrite steps =
-        new RemoteFencedWrite(
-            engine, writtenKey, mutation, conditions, keyPartition, checkToken, lockPartition);
-    steps.setIdempotencyKey(key);
-    engine
-        .getLoop()
-        .execute(
-            () -> {
-              var unused = steps.start();
-            });
-    return steps.getOutcome();
   }
 
   private static Call.Priority selectPriority(Operation operation) {

@@ -15,13 +15,12 @@ public final class InternalWrites {
   public static void addPut(Transaction transaction, String key, byte[] value) {
     ((TransactionBuilder) transaction)
         .addMutation(
-            key,
             new Mutation.Put(Operations.encodeKey(key), value, 0, LeaseIds.NONE),
             key.length() + value.length);
   }
 
   public static void addDelete(Transaction transaction, String key) {
     ((TransactionBuilder) transaction)
-        .addMutation(key, new Mutation.Delete(Operations.encodeKey(key)), key.length());
+        .addMutation(new Mutation.Delete(Operations.encodeKey(key)), key.length());
   }
 }

@@ -22,7 +22,7 @@ public final class TransactionBuilder implements Transaction {
   private final Writes writes;
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
-  private final List<String> keys = new ArrayList<>();
+
   private final List<Fence> releasedGrants = new ArrayList<>();
   private int byteCount;
 
@@ -60,18 +60,18 @@ public final class TransactionBuilder implements Transaction {
     conditions.addAll(
         Operations.createConditions(
             put.key(), options.getExpectedVersion(), options.isAbsenceRequired()));
-    return addMutation(key, put, put.key().length + value.length);
+    return addMutation(put, put.key().length + value.length);
   }
 
   @Override
   public Transaction delete(String key) {
     byte[] keyBytes = Operations.encodeWrittenKey(key);
-    return addMutation(key, new Mutation.Delete(keyBytes), keyBytes.length);
+    return addMutation(new Mutation.Delete(keyBytes), keyBytes.length);
   }
 
-  Transaction addMutation(String key, Mutation mutation, int mutationBytes) {
+  Transaction addMutation(Mutation mutation, int mutationBytes) {
     mutations.add(mutation);
-    keys.add(key);
+
     byteCount += mutationBytes;
     return this;
   }
@@ -106,7 +106,6 @@ public final class TransactionBuilder implements Transaction {
   private CompletableFuture<Long> submitTransaction() {
     return writes.submitTransaction(
         new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations)),
-        List.copyOf(keys),
         List.copyOf(releasedGrants),
         byteCount);
   }

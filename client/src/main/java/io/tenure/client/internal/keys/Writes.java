@@ -44,7 +44,9 @@ public final class Writes {
         Operations.createConditions(
             put.key(), options.getExpectedVersion(), options.isAbsenceRequired());
     return submitKeyWrite(
-        new KeyWrite(key, put.key(), put, conditions, put.key().length + value.length),
+        put,
+        conditions,
+        put.key().length + value.length,
         options.getFence(),
         Results::toVersion,
         caller);
@@ -56,7 +58,9 @@ public final class Writes {
     List<Condition> conditions =
         Operations.createConditions(keyBytes, options.getExpectedVersion(), false);
     return submitKeyWrite(
-        new KeyWrite(key, keyBytes, new Mutation.Delete(keyBytes), conditions, keyBytes.length),
+        new Mutation.Delete(keyBytes),
+        conditions,
+        keyBytes.length,
         options.getFence(),
         Results::toDeleteResult,
         caller);
@@ -64,7 +68,7 @@ public final class Writes {
 
   /** Returns a future that completes on the event loop. */
   CompletableFuture<Long> submitTransaction(
-      Operation transaction, List<String> keys, List<Fence> releasedGrants, int byteCount) {
+      Operation transaction, List<Fence> releasedGrants, int byteCount) {
     int partition = invoker.validateOperation(transaction);
     CompletableFuture<Long> future = new CompletableFuture<>();
     Runnable starter =
@@ -75,8 +79,7 @@ public final class Writes {
                 Call.Priority.NORMAL,
                 releasedGrants,
                 result -> Futures.completeWithResult(future, result, Results::toVersion));
-    return invoker.submitTask(
-        byteCount, future, () -> invoker.getSequencer().startWrite(keys, starter));
+    return invoker.submitTask(byteCount, future, starter);
   }
 
   /** Returns a future that completes on the event loop. A release is exempt from admission. */
@@ -98,44 +101,14 @@ public final class Writes {
   }
 
   private <T> CompletableFuture<T> submitKeyWrite(
-      KeyWrite write, @Nullable Fence fence, Function<Result, T> decoder, Invoker.Caller caller) {
-    Operation operation;
-    if (fence == null) {
-      operation =
-          write.conditions().isEmpty()
-              ? write.mutation()
-              : new Operation.Transaction(write.conditions(), List.of(write.mutation()));
-    } else {
-      Operation checkToken = Operations.createCheckToken(fence);
-      int lockPartition = invoker.validateOperation(checkToken);
-      int keyPartition = invoker.validateOperation(write.mutation());
-      if (lockPartition != keyPartition) {
-        RemoteFencedWrite steps =
-            new RemoteFencedWrite(
-                engine,
-                write.keyBytes(),
-                write.mutation(),
-                write.conditions(),
-                keyPartition,
-                checkToken,
-                lockPartition);
-        CompletableFuture<T> future = new CompletableFuture<>();
-        Futures.addCallbacks(
-            steps.getOutcome(),
-            result -> Futures.completeWithResult(future, result, decoder),
-            future::completeExceptionally);
-        CompletableFuture<T> admitted =
-            invoker.submitTask(
-                write.byteCount(),
-                future,
-                () -> invoker.getSequencer().startExclusiveWrite(write.key(), steps::start));
-        return caller == Invoker.Caller.BLOCKING ? admitted : engine.publish(admitted);
-      }
-      operation =
-          Operations.createGuardedWrite(
-              Operations.createFenceCondition(fence), write.conditions(), write.mutation());
-    }
-    return invoker.submitCall(operation, List.of(write.key()), write.byteCount(), decoder, caller);
+      Mutation mutation,
+      List<Condition> conditions,
+      int byteCount,
+      @Nullable Fence fence,
+      Function<Result, T> decoder,
+      Invoker.Caller caller) {
+    return invoker.submitCall(
+        Operations.createKeyWrite(mutation, conditions, fence), byteCount, decoder, caller);
   }
 
   /**
@@ -167,8 +140,4 @@ public final class Writes {
           callback.accept(result);
         });
   }
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record KeyWrite(
-      String key, byte[] keyBytes, Mutation mutation, List<Condition> conditions, int byteCount) {}
 }

@@ -17,9 +17,4 @@ public record IdempotencyKey(long clientId, long sequence, long deadlineNanos) {
     return new IdempotencyKey(
         buffer.getLong(), Request.MIN_KEYED_SEQUENCE | (buffer.getLong() >>> 2), deadlineNanos);
   }
-
-  /** Returns the id of the next write of the same request. */
-  public IdempotencyKey deriveNext() {
-    return new IdempotencyKey(clientId + 1, sequence, deadlineNanos);
-  }
 }

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the arguments of the public API to operations. */
 public final class Operations {
@@ -74,13 +75,18 @@ public final class Operations {
     return absenceRequired ? List.of(new Condition.Absent(key)) : List.of();
   }
 
-  /** Returns a transaction of {@code mutation} whose condition 0 is {@code firstCondition}. */
-  public static Operation createGuardedWrite(
-      Condition firstCondition, List<Condition> otherConditions, Mutation mutation) {
-    List<Condition> conditions = new ArrayList<>(otherConditions.size() + 1);
-    conditions.add(firstCondition);
-    conditions.addAll(otherConditions);
-    return new Operation.Transaction(conditions, List.of(mutation));
+  /** Returns {@code mutation}, in a transaction if it has conditions. A fence is condition 0. */
+  public static Operation createKeyWrite(
+      Mutation mutation, List<Condition> keyConditions, @Nullable Fence fence) {
+    List<Condition> conditions = keyConditions;
+    if (fence != null) {
+      conditions = new ArrayList<>(keyConditions.size() + 1);
+      conditions.add(createFenceCondition(fence));
+      conditions.addAll(keyConditions);
+    }
+    return conditions.isEmpty()
+        ? mutation
+        : new Operation.Transaction(conditions, List.of(mutation));
   }
 
   public static Condition createFenceCondition(Fence grant) {

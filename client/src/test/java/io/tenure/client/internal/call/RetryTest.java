@@ -15,6 +15,7 @@ import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
@@ -146,27 +147,18 @@ class RetryTest {
   }
 
   @Test
-  void repeatsAllStepsOfAFencedWriteInAnotherPartitionBeforeALaterWrite() {
-    cluster.script =
-        attempt -> {
-          if (attempt.getOperation() instanceof Operation.Get) {
-            return new Result.NotFound(cluster.attempts.size());
-          }
-          if (attempt.getOperation() instanceof Operation.CheckToken) {
-            return new Result.LockGranted(5, 1);
-          }
-          return cluster.attempts.size() == 3
-              ? new Result.Conflict(ErrorCode.CONDITION_FAILED, "changed", 0, 2, null)
-              : new Result.Written(cluster.attempts.size(), 0);
-        };
-    CompletableFuture<Long> fencedPut =
-        client.putAsync(key, "a", PutOptions.defaults().fencedBy(cluster.getKey(1), 5));
-    CompletableFuture<Long> laterPut = client.putAsync(key, "b");
+  void sendsFencedWriteOfAnotherPartitionAsOneCall() {
+    cluster.script = attempt -> new Result.Written(6, 0);
 
-    assertThat(List.of(cluster.await(fencedPut), cluster.await(laterPut))).containsExactly(6L, 7L);
-    assertThat(cluster.attempts.get(4).getOperation()).isInstanceOf(Operation.CheckToken.class);
-    assertThat(((Operation.Transaction) cluster.attempts.get(5).getOperation()).conditions().get(0))
-        .hasFieldOrPropertyWithValue("readIndex", 4L);
+    assertThat(
+            cluster.await(
+                client.putAsync(key, "a", PutOptions.defaults().fencedBy(cluster.getKey(1), 5))))
+        .isEqualTo(6);
+    assertThat(cluster.attempts).hasSize(1);
+    assertThat(((Operation.Transaction) cluster.attempts.get(0).getOperation()).conditions())
+        .singleElement()
+        .isInstanceOf(Condition.LockHeld.class)
+        .hasFieldOrPropertyWithValue("token", 5L);
   }
 
   @Test

@@ -38,16 +38,21 @@ final class LeaseReader {
           case Operation.ShowLease show -> showLease(show.leaseId(), call);
           default -> throw new IllegalStateException(operation + " does not read leases or locks");
         };
-    responder.sendObservedResult(call, getObservedIndex(operation, result), result);
+    responder.sendObservedResult(call, getObservedIndex(operation), result);
   }
 
-  private long getObservedIndex(Operation operation, Result result) {
-    if (result instanceof Result.LockGranted granted) {
-      // No record has ended the grant, so it is current in committed state from its own record on.
-      return granted.token();
+  private long getObservedIndex(Operation operation) {
+    if (operation instanceof Operation.CheckToken check && isCommittedAndCurrent(check)) {
+      return check.token(); // The check waits for no other lock's records (R18).
     }
     // Any put or delete can change a lease's keys.
     return operation instanceof Operation.ShowLease ? state.getLastIndex() : state.getLeaseIndex();
+  }
+
+  private boolean isCommittedAndCurrent(Operation.CheckToken check) {
+    return state.committed.leases.getFirstDeadlineMicros() > state.getTimeMicros()
+        && state.committed.leases.findGrant(check.name(), check.token()) != null
+        && state.leases.findGrant(check.name(), check.token()) != null;
   }
 
   private Result checkToken(Operation.CheckToken check) {

@@ -95,11 +95,11 @@ final class TransactionChecker {
               "version " + equals.version();
           case Condition.Absent _ when row.isPresent() -> "it to be absent";
           case Condition.Present _ when !row.isPresent() -> "it to exist";
-          case Condition.UnchangedSince unchanged
-              when Math.max(row.changeIndex(), state.committed.header.rebaseIndex)
-                  > unchanged.readIndex() ->
-              "no change after index " + unchanged.readIndex();
-          default -> null;
+          case Condition.VersionEquals _,
+              Condition.Absent _,
+              Condition.Present _,
+              Condition.LockHeld _ ->
+              null;
         };
     if (expectation == null) {
       return null;

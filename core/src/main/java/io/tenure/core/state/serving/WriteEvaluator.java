@@ -10,7 +10,6 @@ import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -46,7 +45,14 @@ final class WriteEvaluator {
               grantLease(grant.periodMillis(), false, principal), grant.periodMillis());
       case Operation.RevokeLease revoke -> revokeLease(revoke, principal, admin);
       case Operation.CancelWait cancel -> cancelWait(cancel, principal);
-      default -> throw new IllegalStateException(operation + " is not a write");
+      case Operation.Get _,
+          Operation.Scan _,
+          Operation.ShowLease _,
+          Operation.AwaitGrant _,
+          Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ ->
+          throw new IllegalStateException(operation + " is not a write");
     };
   }
 
@@ -66,7 +72,7 @@ final class WriteEvaluator {
                     put.value(),
                     put.leaseId(),
                     put.ttlMillis() == 0 ? 0 : computeDeadline(put.ttlMillis())));
-        case Mutation.Delete delete -> deletedCount += deleteKey(delete.key(), conditions) ? 1 : 0;
+        case Mutation.Delete delete -> deletedCount += deleteKey(delete.key()) ? 1 : 0;
         case Mutation.Acquire acquire -> acquireLock(acquire, principal);
         case Mutation.Release _ -> {}
       }
@@ -82,15 +88,9 @@ final class WriteEvaluator {
   }
 
   /** Returns whether the key existed. */
-  private boolean deleteKey(byte[] key, List<Condition> conditions) {
+  private boolean deleteKey(byte[] key) {
     boolean present = state.getLatestRow(new Key(key)).isPresent();
-    // A fenced delete of an absent key must still fail an earlier holder's delayed write.
-    if (present
-        || conditions.stream()
-            .anyMatch(
-                condition ->
-                    condition instanceof Condition.UnchangedSince
-                        && Arrays.equals(condition.key(), key))) {
+    if (present) {
       state.addEffect(new Effect.KeyRemoval(EffectKind.DELETE, key, LeaseIds.NONE));
     }
     return present;

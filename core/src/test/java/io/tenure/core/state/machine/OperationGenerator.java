@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * Draws operations on a few keys and locks, mostly with versions, tokens and leases that are valid
  * in {@code model}.
  */
-record OperationGenerator(RandomGenerator random, ReferenceModel model, long modelIndex) {
+record OperationGenerator(RandomGenerator random, ReferenceModel model) {
   Operation drawOperation() {
     return switch (random.nextInt(24)) {
       case 0 ->
@@ -52,11 +52,7 @@ record OperationGenerator(RandomGenerator random, ReferenceModel model, long mod
     int firstKey = random.nextInt(12);
     int firstLock = random.nextInt(4);
     List<Condition> conditions = new ArrayList<>();
-    if (random.nextBoolean()) {
-      conditions.add(
-          new Condition.UnchangedSince(
-              toBytes("k" + firstKey), Math.max(0, modelIndex - random.nextInt(30))));
-    }
+
     while (conditions.size() < 3 && random.nextBoolean()) {
       byte[] key = drawKey();
       byte[] name = drawLockName();

@@ -145,7 +145,7 @@ final class RandomizedStateTest {
     Invocation invocation = new Invocation();
     invocation.id = new RequestId(0, random.nextInt(CLIENT_COUNT), invocations.size());
     invocation.operation =
-        new OperationGenerator(random, entries.get(modelIndex).model(), modelIndex).drawOperation();
+        new OperationGenerator(random, entries.get(modelIndex).model()).drawOperation();
     invocations.put(invocation.id, invocation);
     incompleteInvocations.add(invocation);
     sendAttempt(invocation);

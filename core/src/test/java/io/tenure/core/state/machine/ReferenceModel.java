@@ -11,10 +11,8 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +42,7 @@ final class ReferenceModel {
   record ModelClaim(String name, long leaseId, long token) {}
 
   private final TreeMap<String, ModelKey> keys = new TreeMap<>();
-  private final Map<String, Long> changeIndexes = new HashMap<>();
+
   private final TreeMap<Long, ModelLease> leases = new TreeMap<>();
   final List<ModelClaim> claims = new ArrayList<>();
 
@@ -96,21 +94,15 @@ final class ReferenceModel {
 
   /** Returns whether {@code call} may get its result from this state without a record. */
   boolean allowsResult(FakeCall call, long arrivalMicros) {
-    for (boolean failSpuriously : List.of(false, true)) {
-      ReferenceModel next = createSuccessor(arrivalMicros, call.principal);
-      if (next.runOperation(call.getRequest().operation(), failSpuriously)
-              .equals(describeResult(call.result))
-          && !next.changed) {
-        return true;
-      }
-    }
-    return false;
+    ReferenceModel next = createSuccessor(arrivalMicros, call.principal);
+    return next.runOperation(call.getRequest().operation()).equals(describeResult(call.result))
+        && !next.changed;
   }
 
   ReferenceModel createSuccessor(long newTimeMicros, String newPrincipal) {
     ReferenceModel next = new ReferenceModel();
     next.keys.putAll(keys);
-    next.changeIndexes.putAll(changeIndexes);
+
     next.leases.putAll(leases);
     next.claims.addAll(claims);
     next.feedView.putAll(feedView);
@@ -122,7 +114,7 @@ final class ReferenceModel {
 
   /** Runs an operation that produced a record, and returns its expected result. */
   String applyWrite(Operation operation) {
-    String result = runOperation(operation, false);
+    String result = runOperation(operation);
     assertThat(changed)
         .as("index %d: %s with result %s has a record", index, operation, result)
         .isTrue();
@@ -174,7 +166,7 @@ final class ReferenceModel {
     assertThat(feedView).as("feed at index %d", index).isEqualTo(expected);
   }
 
-  private String runOperation(Operation operation, boolean failSpuriously) {
+  private String runOperation(Operation operation) {
     if (!(operation instanceof Operation.Get)
         && leases.values().stream().anyMatch(lease -> lease.deadlineMicros() <= timeMicros)) {
       return EXPIRY_DUE;
@@ -195,12 +187,12 @@ final class ReferenceModel {
           describeLocks(list.prefix(), list.startAfter(), list.limit());
       case Operation.ShowLock show -> describeLocks(show.name(), new byte[0], 1);
       case Operation.Transaction transaction ->
-          runTransaction(transaction.conditions(), transaction.mutations(), failSpuriously);
+          runTransaction(transaction.conditions(), transaction.mutations());
       case Mutation.Acquire acquire -> {
-        String result = runTransaction(List.of(), List.of(acquire), false);
+        String result = runTransaction(List.of(), List.of(acquire));
         yield changed ? describeClaim(claims.getLast()) : result;
       }
-      case Mutation mutation -> runTransaction(List.of(), List.of(mutation), false);
+      case Mutation mutation -> runTransaction(List.of(), List.of(mutation));
       case Operation.GrantLease grant ->
           new Result.LeaseGranted(grantLease(grant.periodMillis(), false), grant.periodMillis())
               .toString();
@@ -232,8 +224,7 @@ final class ReferenceModel {
         : isKeyDue(key) ? EXPIRY_DUE : row.value() + "@" + row.version() + " " + row.leaseId();
   }
 
-  private String runTransaction(
-      List<Condition> conditions, List<Mutation> mutations, boolean failSpuriously) {
+  private String runTransaction(List<Condition> conditions, List<Mutation> mutations) {
     for (int i = 0; i < conditions.size(); i++) {
       Condition condition = conditions.get(i);
       String key = toText(condition.key());
@@ -245,9 +236,7 @@ final class ReferenceModel {
             case Condition.Absent _ -> !keys.containsKey(key);
             case Condition.Present _ -> keys.containsKey(key);
             case Condition.VersionEquals equals -> getVersion(key) == equals.version();
-            case Condition.UnchangedSince unchanged ->
-                changeIndexes.getOrDefault(key, 0L) <= unchanged.readIndex()
-                    && (keys.containsKey(key) || !failSpuriously);
+
             case Condition.LockHeld held -> hasToken(held.key(), held.token());
           };
       if (!holds) {
@@ -280,12 +269,7 @@ final class ReferenceModel {
         case Mutation.Delete delete -> {
           boolean present = keys.containsKey(toText(delete.key()));
           deletedCount += present ? 1 : 0;
-          if (present
-              || conditions.stream()
-                  .anyMatch(
-                      condition ->
-                          condition instanceof Condition.UnchangedSince
-                              && Arrays.equals(condition.key(), delete.key()))) {
+          if (present) {
             removeKey(toText(delete.key()));
           }
         }
@@ -405,7 +389,6 @@ final class ReferenceModel {
   private void removeKey(String key) {
     changed = true;
     keys.remove(key);
-    changeIndexes.put(key, index);
   }
 
   private boolean isKeyDue(String key) {

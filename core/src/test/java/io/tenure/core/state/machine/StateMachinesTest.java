@@ -10,7 +10,6 @@ import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogPosition;
-import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -136,10 +135,7 @@ final class StateMachinesTest {
         .isEqualTo(new Result.NotFound(baseIndex));
     assertThat(node.runOperation(new Operation.Get(toBytes("plain"))))
         .isInstanceOf(Result.Found.class);
-    Operation fencedByLostHistory =
-        new Operation.Transaction(
-            List.of(new Condition.UnchangedSince(toBytes("plain"), 10)), List.of());
-    assertThat(node.runOperation(fencedByLostHistory)).isInstanceOf(Result.Conflict.class);
+
     assertThat(((Result.Failure) node.runOperation(new Operation.RenewLease(leaseId))).code())
         .isEqualTo(ErrorCode.LEASE_NOT_FOUND);
     assertThat(((Result.Failure) node.runOperation(acquire)).message())
