@@ -22,9 +22,16 @@ public final class ManagerSettings {
   /** The request rate below which a partition's load never moves a primary. */
   public long hotPartitionRequestsPerSecond = 1000;
 
+  /**
+   * How long a recovery waits for the remaining reports once enough have arrived to tolerate one
+   * old disk (R7, R17).
+   */
+  public Duration recoveryTimeout = Duration.ofSeconds(10);
+
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {
     Limits.checkRange("rebuild_delay in ms", rebuildDelay.toMillis(), 0, 30 * 86_400_000L);
+    Limits.checkRange("recovery_timeout in ms", recoveryTimeout.toMillis(), 0, 30 * 86_400_000L);
     Limits.checkRange("max_rebuilds_per_node", maxRebuildsPerNode, 1, 1024);
     Limits.checkRange("primary_balance_delay in ms", primaryBalanceDelay.toMillis(), 0, 86_400_000);
     Limits.checkRange(

@@ -68,7 +68,7 @@ public final class ManagerProcess extends ServerProcess {
     runtime.awaitAny(
         loop.submit(
             () -> {
-              RaftManager raft = new RaftManager(loop, network, directory);
+              RaftManager raft = new RaftManager(loop, network, directory, config.settings());
               resources.add(raft);
               ManagerService service = new ManagerService(loop, network, raft, config.settings());
               raft.start(config.listenAddress(), service, service);

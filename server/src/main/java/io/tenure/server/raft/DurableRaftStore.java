@@ -35,6 +35,8 @@ final class DurableRaftStore implements RaftStore {
   private List<RaftProto.Chunk> snapshot = List.of();
   private RaftProto.Identity identity = RaftProto.Identity.getDefaultInstance();
   private RaftProto.TermState termState = RaftProto.TermState.getDefaultInstance();
+  private RaftProto.Position committedPosition = RaftProto.Position.getDefaultInstance();
+  private boolean committedPositionChanged;
   private Runnable beforeSync = () -> {};
   private boolean rewriteNeeded;
   private @Nullable IOException flushFailure;
@@ -75,6 +77,12 @@ final class DurableRaftStore implements RaftStore {
     flush();
   }
 
+  /** Durably records that a manager at another address has replaced this one. */
+  void markReplaced() {
+    addRecord(StoreRecord.newBuilder().setIdentity(identity.toBuilder().setReplaced(true)));
+    flush();
+  }
+
   int getTerm() {
     return termState.getTerm();
   }
@@ -95,6 +103,37 @@ final class DurableRaftStore implements RaftStore {
     }
   }
 
+  /**
+   * Records that the entries up to {@code index} are committed. That causes a sync of its own only
+   * if they include a membership change.
+   */
+  void recordCommit(long index) {
+    long previousIndex = committedPosition.getIndex();
+    RaftProto.Entry entry = index > previousIndex ? entriesByIndex.get(index) : null;
+    if (entry == null) {
+      return;
+    }
+    committedPosition = entry.getPosition();
+    committedPositionChanged = true;
+    if (entriesByIndex.subMap(previousIndex, false, index, true).values().stream()
+        .anyMatch(committed -> committed.getOperation().hasMembershipChange())) {
+      saveCommittedPosition();
+    }
+  }
+
+  /** Makes the next {@link #flush} store the committed position. */
+  void saveCommittedPosition() {
+    if (committedPositionChanged) {
+      committedPositionChanged = false;
+      addRecord(StoreRecord.newBuilder().setCommittedPosition(committedPosition));
+    }
+  }
+
+  /** Returns the last entry that is known to be committed. */
+  RaftProto.Position getCommittedPosition() {
+    return committedPosition;
+  }
+
   RaftProto.Position getLastPosition() {
     if (!entriesByIndex.isEmpty()) {
       return entriesByIndex.lastEntry().getValue().getPosition();
@@ -104,16 +143,14 @@ final class DurableRaftStore implements RaftStore {
         : snapshot.getFirst().getPosition();
   }
 
-  /**
-   * Returns the last membership and, if that is a log entry and so may be uncommitted, the one
-   * before it.
-   */
+  /** Returns the last membership and, if that may be uncommitted, the one before it. */
   List<RaftProto.Membership> getLastMemberships() {
     List<RaftProto.Membership> memberships = new ArrayList<>(2);
     for (RaftProto.Entry entry : entriesByIndex.descendingMap().values()) {
       if (entry.getOperation().hasMembershipChange()) {
         memberships.add(entry.getOperation().getMembershipChange().getResult());
-        if (memberships.size() == 2) {
+        if (memberships.size() == 2
+            || entry.getPosition().getIndex() <= committedPosition.getIndex()) {
           return memberships;
         }
       }
@@ -217,6 +254,7 @@ final class DurableRaftStore implements RaftStore {
         file.replaceContent(
             UUID.fromString(identity.getDefinition().getClusterId()), encodeWholeState());
       } else if (unflushedRecords.getRecordsCount() > 0) {
+        saveCommittedPosition();
         beforeSync.run();
         file.appendBatch(unflushedRecords.build().toByteArray());
       }
@@ -233,7 +271,8 @@ final class DurableRaftStore implements RaftStore {
     var batch =
         RaftProto.StoreBatch.newBuilder()
             .addRecords(StoreRecord.newBuilder().setIdentity(identity))
-            .addRecords(StoreRecord.newBuilder().setTermState(termState));
+            .addRecords(StoreRecord.newBuilder().setTermState(termState))
+            .addRecords(StoreRecord.newBuilder().setCommittedPosition(committedPosition));
     snapshot.forEach(chunk -> batch.addRecords(StoreRecord.newBuilder().setChunk(chunk)));
     entriesByIndex
         .values()
@@ -261,6 +300,7 @@ final class DurableRaftStore implements RaftStore {
       case TRUNCATE_FROM_INDEX ->
           entriesByIndex.tailMap(record.getTruncateFromIndex(), true).clear();
       case CHUNK -> addChunk(record.getChunk());
+      case COMMITTED_POSITION -> committedPosition = record.getCommittedPosition();
       case KIND_NOT_SET ->
           throw new IllegalStateException(RaftLogFile.NAME + " has a record of unknown kind");
     }
@@ -276,6 +316,9 @@ final class DurableRaftStore implements RaftStore {
     }
     snapshot = List.copyOf(chunksByIndex.values());
     incompleteSnapshots.headMap(snapshotIndex, true).clear();
+    if (snapshotIndex > committedPosition.getIndex()) {
+      committedPosition = chunk.getPosition();
+    }
     // MicroRaft truncates a conflicting log only after it has flushed the snapshot. A crash between
     // the two must not restore both.
     RaftProto.Entry lastCoveredEntry = entriesByIndex.get(snapshotIndex);

@@ -89,6 +89,10 @@ final class GroupBootstrap {
   }
 
   private void checkUninitialized(Address address, GroupResponse response) {
+    if (response.getPhase() == RaftProto.Phase.REPLACED) {
+      throw new GroupException(
+          "manager %s was replaced; restart it with an empty data directory".formatted(address));
+    }
     if (!response.getClusterId().isEmpty()) {
       throw new AlreadyInitializedException(address, UUID.fromString(response.getClusterId()));
     }

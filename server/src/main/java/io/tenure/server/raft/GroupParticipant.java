@@ -12,6 +12,7 @@ import io.tenure.server.raft.RaftProto.Envelope;
 import io.tenure.server.raft.RaftProto.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,8 +35,12 @@ import org.slf4j.LoggerFactory;
  * WAITING     -> CATCHING_UP  barrier or cold start, see {@link StartupRecovery}
  * EMPTY       -> CATCHING_UP  barrier, after the leader added this manager as a learner
  * CATCHING_UP -> CURRENT      the log reached the barrier or the vote floor
- * any         -> EMPTY        barrier, after the leader removed this member
+ * any         -> EMPTY        barrier, after the leader removed this member to add it anew
+ * any         -> REPLACED     barrier, after the leader removed this member and its address
  * </pre>
+ *
+ * <p>REPLACED is stored and final. A report from phase EMPTY would count as one from a bad disk, in
+ * addition to the one bad disk that a cold start tolerates (R17).
  */
 final class GroupParticipant implements RaftReplica.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupParticipant.class);
@@ -46,6 +51,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private final RaftLogFile file;
   private final ConsensusStateMachine stateMachine;
   private final int snapshotInterval;
+  private final Duration recoveryTimeout;
   private final Consumer<UUID> clusterListener;
   private final FailureLatch failureLatch = new FailureLatch();
   private final ManagerLinks links;
@@ -73,11 +79,13 @@ final class GroupParticipant implements RaftReplica.Listener {
       Directory directory,
       ConsensusStateMachine stateMachine,
       int snapshotInterval,
+      Duration recoveryTimeout,
       Consumer<UUID> clusterListener) {
     this.loop = loop;
     this.file = new RaftLogFile(directory);
     this.stateMachine = stateMachine;
     this.snapshotInterval = snapshotInterval;
+    this.recoveryTimeout = recoveryTimeout;
     this.clusterListener = clusterListener;
     this.peers = new PeerReports(loop.getRandom().nextLong());
     this.links = new ManagerLinks(network, this::handleEnvelope, this::onConnectionRefused);
@@ -85,7 +93,9 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   void start() throws IOException {
     store = DurableRaftStore.recover(file);
-    if (store != null && store.getIdentity().getActive()) {
+    if (getPhase() == Phase.REPLACED) {
+      logReplacement();
+    } else if (store != null && store.getIdentity().getActive()) {
       startRecovery(store);
     } else {
       LOGGER.info(
@@ -105,6 +115,8 @@ final class GroupParticipant implements RaftReplica.Listener {
   Phase getPhase() {
     if (store == null) {
       return Phase.EMPTY;
+    } else if (store.getIdentity().getReplaced()) {
+      return Phase.REPLACED;
     } else if (replica == null) {
       return recovery == null ? Phase.PREPARED : Phase.WAITING;
     }
@@ -189,9 +201,10 @@ final class GroupParticipant implements RaftReplica.Listener {
     requestBroadcast();
     if (++tickCount % WAIT_WARNING_TICKS == 0 && getPhase() == Phase.WAITING) {
       LOGGER.warn(
-          "Manager {} needs a leader, or a majority plus one of the managers, to start. Of its"
-              + " peers {} it hears from {}",
+          "Manager {} needs a leader, or reports from all managers, or from a majority plus one for"
+              + " recovery_timeout ({} ms), to start. Of its peers {} it hears from {}",
           localMember,
+          recoveryTimeout.toMillis(),
           reportTargets,
           peers.getReports().stream()
               .map(entry -> entry.member().address() + " " + entry.report().getPhase())
@@ -213,7 +226,7 @@ final class GroupParticipant implements RaftReplica.Listener {
         !getClusterId().isEmpty()
             && !envelope.getClusterId().isEmpty()
             && !getClusterId().equals(envelope.getClusterId());
-    if (closed || foreign || getPhase() == Phase.PREPARED) {
+    if (closed || foreign || getPhase() == Phase.PREPARED || getPhase() == Phase.REPLACED) {
       return;
     }
     if (localMember == null || !localMember.address().equals(receiver.address())) {
@@ -282,7 +295,12 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   private void handleBarrierResult(Envelope envelope) {
     RaftProto.BarrierResult result = envelope.getBarrierResult();
-    if (result.getRemoved()) {
+    if (result.getReplaced() && store != null) {
+      stopReplica();
+      recovery = null;
+      store.markReplaced();
+      logReplacement();
+    } else if (result.getRemoved()) {
       discardStore();
     } else if (replica == null) {
       if (store == null) {
@@ -305,7 +323,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private void startRecovery(DurableRaftStore activeStore) {
     RaftProto.Identity identity = activeStore.getIdentity();
     localMember = GroupMember.decode(identity.getMember());
-    recovery = new StartupRecovery(localMember, loop.getNanos());
+    recovery = new StartupRecovery(localMember, recoveryTimeout, loop.getNanos());
     if (replicatedState == null) {
       replicatedState = new ReplicatedState(stateMachine, identity.getDefinition(), failureLatch);
       clusterListener.accept(UUID.fromString(getClusterId()));
@@ -357,10 +375,16 @@ final class GroupParticipant implements RaftReplica.Listener {
     requestBroadcast();
   }
 
+  private static void logReplacement() {
+    LOGGER.warn(
+        "This manager was replaced and takes no further part in its group. Stop it, and start no"
+            + " empty manager at its address except to add it with `tenure manager replace`");
+  }
+
   private void discardStore() {
     LOGGER.warn(
         "Member {} was removed from the manager group and deletes its store. It rejoins under a new"
-            + " id unless it was replaced",
+            + " id",
         localMember);
     stopReplica();
     store = null;
@@ -395,7 +419,7 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   private void broadcastReport() {
     broadcastPending = false;
-    if (getPhase() != Phase.EMPTY && getPhase() != Phase.PREPARED) {
+    if (recovery != null || replica != null) {
       RaftProto.Report report = createReport().build();
       reportTargets = findReportTargets(report);
       reportTargets.forEach(address -> sendReport(address, report));
@@ -449,7 +473,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   }
 
   private void sendEnvelope(GroupMember receiver, Envelope.Builder envelope) {
-    if (!closed) {
+    if (!closed && getPhase() != Phase.REPLACED) {
       links.sendEnvelope(
           receiver.address(),
           envelope

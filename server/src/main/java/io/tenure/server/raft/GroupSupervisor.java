@@ -63,7 +63,8 @@ final class GroupSupervisor {
       RaftProto.BarrierResult result = barrier.result();
       if (result == null) {
         return;
-      } else if (result.getRemoved() == isRemoved(member)) {
+      } else if (result.getRemoved() == isRemoved(member)
+          && result.getReplaced() == isReplaced(member)) {
         resultSender.accept(member, result);
         return;
       }
@@ -78,6 +79,7 @@ final class GroupSupervisor {
                   .setProcessId(processId)
                   .setPosition(position)
                   .setRemoved(isRemoved(member))
+                  .setReplaced(isReplaced(member))
                   .setDefinition(replicatedState.getDefinition())
                   .build();
           barriersByAddress.replace(
@@ -91,6 +93,10 @@ final class GroupSupervisor {
     return !replica.getCommittedMembers().contains(member);
   }
 
+  private boolean isReplaced(GroupMember member) {
+    return isRemoved(member) && !replicatedState.getManagerAddresses().contains(member.address());
+  }
+
   /** Starts at most one change: a promotion, else an addition, else a removal. */
   private void reconcileMembership() {
     List<Address> addresses = replicatedState.getManagerAddresses();
@@ -101,11 +107,15 @@ final class GroupSupervisor {
         peers.getMembersInPhase(RaftProto.Phase.EMPTY).stream()
             .filter(peer -> addresses.contains(peer.address()) && !members.contains(peer))
             .toList();
+    // A replaced voter stays until its successor votes, so that the group still survives a bad
+    // disk.
+    boolean surplusVoterExists = voters.size() > addresses.size();
     List<GroupMember> obsoleteMembers =
         members.stream()
             .filter(
                 member ->
-                    !addresses.contains(member.address())
+                    (!addresses.contains(member.address())
+                            && (surplusVoterExists || !voters.contains(member)))
                         || containsAddress(joiners, member.address())
                         || replica.isRolledBack(member))
             .toList();

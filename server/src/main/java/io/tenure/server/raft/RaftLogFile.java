@@ -32,7 +32,8 @@ final class RaftLogFile implements Closeable {
   private static final String TEMPORARY_NAME = "raft.log.tmp";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFile.class);
   private static final int MAGIC = 0x544E5246;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 36;
   private static final int BATCH_OVERHEAD_BYTES = 2 * Integer.BYTES;
 
@@ -68,6 +69,7 @@ final class RaftLogFile implements Closeable {
           ByteBuffer.wrap(
               content, (int) recoveredSyncedLength, (int) (length - recoveredSyncedLength)));
       syncFile(openedFile);
+      openedFile.sync(); // The header's format version must be durable before a batch of it.
     } catch (MalformedDataException e) {
       LOGGER.warn(
           "{} is damaged and is renamed to {}; this manager will copy the state from the others:"
@@ -131,10 +133,10 @@ final class RaftLogFile implements Closeable {
     clusterId = reader.readUuid();
     recoveredSyncedLength = reader.readLong();
     verifyChecksum(reader, 0);
-    if (magic != MAGIC || formatVersion != FORMAT_VERSION) {
+    if (magic != MAGIC || formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new IOException(
-          "%s has magic number %x and format version %d; expected %x and %d"
-              .formatted(NAME, magic, formatVersion, MAGIC, FORMAT_VERSION));
+          "%s has magic number %x and format version %d; expected %x and %d to %d"
+              .formatted(NAME, magic, formatVersion, MAGIC, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
     List<byte[]> batches = new ArrayList<>();
     length = HEADER_BYTES;

@@ -3,6 +3,7 @@ package io.tenure.server.raft;
 import com.google.protobuf.ByteString;
 import io.tenure.core.manager.Consensus;
 import io.tenure.core.manager.ConsensusStateMachine;
+import io.tenure.core.manager.ManagerSettings;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
@@ -12,6 +13,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +31,27 @@ public final class RaftManager implements Consensus, Closeable {
   private final EventLoop loop;
   private final Network network;
   private final Directory directory;
+  private final Duration recoveryTimeout;
   private final int snapshotInterval;
   private @Nullable GroupParticipant participant;
   private @Nullable Closeable listener;
 
-  public RaftManager(EventLoop loop, Network network, Directory directory) {
-    this(loop, network, directory, SNAPSHOT_INTERVAL_ENTRIES);
+  public RaftManager(
+      EventLoop loop, Network network, Directory directory, ManagerSettings settings) {
+    this(loop, network, directory, settings, SNAPSHOT_INTERVAL_ENTRIES);
   }
 
   /** Creates a manager that takes a snapshot every {@code snapshotInterval} log entries. */
-  public RaftManager(EventLoop loop, Network network, Directory directory, int snapshotInterval) {
+  public RaftManager(
+      EventLoop loop,
+      Network network,
+      Directory directory,
+      ManagerSettings settings,
+      int snapshotInterval) {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
+    this.recoveryTimeout = settings.recoveryTimeout;
     this.snapshotInterval = snapshotInterval;
   }
 
@@ -62,6 +72,7 @@ public final class RaftManager implements Consensus, Closeable {
             directory,
             stateMachine,
             snapshotInterval,
+            recoveryTimeout,
             clusterId -> {
               acceptor.setClusterId(clusterId);
               acceptor.addService(Role.NODE, nodeService);

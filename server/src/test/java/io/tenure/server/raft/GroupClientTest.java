@@ -128,7 +128,11 @@ final class GroupClientTest {
     oldManager.start();
     group.simulation.runFor(ofSeconds(5));
     group.awaitConvergence();
-    assertThat(oldManager.getDirectory().listFiles()).isEmpty();
+    assertThatThrownBy(
+            () ->
+                group.awaitResult(
+                    group.startReplacement(newManager.getAddress(), oldManager.getAddress())))
+        .hasMessageContaining("restart it with an empty data directory");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tenure.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.manager.ManagerSettings;
 import io.tenure.server.raft.SimulatedGroup.Manager;
 import io.tenure.simulation.SimulatedDisk;
 import io.tenure.simulation.Simulation;
@@ -9,9 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +65,7 @@ final class RaftFaultSimulationTest {
 
   private static final class FaultSchedule {
     private static final int FAULT_COUNT = 60;
+    private static final int MAX_REPLACEMENT_COUNT = 4;
 
     final Simulation simulation;
     private final SimulatedGroup group;
@@ -68,17 +74,24 @@ final class RaftFaultSimulationTest {
     private boolean loadRunning = true;
 
     /**
-     * R17 tolerates one faulty disk at a time: the next disk fault waits until the group has
-     * repaired this one.
+     * R17 tolerates one bad disk at a time, and two of five if all managers report. The next disk
+     * faults wait until the group has repaired these.
      */
-    private boolean diskFaultOutstanding;
+    private final Set<Manager> faultyManagers = new LinkedHashSet<>();
 
+    private final int maxFaultyCount;
+    private int replacementCount;
+    private CompletableFuture<?> replacement = CompletableFuture.completedFuture(true);
     private Manager oldManager;
     private Manager newManager;
 
     FaultSchedule(long seed) {
+      maxFaultyCount = seed % 4 == 3 ? 2 : 1;
+      ManagerSettings settings = new ManagerSettings();
+      settings.recoveryTimeout = maxFaultyCount == 2 ? Duration.ofHours(1) : Duration.ofMillis(500);
       group =
-          SimulatedGroup.createBootstrapped(seed, seed % 2 == 0 ? 3 : 5, seed % 3 == 0 ? 512 : 20);
+          SimulatedGroup.createBootstrapped(
+              seed, seed % 2 == 0 ? 3 : 5, seed % 3 == 0 ? 512 : 20, settings);
       simulation = group.simulation;
       random = simulation.getRandom();
     }
@@ -94,7 +107,9 @@ final class RaftFaultSimulationTest {
                 imagesByManager
                     .computeIfAbsent(manager, _ -> new ArrayList<>())
                     .add(manager.machine.getDisk().copyImage()));
-        diskFaultOutstanding &= !group.isFullyReplicated();
+        if (group.isFullyReplicated()) {
+          faultyManagers.clear();
+        }
         injectFault();
         simulation.runFor(drawDuration());
       }
@@ -120,7 +135,7 @@ final class RaftFaultSimulationTest {
 
     private void injectFault() {
       Manager target = drawManager();
-      switch (random.nextInt(14)) {
+      switch (random.nextInt(17)) {
         case 0, 1 -> crashManager(target);
         case 2 ->
             group.managers.stream()
@@ -151,19 +166,43 @@ final class RaftFaultSimulationTest {
         }
         case 8, 9, 10 -> injectDiskFault(target);
         case 11 -> startReplacement(target);
+        case 12, 13 -> injectOutage();
         default -> simulation.runFor(Duration.ofSeconds(1));
       }
     }
 
     private void injectDiskFault(Manager target) {
-      if (diskFaultOutstanding) {
+      if (faultyManagers.isEmpty()) {
+        crashManager(target);
+        if (random.nextBoolean()) {
+          crashManager(drawManager());
+        }
+        damageDisk(target);
+      }
+    }
+
+    /**
+     * Commits on a bare majority, perhaps with a replacement. Then that majority loses as many
+     * disks as R17 tolerates, and all managers start in random order.
+     */
+    private void injectOutage() {
+      if (!faultyManagers.isEmpty() || !group.isFullyReplicated()) {
         return;
       }
-      diskFaultOutstanding = true;
-      crashManager(target);
+      List<Manager> managers = new ArrayList<>(group.managers);
+      Collections.shuffle(managers, random);
+      int minorityCount = managers.size() / 2;
+      managers.subList(0, minorityCount).forEach(manager -> manager.process.kill());
       if (random.nextBoolean()) {
-        crashManager(drawManager());
+        startReplacement(managers.getLast());
       }
+      simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+      group.managers.forEach(this::crashManager);
+      managers.subList(minorityCount, minorityCount + maxFaultyCount).forEach(this::damageDisk);
+    }
+
+    private void damageDisk(Manager target) {
+      faultyManagers.add(target);
       List<SimulatedDisk.Image> images = imagesByManager.get(target);
       switch (random.nextInt(5)) {
         case 0 -> target.machine.getDisk().wipe();
@@ -175,12 +214,14 @@ final class RaftFaultSimulationTest {
     }
 
     private void startReplacement(Manager target) {
-      if (oldManager == null && !diskFaultOutstanding && random.nextInt(3) == 0) {
-        // A replacement takes a store out of the group, so it counts as the one disk fault.
-        diskFaultOutstanding = true;
+      // An empty manager at a replaced address would stay a bad disk for the rest of the run.
+      if (replacement.state() == Future.State.SUCCESS
+          && replacementCount < MAX_REPLACEMENT_COUNT
+          && !faultyManagers.contains(target)) {
+        replacementCount++;
         oldManager = target;
         newManager = group.startEmptyManager();
-        var _ = group.startReplacement(oldManager.getAddress(), newManager.getAddress());
+        replacement = group.startReplacement(oldManager.getAddress(), newManager.getAddress());
         group.managers.set(group.managers.indexOf(oldManager), newManager);
       }
     }

@@ -87,12 +87,12 @@ final class RaftLogFileTest {
   void refusesAnotherFormatVersionAndKeepsTheFile() throws IOException {
     SimulatedDirectory directory = new Simulation(1).addMachine("host").getDirectory("raft");
     createFile(directory).close();
-    ByteBuffer content = ByteBuffer.wrap(directory.copyFiles().get(RaftLogFile.NAME)).putInt(4, 2);
+    ByteBuffer content = ByteBuffer.wrap(directory.copyFiles().get(RaftLogFile.NAME)).putInt(4, 3);
     CRC32C checksum = new CRC32C();
     checksum.update(content.slice(0, 32));
     directory.openFile(RaftLogFile.NAME).write(0, content.putInt(32, (int) checksum.getValue()));
     assertThatThrownBy(() -> recoverBatchLengths(directory))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
     assertThat(directory.listFiles()).containsExactly(RaftLogFile.NAME);
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.ConsensusStateMachine;
+import io.tenure.core.manager.ManagerSettings;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -36,6 +37,7 @@ final class SimulatedGroup {
   final SimulatedNetwork network;
   final List<Manager> managers = new ArrayList<>();
   final List<Long> history = new ArrayList<>();
+  final ManagerSettings settings;
   int snapshotPaddingBytes;
   int electionCount;
   private final int snapshotInterval;
@@ -43,6 +45,12 @@ final class SimulatedGroup {
   private long nextCommand;
 
   SimulatedGroup(long seed, int managerCount, int snapshotInterval) {
+    this(seed, managerCount, snapshotInterval, new ManagerSettings());
+  }
+
+  private SimulatedGroup(
+      long seed, int managerCount, int snapshotInterval, ManagerSettings settings) {
+    this.settings = settings;
     this.simulation = new Simulation(seed);
     this.network = simulation.getNetwork();
     this.snapshotInterval = snapshotInterval;
@@ -54,7 +62,12 @@ final class SimulatedGroup {
   }
 
   static SimulatedGroup createBootstrapped(long seed, int managerCount, int snapshotInterval) {
-    SimulatedGroup group = new SimulatedGroup(seed, managerCount, snapshotInterval);
+    return createBootstrapped(seed, managerCount, snapshotInterval, new ManagerSettings());
+  }
+
+  static SimulatedGroup createBootstrapped(
+      long seed, int managerCount, int snapshotInterval, ManagerSettings settings) {
+    SimulatedGroup group = new SimulatedGroup(seed, managerCount, snapshotInterval, settings);
     group.awaitResult(group.startBootstrap(group.startOperator()));
     group.awaitConvergence();
     return group;
@@ -87,6 +100,14 @@ final class SimulatedGroup {
   CompletableFuture<List<Address>> startReplacement(Address oldAddress, Address newAddress) {
     return createClient(startOperator())
         .replaceManager(getAddresses(), oldAddress, newAddress, TIMEOUT);
+  }
+
+  /** Replaces {@code oldManager} by a new one, which it returns. */
+  Manager replaceManager(Manager oldManager) {
+    Manager newManager = startEmptyManager();
+    awaitResult(startReplacement(oldManager.getAddress(), newManager.getAddress()));
+    managers.set(managers.indexOf(oldManager), newManager);
+    return newManager;
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {
@@ -163,7 +184,11 @@ final class SimulatedGroup {
       state = new CheckedState();
       raft =
           new RaftManager(
-              process.getEventLoop(), process.getNetwork(), getDirectory(), snapshotInterval);
+              process.getEventLoop(),
+              process.getNetwork(),
+              getDirectory(),
+              settings,
+              snapshotInterval);
       process
           .getEventLoop()
           .execute(
@@ -178,6 +203,19 @@ final class SimulatedGroup {
 
     SimulatedDirectory getDirectory() {
       return machine.getDirectory("raft");
+    }
+
+    /** Reads a copy of the store, so the process may be running. */
+    RaftProto.Position readLastPosition() {
+      SimulatedMachine reader = simulation.addMachine("reader-" + simulation.getMachines().size());
+      SimulatedDirectory copy = reader.getDirectory("raft");
+      try {
+        byte[] content = getDirectory().copyFiles().get(RaftLogFile.NAME);
+        copy.openFile(RaftLogFile.NAME).write(0, ByteBuffer.wrap(content));
+        return DurableRaftStore.recover(new RaftLogFile(copy)).getLastPosition();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     Address getAddress() {

@@ -8,8 +8,10 @@ import io.tenure.server.raft.SimulatedGroup.Manager;
 import io.tenure.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -70,12 +72,141 @@ final class StartupRecoveryTest {
     fault.applyTo(faulty, oldImage);
     faulty.start();
     lagging.start();
-    assertThat(
-            group.simulation.tryRunUntil(
-                () -> faulty.isLeader() || lagging.isLeader(), ofSeconds(10)))
-        .isFalse();
+    assertNoLeader(group, faulty, lagging);
     intact.start();
     group.awaitConvergence();
+  }
+
+  @Test
+  void waitsBeyondRecoveryTimeoutForAMajorityPlusOne() {
+    waitsForTheOnlyIntactCopyAfterATotalPowerLoss(DiskFault.ROLLBACK);
+  }
+
+  @Test
+  void countsNoReportFromAReplacedManager() {
+    checkReplacedManagerIsNotCounted(false);
+  }
+
+  @Test
+  void countsNoReportFromAReplacedManagerAfterItsRestart() {
+    checkReplacedManagerIsNotCounted(true);
+  }
+
+  private static void checkReplacedManagerIsNotCounted(boolean restart) {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 512);
+    Manager faulty = group.awaitLeader();
+    Manager lagging = group.getFollowers().getFirst();
+    Manager replaced = group.getFollowers().getLast();
+    SimulatedDisk.Image oldImage = faulty.machine.getDisk().copyImage();
+    lagging.process.kill();
+    Manager intact = group.replaceManager(replaced);
+    group.commitCommands(10);
+    group.simulation.runFor(ofSeconds(2));
+    intact.process.pause();
+    faulty.process.kill();
+    if (restart) {
+      replaced.machine.losePower();
+      replaced.start();
+    }
+    DiskFault.ROLLBACK.applyTo(faulty, oldImage);
+    faulty.start();
+    lagging.start();
+    assertNoLeader(group, faulty, lagging);
+    intact.process.resume();
+    group.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsColdAtOnceAfterAReplacement(boolean oldManagerRunning) {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 512);
+    Manager replaced = group.getFollowers().getFirst();
+    if (!oldManagerRunning) {
+      replaced.machine.losePower();
+    }
+    group.replaceManager(replaced);
+    group.simulation.runFor(ofSeconds(1));
+    group.managers.forEach(manager -> manager.machine.losePower());
+    group.managers.forEach(Manager::start);
+    group.simulation.runUntil(group::isFullyReplicated, ofSeconds(3));
+    group.awaitConvergence();
+  }
+
+  @Test
+  void waitsForTheFifthReportAfterTwoRollbacks() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
+    Manager intact = group.awaitLeader();
+    List<Manager> others = loseCommandsOnAllFollowers(group);
+    intact.machine.losePower();
+    // The timeout counts from the fourth report, not from a manager's start.
+    others.subList(0, 3).forEach(Manager::start);
+    group.simulation.runFor(group.settings.recoveryTimeout.multipliedBy(2));
+    others.getLast().start();
+    group.simulation.runFor(group.settings.recoveryTimeout.minusMillis(500));
+    intact.start();
+    group.awaitConvergence();
+  }
+
+  @Test
+  void keepsTheLastCopyOfEntriesThatTheOtherManagersLost() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
+    Manager intact = group.awaitLeader();
+    List<Manager> others = loseCommandsOnAllFollowers(group);
+    intact.process.pause();
+    RaftProto.Position lastPosition = intact.readLastPosition();
+    others.forEach(Manager::start);
+    group.awaitLeader();
+    for (Runnable resumption : List.<Runnable>of(intact.process::resume, intact::start)) {
+      List<Throwable> failures = new ArrayList<>();
+      group.simulation.setFailureHandler((_, failure) -> failures.add(failure));
+      resumption.run();
+      group.simulation.runUntil(() -> !failures.isEmpty(), SimulatedGroup.TIMEOUT);
+      assertThat(failures.getFirst()).hasMessageContaining("lost committed entries (R17)");
+      assertThat(intact.process.isAlive()).isFalse();
+      assertThat(intact.readLastPosition().getTerm()).isEqualTo(lastPosition.getTerm());
+      assertThat(intact.readLastPosition().getIndex())
+          .isGreaterThanOrEqualTo(lastPosition.getIndex());
+    }
+  }
+
+  /** Commits on the leader and two followers, rolls those two back, and returns all four, dead. */
+  private static List<Manager> loseCommandsOnAllFollowers(SimulatedGroup group) {
+    List<Manager> followers = group.getFollowers();
+    followers.subList(2, 4).forEach(manager -> manager.process.kill());
+    List<SimulatedDisk.Image> oldImages =
+        followers.stream().map(manager -> manager.machine.getDisk().copyImage()).toList();
+    group.commitCommands(10);
+    for (int i = 0; i < 2; i++) {
+      followers.get(i).process.kill();
+      DiskFault.ROLLBACK.applyTo(followers.get(i), oldImages.get(i));
+    }
+    return followers;
+  }
+
+  @Test
+  void commitsNothingOnHalfOfFourVoters() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
+    Manager leader = group.awaitLeader();
+    List<Manager> followers = group.getFollowers();
+    Manager wiped = followers.getFirst();
+    wiped.process.kill();
+    wiped.getDirectory().wipe();
+    wiped.start();
+    group.simulation.runUntil(
+        () -> leader.raft.getReplica().getCommittedVoters().size() == 4, SimulatedGroup.TIMEOUT);
+    wiped.process.kill();
+    group.simulation.runFor(ofSeconds(1));
+    followers.subList(1, 3).forEach(follower -> follower.process.pause());
+    assertThat(group.awaitResult(leader.proposeCommand())).isFalse();
+  }
+
+  private static void assertNoLeader(SimulatedGroup group, Manager... managers) {
+    assertThat(
+            group.simulation.tryRunUntil(
+                () -> Stream.of(managers).anyMatch(Manager::isLeader),
+                group.settings.recoveryTimeout.multipliedBy(3)))
+        .as("a manager without the committed entries leads")
+        .isFalse();
   }
 
   @Test
@@ -95,10 +226,7 @@ final class StartupRecoveryTest {
     faulty.start();
     group.simulation.runUntil(() -> faulty.raft.getReplica() != null, SimulatedGroup.TIMEOUT);
     group.network.isolate(intact.machine);
-    assertThat(
-            group.simulation.tryRunUntil(
-                () -> faulty.isLeader() || lagging.isLeader(), ofSeconds(10)))
-        .isFalse();
+    assertNoLeader(group, faulty, lagging);
     group.network.heal();
     group.awaitConvergence();
   }

@@ -29,6 +29,7 @@ public final class SimulatedManager extends SimulatedServer {
             process.getEventLoop(),
             process.getNetwork(),
             getDirectory(),
+            spec.managerSettings,
             spec.managerSnapshotInterval);
     ManagerService service =
         new ManagerService(
