@@ -28,6 +28,12 @@
       <scope>compile</scope>
     </dependency>
     <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-shedlock</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

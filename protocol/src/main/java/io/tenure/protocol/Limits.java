@@ -18,7 +18,15 @@ public final class Limits {
   /** A monotonic clock gains or loses at most one part in this many (0.1%). */
   public static final long CLOCK_DRIFT_DIVISOR = 1_000;
 
+  /** What a client allows for its clock, which an NTP daemon may slew by up to 10% (R21). */
+  public static final long CLOCK_SLEW_PERCENT = 12;
+
   private Limits() {}
+
+  /** Like {@link #discountDrift}, if one of the two clocks is a client's. */
+  public static long discountSlew(long duration) {
+    return duration - (duration * CLOCK_SLEW_PERCENT + 99) / 100;
+  }
 
   /**
    * Returns a duration that has surely passed on every clock once {@code duration} has passed on

@@ -20,6 +20,9 @@ public interface Connection {
    */
   void send(Message message);
 
+  /** Returns false once the connection is known to be closed, so that nothing sent can arrive. */
+  boolean isOpen();
+
   /** Returns the bytes sent that the operating system has not accepted yet. */
   long getQueuedBytes();
 

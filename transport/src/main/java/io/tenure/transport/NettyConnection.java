@@ -132,6 +132,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
   public long getQueuedBytes() {
     ChannelOutboundBuffer backlog = channel == null ? null : channel.unsafe().outboundBuffer();
     return (outboundFrames == null ? 0 : outboundFrames.getSize())
@@ -305,10 +310,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       firstFrameOrCloseListener = null;
       listener.run();
     }
-  }
-
-  boolean isOpen() {
-    return open;
   }
 
   boolean hasHandler() {

@@ -70,6 +70,11 @@ final class PendingCall implements ClientCall {
   }
 
   @Override
+  public boolean isConnected() {
+    return connection.isOpen();
+  }
+
+  @Override
   public boolean isExpired() {
     return getRemainingMillis() <= 0;
   }

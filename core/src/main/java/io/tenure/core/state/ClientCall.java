@@ -28,6 +28,11 @@ public interface ClientCall {
    */
   boolean isExpired();
 
+  /** Returns false if an answer can no longer reach the caller. */
+  default boolean isConnected() {
+    return true;
+  }
+
   /** Answers the attempt. Called exactly once. */
   void sendResult(Result result);
 }

@@ -3,6 +3,7 @@ package io.tenure.protocol.log;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
 
 /**
  * One change in a record. A record lists every change explicitly: a lease's end follows one effect
@@ -72,6 +73,7 @@ public sealed interface Effect {
    * @param endsWithLocks whether an acquisition created the lease, so that it ends once it neither
    *     holds nor waits for a lock
    * @param owner the principal that created the lease
+   * @param secretHash the hash of the release secret (R20) in a grant or revocation, otherwise 0
    */
   record LeaseChange(
       EffectKind kind,
@@ -79,7 +81,8 @@ public sealed interface Effect {
       long deadlineMicros,
       long periodMillis,
       boolean endsWithLocks,
-      String owner)
+      String owner,
+      long secretHash)
       implements Effect {
     private static final byte[] NO_KEY = {};
 
@@ -95,6 +98,9 @@ public sealed interface Effect {
       payload.writeVarLong(periodMillis);
       payload.writeBoolean(endsWithLocks);
       payload.writeString(owner);
+      if (secretHash != 0) {
+        payload.writeLong(secretHash);
+      }
       writer.writeVarInt(payload.getSize());
       writer.writeRaw(payload.getArray(), 0, payload.getSize());
     }
@@ -104,13 +110,31 @@ public sealed interface Effect {
    * One of the {@code LOCK_} and {@code WAITER_} kinds, for the lock named {@code key}.
    *
    * @param token the token of the grant that starts or ends, or 0 for a waiter
+   * @param claimId in a grant that continues an earlier claim, the index of the record that created
+   *     the claim; otherwise 0
    */
-  record LockChange(EffectKind kind, byte[] key, long leaseId, long token, String holder)
+  record LockChange(
+      EffectKind kind, byte[] key, long leaseId, long token, String holder, long claimId)
       implements Effect {
+    /** Precedes a claim id in the payload. No UTF-8 text has this byte. */
+    static final byte CLAIM_ID_MARKER = (byte) 0xFF;
+
+    public LockChange(EffectKind kind, byte[] key, long leaseId, long token, String holder) {
+      this(kind, key, leaseId, token, holder, 0);
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       encodeHeader(this, token, writer);
-      writer.writeString(holder);
+      if (claimId == 0) {
+        writer.writeString(holder);
+        return;
+      }
+      byte[] label = holder.getBytes(StandardCharsets.UTF_8);
+      writer.writeVarInt(1 + Long.BYTES + label.length);
+      writer.writeByte(CLAIM_ID_MARKER);
+      writer.writeLong(claimId);
+      writer.writeRaw(label, 0, label.length);
     }
   }
 }

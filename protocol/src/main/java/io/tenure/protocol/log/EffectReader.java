@@ -120,14 +120,21 @@ public final class EffectReader {
               deadlineOrToken,
               payload.readVarLong(),
               payload.readBoolean(),
-              payload.readString());
+              payload.readString(),
+              payload.getRemaining() == 0 ? 0 : payload.readLong());
       case LOCK_GRANT, LOCK_RELEASE, LOCK_EXPIRE, WAITER_ADD, WAITER_REMOVE ->
-          new Effect.LockChange(
-              kind,
-              copyKey(),
-              leaseId,
-              deadlineOrToken,
-              new String(getArray(), payloadOffset, payloadLength, StandardCharsets.UTF_8));
+          toLockChange(payload);
     };
+  }
+
+  private Effect toLockChange(ByteReader payload) {
+    long claimId = 0;
+    if (payloadLength > 0 && getArray()[payloadOffset] == Effect.LockChange.CLAIM_ID_MARKER) {
+      payload.skip(1);
+      claimId = payload.readLong();
+    }
+    String holder =
+        new String(getArray(), payload.getOffset(), payload.getRemaining(), StandardCharsets.UTF_8);
+    return new Effect.LockChange(kind, copyKey(), leaseId, deadlineOrToken, holder, claimId);
   }
 }

@@ -190,7 +190,7 @@ class WireFormatTest {
         List.of(
             new Effect.Put(KEY, VALUE, 1, 2),
             new Effect.KeyRemoval(EffectKind.DELETE, KEY, 1),
-            new Effect.LeaseChange(EffectKind.LEASE_GRANT, 1, 2, 2000, true, "owner"),
+            new Effect.LeaseChange(EffectKind.LEASE_GRANT, 1, 2, 2000, true, "owner", 0),
             new Effect.LockChange(EffectKind.LOCK_GRANT, KEY, 1, 2, "holder"));
     ByteWriter changes = new ByteWriter();
     for (int ordinal = 0; ordinal < effects.size(); ordinal++) {

@@ -87,6 +87,11 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
   }
 
   @Override
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  @Override
   public long getQueuedBytes() {
     return connection.getQueuedBytes();
   }

@@ -59,6 +59,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean isOpen() {
+    return !closed;
+  }
+
+  @Override
   public long getQueuedBytes() {
     return outboundFrames.getSize() + socket.getExcessBytes();
   }

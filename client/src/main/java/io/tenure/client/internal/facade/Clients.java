@@ -30,7 +30,7 @@ public final class Clients {
    */
   public static CompletableFuture<TenureClient> connectAsync(
       EventLoop loop, Network network, ClientOptions options) {
-    return connectAsync(new ClientRuntime(loop, network, loop, loop, 0), options);
+    return connectAsync(new ClientRuntime(loop, network, loop, loop, () -> 0), options);
   }
 
   private static CompletableFuture<TenureClient> connectAsync(

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SharedRuntimes {
   private static final Logger LOG = LoggerFactory.getLogger(SharedRuntimes.class);
-  private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final SuspendAwareClock CLOCK = new SuspendAwareClock();
   private static final int LOOP_COUNT =
       Math.max(
           1,
@@ -43,7 +43,7 @@ public final class SharedRuntimes {
       NettyEventLoop loop =
           NettyEventLoop.start(
               "tenure-client-" + index,
-              () -> System.nanoTime() - ORIGIN_NANOS,
+              CLOCK::getNanos,
               exception ->
                   LOG.error("Uncaught exception on client event loop {}", index, exception));
       runtimes.add(
@@ -52,7 +52,7 @@ public final class SharedRuntimes {
               loop.getNetwork(),
               new CallbackQueue(loop, CALLBACK_THREADS),
               CALLBACK_THREADS,
-              ORIGIN_NANOS));
+              CLOCK::getOriginNanos));
     }
     ClientRuntime shared = runtimes.get(index);
     return new ClientRuntime(
@@ -60,7 +60,7 @@ public final class SharedRuntimes {
         TlsCredentials.createNetwork((NettyEventLoop) shared.loop(), credentials),
         shared.callbackExecutor(),
         shared.lossExecutor(),
-        shared.nanoTimeOffset());
+        shared.nanoTimeOffsets());
   }
 
   private static Thread createCallbackThread(Runnable task) {

@@ -17,6 +17,9 @@ public final class Lease extends MetadataRow {
   public final boolean endsWithLocks;
   public final String owner;
 
+  /** The hash of the secret that ends this lease and its grants at once (R20), or 0. */
+  public final long secretHash;
+
   public long deadlineMicros;
   public boolean revoked;
 
@@ -31,6 +34,7 @@ public final class Lease extends MetadataRow {
     this.periodMillis = change.periodMillis();
     this.endsWithLocks = change.endsWithLocks();
     this.owner = change.owner();
+    this.secretHash = change.secretHash();
   }
 
   public Set<Key> getKeys() {
@@ -90,7 +94,15 @@ public final class Lease extends MetadataRow {
   }
 
   public Effect createEffect(EffectKind kind, long newDeadlineMicros) {
-    return new Effect.LeaseChange(kind, id, newDeadlineMicros, periodMillis, endsWithLocks, owner);
+    boolean storedAsRow = kind == EffectKind.LEASE_GRANT || kind == EffectKind.LEASE_REVOKE;
+    return new Effect.LeaseChange(
+        kind,
+        id,
+        newDeadlineMicros,
+        periodMillis,
+        endsWithLocks,
+        owner,
+        storedAsRow ? secretHash : 0);
   }
 
   @Override

@@ -129,7 +129,8 @@ final class WriteEvaluator {
               computeDeadline(periodMillis),
               periodMillis,
               endsWithLocks,
-              principal));
+              principal,
+              0));
     }
     return leaseId;
   }

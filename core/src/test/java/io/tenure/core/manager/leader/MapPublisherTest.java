@@ -96,6 +96,11 @@ final class MapPublisherTest {
     }
 
     @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
     public long getQueuedBytes() {
       return queuedBytes;
     }

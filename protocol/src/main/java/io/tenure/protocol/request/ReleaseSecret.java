@@ -1,0 +1,49 @@
+package io.tenure.protocol.request;
+
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Sha256;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.random.RandomGenerator;
+
+/**
+ * Shows that a release comes from a lease's holder (R20). Tokens and lease ids cannot, because they
+ * are public. Only its hash is stored, and its text form omits the value.
+ */
+public record ReleaseSecret(long value) {
+  public static final ReleaseSecret NONE = new ReleaseSecret(0);
+
+  /** The hash of {@link #NONE}, and of no other secret. */
+  public static final long NO_HASH = 0;
+
+  public static ReleaseSecret createRandom(RandomGenerator random) {
+    return new ReleaseSecret(random.nextLong() | 1);
+  }
+
+  public static ReleaseSecret fromText(String text) {
+    return new ReleaseSecret(ByteBuffer.wrap(Sha256.hashText(text)).getLong() | 1);
+  }
+
+  /** Returns the stored form, which {@code sha256} computes. */
+  public long computeHash(MessageDigest sha256) {
+    return value == 0
+        ? NO_HASH
+        : ByteBuffer.wrap(sha256.digest(ByteBuffer.allocate(Long.BYTES).putLong(value).array()))
+                .getLong()
+            | 1;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeLong(value);
+  }
+
+  static ReleaseSecret decode(ByteReader reader) {
+    return new ReleaseSecret(reader.readLong());
+  }
+
+  @Override
+  public String toString() {
+    return value == 0 ? "none" : "redacted";
+  }
+}
