@@ -26,15 +26,24 @@ import io.tenure.runtime.Address;
 import io.tenure.runtime.Units;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 
@@ -90,10 +99,36 @@ public final class TenureCommand {
 
   public static void main(String[] arguments) {
     CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
-    int exitCode = commandLine.execute(arguments);
+    int exitCode;
+    try {
+      checkArgumentEncoding(arguments);
+      exitCode = commandLine.execute(arguments);
+    } catch (IOException | IllegalArgumentException exception) {
+      exitCode = ErrorReporter.reportFailure(exception, commandLine.getErr());
+    }
     commandLine.getOut().flush();
     commandLine.getErr().flush();
     System.exit(exitCode);
+  }
+
+  /**
+   * The JVM replaces the bytes that it cannot decode, so using such an argument would lose them.
+   */
+  private static void checkArgumentEncoding(String[] arguments) throws IOException {
+    if (Arrays.stream(arguments).noneMatch(argument -> argument.contains("\uFFFD"))) {
+      return;
+    }
+    Charset charset = Charset.forName(System.getProperty("native.encoding"));
+    try {
+      charset
+          .newDecoder()
+          .decode(ByteBuffer.wrap(Files.readAllBytes(Path.of("/proc/self/cmdline"))));
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(
+          "an argument is not valid text in %s; pass a binary value on standard input"
+              .formatted(charset),
+          exception);
+    }
   }
 
   /** Creates the parser with its converters and error handling. Its output is UTF-8. */
@@ -109,6 +144,8 @@ public final class TenureCommand {
         .version("tenure " + TenureCommand.class.getPackage().getImplementationVersion());
     return commandLine
         .setExpandAtFiles(false) // A key or value may start with '@'.
+        .setPosixClusteredShortOptionsAllowed(false) // Otherwise '-hello' would mean '-h'.
+        .setExecutionStrategy(TenureCommand::executeCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
@@ -119,6 +156,19 @@ public final class TenureCommand {
         .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
         .setExecutionExceptionHandler(
             (exception, command, _) -> ErrorReporter.reportFailure(exception, command.getErr()));
+  }
+
+  /** Refuses a help option beside arguments, where it may be a script's key or value. */
+  private static int executeCommand(ParseResult parseResult) {
+    for (ParseResult level = parseResult; level != null; level = level.subcommand()) {
+      if (level.isUsageHelpRequested()
+          && !(level.matchedPositionals().isEmpty() && level.unmatched().isEmpty())) {
+        throw new ParameterException(
+            level.commandSpec().commandLine(),
+            "-h and --help take no arguments; put -- before an argument that starts with -");
+      }
+    }
+    return new CommandLine.RunLast().execute(parseResult);
   }
 
   /**

@@ -21,7 +21,6 @@ import picocli.CommandLine.Spec;
 
 /** A command that runs with a connected client. */
 abstract class ClientCommand implements Callable<Integer> {
-  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   @Mixin ClientArguments arguments;
   @Spec CommandSpec spec;
@@ -31,15 +30,6 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    // The JVM has replaced the bytes that it could not decode, so storing the argument would lose
-    // them.
-    for (String argument : spec.commandLine().getParseResult().originalArgs()) {
-      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-        throw new IllegalArgumentException(
-            "argument '%s' is not valid text; pass a binary value on standard input"
-                .formatted(PlainText.escapeText(argument)));
-      }
-    }
     try (TenureClient client = arguments.connect()) {
       Runtime.getRuntime()
           .addShutdownHook(

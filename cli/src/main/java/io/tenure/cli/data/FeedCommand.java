@@ -1,9 +1,6 @@
 package io.tenure.cli.data;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
-import io.tenure.cli.common.JsonLines;
-import io.tenure.cli.common.PlainText;
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
@@ -19,8 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +32,6 @@ public final class FeedCommand extends ClientCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long STOP_TIMEOUT_SECONDS = 3;
-  private static final int FLUSH_CHARACTERS = 8192;
 
   enum Start {
     EARLIEST,
@@ -91,21 +85,36 @@ public final class FeedCommand extends ClientCommand {
       description = "Exit after the changes acknowledged before this command started.")
   boolean untilCaughtUp;
 
+  @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description =
+          "Run this shell command for each batch, with JSON lines on its input. Exit code 0"
+              + " acknowledges the batch.")
+  @Nullable String command;
+
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
 
   @Override
-  int runCommand(TenureClient client) throws IOException {
+  int runCommand(TenureClient client) throws IOException, InterruptedException {
     try {
       Limits.checkRange("--limit", limit, 0, Long.MAX_VALUE);
+      if (cursorPath != null && consumerName != null) {
+        throw new IllegalArgumentException("--consumer and --cursor-file exclude each other");
+      }
+      ChangeSink sink =
+          command != null
+              ? new CommandSink(command)
+              : new OutputSink(this, cursorPath != null || consumerName != null);
       if (consumerName != null) {
-        runConsumer(client, consumerName);
+        runConsumer(client, consumerName, sink);
         return ExitCodes.SUCCESS;
       }
       CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
       try (FeedReader reader =
           client.openFeed(createOptions(cursorFile == null ? null : cursorFile.getSavedCursor()))) {
-        printChanges(reader, cursorFile);
+        runReader(reader, cursorFile, sink);
       }
       return ExitCodes.SUCCESS;
     } finally {
@@ -113,22 +122,23 @@ public final class FeedCommand extends ClientCommand {
     }
   }
 
-  private void runConsumer(TenureClient client, String name) throws IOException {
-    if (cursorPath != null) {
-      throw new IllegalArgumentException("--consumer and --cursor-file exclude each other");
-    }
+  private void runConsumer(TenureClient client, String name, ChangeSink sink)
+      throws IOException, InterruptedException {
     try (FeedConsumer consumer =
         new Consumers(client).openInstance(name, ConsumerOptions.of(createOptions(null)))) {
       long remainingCount = limit;
       while (remainingCount > 0 && !stopRequested && !consumer.isFinished()) {
         List<Change> changes = consumer.poll(POLL_TIMEOUT);
-        int printCount = (int) Math.min(changes.size(), remainingCount);
-        int flushedCount = 0;
-        while (flushedCount < printCount && !stopRequested) {
-          flushedCount += printChunk(changes.subList(flushedCount, printCount));
-          consumer.acknowledge(flushedCount);
+        int endIndex = (int) Math.min(changes.size(), remainingCount);
+        int deliveredCount = 0;
+        while (deliveredCount < endIndex && !stopRequested) {
+          deliveredCount += sink.deliverChanges(changes.subList(deliveredCount, endIndex));
         }
-        remainingCount -= flushedCount;
+        if (deliveredCount > 0) {
+          sink.syncChanges();
+          consumer.acknowledge(deliveredCount);
+        }
+        remainingCount -= deliveredCount;
       }
     }
   }
@@ -147,77 +157,36 @@ public final class FeedCommand extends ClientCommand {
     return untilCaughtUp ? options.untilCaughtUp() : options;
   }
 
-  private void printChanges(FeedReader reader, @Nullable CursorFile cursorFile) throws IOException {
+  private void runReader(FeedReader reader, @Nullable CursorFile cursorFile, ChangeSink sink)
+      throws IOException, InterruptedException {
     long remainingCount = limit;
     long nextSaveNanos = System.nanoTime();
     FeedBatch batch = null;
-    int flushedCount = 0;
+    int deliveredCount = 0;
     try {
       while (remainingCount > 0 && !stopRequested && !reader.isFinished()) {
-        if (cursorFile != null && System.nanoTime() - nextSaveNanos >= 0) {
+        boolean acknowledged = command != null && deliveredCount > 0;
+        if (cursorFile != null && (acknowledged || System.nanoTime() - nextSaveNanos >= 0)) {
+          sink.syncChanges();
           cursorFile.saveCursor(reader.cursor());
           nextSaveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
         }
         FeedBatch next = reader.poll(POLL_TIMEOUT).orElse(null);
         List<Change> changes = next == null ? List.of() : next.changes();
         batch = next;
-        flushedCount = 0;
-        int printCount = (int) Math.min(changes.size(), remainingCount);
-        while (flushedCount < printCount && !stopRequested) {
-          flushedCount += printChunk(changes.subList(flushedCount, printCount));
+        deliveredCount = 0;
+        int endIndex = (int) Math.min(changes.size(), remainingCount);
+        while (deliveredCount < endIndex && !stopRequested) {
+          deliveredCount += sink.deliverChanges(changes.subList(deliveredCount, endIndex));
         }
-        remainingCount -= flushedCount;
+        remainingCount -= deliveredCount;
       }
     } finally {
       if (cursorFile != null) {
-        cursorFile.saveCursor(batch == null ? reader.cursor() : batch.cursorAfter(flushedCount));
+        sink.syncChanges();
+        cursorFile.saveCursor(batch == null ? reader.cursor() : batch.cursorAfter(deliveredCount));
       }
     }
-  }
-
-  /** Prints and flushes one or more of the first {@code changes}, and returns their count. */
-  private int printChunk(List<Change> changes) throws IOException {
-    StringJoiner lines = new StringJoiner("\n");
-    int lineCount = 0;
-    while (lineCount < changes.size() && lines.length() < FLUSH_CHARACTERS) {
-      lines.add(formatChange(changes.get(lineCount++)));
-    }
-    printLine(lines);
-    return lineCount;
-  }
-
-  private String formatChange(Change change) {
-    String kind = PlainText.formatConstant(change.kind());
-    Long token = change.token() == 0 ? null : change.token();
-    String lease = change.lease() == 0 ? null : Long.toString(change.lease());
-    if (!arguments.isJson()) {
-      return String.join(
-          "\t",
-          Integer.toString(change.partition()),
-          Long.toString(change.index()),
-          kind,
-          PlainText.escapeText(change.key()),
-          PlainText.escapeBytes(change.value()),
-          Objects.toString(token, ""),
-          Objects.toString(lease, ""));
-    }
-    ObjectNode json =
-        JsonLines.createObject()
-            .put("partition", change.partition())
-            .put("index", change.index())
-            .put("kind", kind)
-            .put("key", change.key());
-    if (change.kind() == Change.Kind.PUT) {
-      JsonLines.putBytes(json, "value", change.value());
-    } else {
-      json.putNull("value");
-    }
-    return json.put("token", token)
-        .put("lease", lease)
-        .put("id", change.id())
-        .put("expiry", change.isExpiry())
-        .put("snapshot", change.isSnapshot())
-        .toString();
   }
 
   @Override

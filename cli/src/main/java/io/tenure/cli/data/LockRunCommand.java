@@ -10,9 +10,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Stack;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -28,8 +32,21 @@ final class LockRunCommand extends ClientCommand {
 
   @Mixin AcquireArguments acquisition;
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "COMMAND")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "COMMAND",
+      parameterConsumer = RemainingArguments.class)
   List<String> command;
+
+  /** Takes everything from the command's name on, so that its options stay its own. */
+  static final class RemainingArguments implements IParameterConsumer {
+    @Override
+    public void consumeParameters(Stack<String> arguments, ArgSpec parameter, CommandSpec spec) {
+      parameter.setValue(List.copyOf(arguments.reversed()));
+      arguments.clear();
+    }
+  }
 
   private @Nullable SupervisedProcess supervisedProcess;
   private boolean stopped;
@@ -37,8 +54,12 @@ final class LockRunCommand extends ClientCommand {
   @Override
   int runCommand(TenureClient client) throws IOException, InterruptedException {
     Duration gracePeriod = Collections.min(List.of(acquisition.ttl.dividedBy(8), MAX_GRACE_PERIOD));
-    try (Lock lock = client.acquireLock(acquisition.name, acquisition.createOptions());
-        SupervisedProcess process = startProcess(lock, gracePeriod)) {
+    // The watchdog starts while the lock is acquired. Its second entry ends it before the release.
+    try (SupervisedProcess process = startWatchdog(gracePeriod);
+        Lock lock = client.acquireLock(acquisition.name, acquisition.createOptions());
+        process) {
+      process.startCommand(
+          Map.of("TENURE_FENCING_TOKEN", lock.fencingToken(), "TENURE_LEASE", lock.leaseId()));
       while (true) {
         long stopNanos = getStopNanos(lock, gracePeriod);
         process.setDeadline(stopNanos);
@@ -65,23 +86,15 @@ final class LockRunCommand extends ClientCommand {
     }
   }
 
-  private synchronized SupervisedProcess startProcess(Lock lock, Duration gracePeriod)
-      throws IOException {
+  private synchronized SupervisedProcess startWatchdog(Duration gracePeriod) throws IOException {
     if (stopped) {
       throw new IOException("the process is exiting");
     }
-    Map<String, String> environment =
-        Map.of(
-            "TENURE_FENCING_TOKEN",
-            Long.toString(lock.fencingToken()),
-            "TENURE_LOCK",
-            lock.name(),
-            "TENURE_LEASE",
-            Long.toString(lock.leaseId()),
-            "TENURE_ENDPOINTS",
-            arguments.getEndpoints());
     supervisedProcess =
-        new SupervisedProcess(command, environment, gracePeriod, getStopNanos(lock, gracePeriod));
+        new SupervisedProcess(
+            command,
+            Map.of("TENURE_LOCK", acquisition.name, "TENURE_ENDPOINTS", arguments.getEndpoints()),
+            gracePeriod);
     return supervisedProcess;
   }
 

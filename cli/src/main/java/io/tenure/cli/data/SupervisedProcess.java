@@ -1,69 +1,73 @@
 package io.tenure.cli.data;
 
+import io.tenure.cli.local.JavaCommand;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * A command that ends, with its descendants, by a deadline that the caller keeps extending.
+ * A command that ends, with all its descendants, by a deadline that the caller keeps extending.
  *
- * <p>A separate watchdog process enforces the deadline, so that it also applies when this JVM is
- * killed or paused.
+ * <p>Its parent is a watchdog process, which enforces the deadline also when this JVM is killed or
+ * paused. If the watchdog is killed or paused instead, this JVM ends every descendant that it has,
+ * so it must have no other children.
  */
 final class SupervisedProcess implements AutoCloseable {
-  private static final long DESCENDANT_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /**
-   * Runs the command only after the watchdog, whose pid is the first argument, has confirmed it.
-   */
-  private static final String START_SCRIPT =
-      "read -r 2>/dev/null </proc/$1/fd/1 && shift && exec -- \"$@\"";
-
+  private final Duration gracePeriod;
+  private final Libc.Pipe controlPipe;
   private final Process watchdog;
-  private final PrintWriter watchdogInput;
-  private final Process process;
+  private boolean closed;
 
-  /** Covers the descendants that leave the command's session. */
-  private final Set<ProcessHandle> descendants = new HashSet<>();
-
-  private long nextScanNanos = System.nanoTime();
-
-  SupervisedProcess(
-      List<String> command,
-      Map<String, String> environment,
-      Duration gracePeriod,
-      long deadlineNanos)
+  /** Starts the watchdog. The command waits for {@link #startCommand} and a future deadline. */
+  SupervisedProcess(List<String> command, Map<String, String> environment, Duration gracePeriod)
       throws IOException {
-    watchdog =
-        new ProcessBuilder(
-                "setsid",
-                "bash",
-                "-c",
-                readWatchdogScript(),
-                "tenure-watchdog",
-                Double.toString(gracePeriod.toMillis() / 1e3))
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    watchdogInput = new PrintWriter(watchdog.outputWriter(StandardCharsets.UTF_8), true);
-    ProcessBuilder builder =
-        new ProcessBuilder(
-                "setsid", "bash", "-c", START_SCRIPT, "tenure", Long.toString(watchdog.pid()))
-            .inheritIO();
+    if (!Files.exists(Path.of("/proc/thread-self/children"))) {
+      throw new IOException(
+          "/proc/thread-self/children does not exist; lock run needs a kernel with"
+              + " CONFIG_PROC_CHILDREN");
+    }
+    this.gracePeriod = gracePeriod;
+    Libc.becomeSubreaper();
+    controlPipe = Libc.createPipe();
+    ProcessBuilder builder = new ProcessBuilder("setsid").inheritIO();
+    builder
+        .command()
+        .addAll(
+            JavaCommand.createCommand(
+                List.of(
+                    "-XX:+UseSerialGC",
+                    "-XX:TieredStopAtLevel=1",
+                    "-Xmx32m",
+                    "-cp",
+                    System.getProperty("java.class.path")),
+                SubreaperLauncher.class.getName(),
+                List.of(
+                    "bash",
+                    "-c",
+                    readWatchdogScript(),
+                    "tenure",
+                    "/proc/%d/fd/%d"
+                        .formatted(ProcessHandle.current().pid(), controlPipe.readDescriptor()),
+                    Long.toString(gracePeriod.toMillis() / 10))));
     builder.command().addAll(command);
     builder.environment().putAll(environment);
-    process = builder.start();
-    watchdogInput.println(process.pid() + " " + toUptimeCentiseconds(deadlineNanos));
+    watchdog = builder.start();
+  }
+
+  /** Lets the command start, with {@code variables} added to its environment. */
+  synchronized void startCommand(Map<String, Long> variables) {
+    sendLine(
+        variables.entrySet().stream()
+            .map(variable -> variable.getKey() + "=" + variable.getValue())
+            .collect(Collectors.joining(" ")));
   }
 
   /**
@@ -71,46 +75,41 @@ final class SupervisedProcess implements AutoCloseable {
    * grace period.
    */
   synchronized void setDeadline(long deadlineNanos) throws IOException {
-    if (!watchdog.isAlive() && process.isAlive()) {
-      throw new IOException("the watchdog process has exited; the command was ended");
-    }
-    if (System.nanoTime() - nextScanNanos >= 0) {
-      scanDescendants();
-    }
-    sendDeadline(toUptimeCentiseconds(deadlineNanos));
+    sendLine(Long.toString(toUptimeCentiseconds(deadlineNanos)));
   }
 
+  /** Returns whether the watchdog has exited, which it does after the last descendant. */
   boolean waitForExit(Duration timeout) throws InterruptedException {
-    return process.waitFor(timeout);
+    return watchdog.waitFor(timeout);
   }
 
   int getExitCode() {
-    return process.exitValue();
+    return watchdog.exitValue();
   }
 
-  /** Ends whatever still runs, and waits for that. */
+  /** Ends whatever still runs, and waits for that, also for a process that it may not signal. */
   @Override
   public synchronized void close() {
-    scanDescendants();
-    sendDeadline(0);
-    watchdogInput.close();
-    watchdog.onExit().join();
-    descendants.forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly().onExit().join();
+    if (closed) {
+      return;
+    }
+    closed = true;
+    Libc.closeDescriptor(controlPipe.writeDescriptor());
+    watchdog
+        .onExit()
+        .completeOnTimeout(watchdog, gracePeriod.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+    watchdog.destroyForcibly().onExit().join();
+    do {
+      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    } while (Libc.waitForChild());
+    Libc.closeDescriptor(controlPipe.readDescriptor());
   }
 
-  private void scanDescendants() {
-    descendants.removeIf(descendant -> !descendant.isAlive());
-    process.descendants().forEach(descendants::add);
-    nextScanNanos = System.nanoTime() + DESCENDANT_SCAN_NANOS;
-  }
-
-  private void sendDeadline(long uptimeCentiseconds) {
-    String pids =
-        descendants.stream()
-            .map(descendant -> " " + descendant.pid())
-            .collect(Collectors.joining());
-    watchdogInput.println(uptimeCentiseconds + pids);
+  private void sendLine(String line) {
+    if (!closed) {
+      Libc.writeLine(controlPipe.writeDescriptor(), line);
+    }
   }
 
   /**

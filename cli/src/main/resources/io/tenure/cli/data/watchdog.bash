@@ -1,55 +1,78 @@
-# Ends the command of `tenure lock run` when standard input closes or the deadline passes.
-# The first line is the command's session id and the deadline, in centiseconds of /proc/uptime.
-# Each further line is a new deadline, followed by the pids of known descendants.
-grace_seconds=$1
-trap '' PIPE
+# Runs the command of `tenure lock run`, and ends all its descendants when it exits, when the control
+# pipe closes or when the deadline passes. This process is a subreaper, so a descendant stays in its
+# tree whatever session it joins and whichever of its parents exit.
+#
+# Arguments: the control pipe, the grace period in centiseconds, and the command. The pipe's first
+# line has the command's variables. Each further line is a deadline in centiseconds of /proc/uptime.
+# The exit code is the command's.
 
-# Sets timeout_seconds to the time until the deadline. Fails if it has passed.
+read_uptime() {
+  read -r tenure_uptime _ </proc/uptime
+  tenure_uptime=$((10#${tenure_uptime/./}))
+}
+
+# Sets tenure_timeout to the seconds until the deadline. Fails if it has passed.
 compute_timeout() {
-  local uptime remaining
-  read -r uptime _ </proc/uptime
-  remaining=$((deadline - 10#${uptime/./}))
-  printf -v timeout_seconds %d.%02d $((remaining / 100)) $((remaining % 100))
+  read_uptime
+  local remaining=$((tenure_deadline - tenure_uptime))
+  printf -v tenure_timeout %d.%02d $((remaining / 100)) $((remaining % 100))
   ((remaining > 0))
 }
 
-read -r session_id deadline && compute_timeout || exit 0
-echo # The command waits for this line.
-
-descendants=
-while compute_timeout && read -r -t "$timeout_seconds" deadline next_descendants; do
-  descendants=$next_descendants
-done
-
-# Sets live_pids to the session's processes and the descendants. Fails if there is none.
-find_live_pids() {
-  live_pids=()
-  local path pid stat
-  for path in /proc/[0-9]*; do
-    read -r stat <"$path/stat" || continue
-    pid=${path#/proc/}
-    set -- ${stat##*) } # state, parent, process group, session
-    if [[ $1 != Z && ($4 == "$session_id" || $pid == "$session_id" || " $descendants " == *" $pid "*) ]]; then
-      live_pids+=("$pid")
-    fi
+# Appends the descendants of process $1 to tenure_pids.
+find_descendants() {
+  local file pid children
+  for file in /proc/"$1"/task/*/children; do
+    children=()
+    read -r -a children <"$file"
+    for pid in "${children[@]}"; do
+      tenure_pids+=("$pid")
+      find_descendants "$pid"
+    done
   done
-  ((${#live_pids[@]} > 0))
 }
 
-# This timer kills the process group on time, however long a search of /proc takes.
-{
-  sleep "$grace_seconds"
-  kill -KILL -- "-$session_id"
-} &
-timer_pid=$!
+# Sends signal $1 to every descendant. Fails if there is none.
+signal_descendants() {
+  tenure_pids=()
+  find_descendants $$
+  ((${#tenure_pids[@]} > 0)) || return 1
+  kill "-$1" "${tenure_pids[@]}"
+  return 0
+}
 
-LC_ALL=C
-find_live_pids && kill -TERM "${live_pids[@]}"
-while find_live_pids; do
-  if kill -0 "$timer_pid"; then
-    sleep 0.01
-  else
-    kill -KILL "${live_pids[@]}" || break
-  fi
+exec {tenure_control}<"$1" {tenure_stderr}>&2 2>/dev/null || exit
+tenure_grace=$2
+shift 2
+
+read -r -u "$tenure_control" -a tenure_variables || exit
+tenure_deadline=0
+until compute_timeout; do
+  read -r -u "$tenure_control" tenure_deadline || exit
 done
-kill 0 # The watchdog's own process group, which includes the timer.
+
+set -m # Without job control, the command would ignore SIGINT and read /dev/null.
+(
+  export "${tenure_variables[@]}"
+  exec 2>&"$tenure_stderr" {tenure_stderr}>&- {tenure_control}<&-
+  exec -- "$@"
+) &
+tenure_command=$!
+set +m
+
+# The signal interrupts the wait. It is repeated, because the wait may not have begun.
+trap : USR1
+{
+  while compute_timeout && read -r -u "$tenure_control" -t "$tenure_timeout" tenure_deadline; do :; done
+  while kill -USR1 $$; do sleep 0.01; done
+} &
+wait "$tenure_command"
+trap '' USR1
+
+read_uptime
+tenure_deadline=$((tenure_uptime + tenure_grace))
+signal_descendants TERM
+while compute_timeout && signal_descendants 0; do sleep 0.01; done
+kill -KILL -- "-$tenure_command" # The kernel signals a group at once, however fast it forks.
+while signal_descendants KILL; do sleep 0.01; done
+wait "$tenure_command"

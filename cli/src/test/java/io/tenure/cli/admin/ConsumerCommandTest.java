@@ -49,7 +49,7 @@ final class ConsumerCommandTest {
   @Test
   void deliversEveryChangeWhileInstancesAreKilledAndPaused() throws Exception {
     startCluster(12, Map.of());
-    runCommand("feed --consumer billing --prefix order/ --limit 0", ExitCodes.SUCCESS);
+    runConsumer("--prefix order/ --limit 0");
     Process killed = startInstance();
     Process paused = startInstance();
     Process survivor = startInstance();
@@ -70,10 +70,7 @@ final class ConsumerCommandTest {
       instance.waitFor();
     }
 
-    StringBuilder output =
-        new StringBuilder(
-            runCommand(
-                "feed --consumer billing --prefix order/ --until-caught-up", ExitCodes.SUCCESS));
+    StringBuilder output = new StringBuilder(runConsumer("--prefix order/ --until-caught-up"));
     for (int i = 0; i < instances.size(); i++) {
       output.append('\n').append(Files.readString(directory.resolve("output-" + i)));
     }
@@ -86,10 +83,7 @@ final class ConsumerCommandTest {
             .map(columns -> columns[3])
             .collect(Collectors.toSet());
     assertThat(printedKeys).isEqualTo(writtenKeys);
-    assertThat(
-            runCommand(
-                "feed --consumer billing --prefix order/ --until-caught-up", ExitCodes.SUCCESS))
-        .isEmpty();
+    assertThat(runConsumer("--prefix order/ --until-caught-up")).isEmpty();
     runCommand("consumer delete billing", ExitCodes.SUCCESS);
     assertThat(runCommand("consumer show billing", ExitCodes.CONDITION_FAILED))
         .contains("does not exist");
@@ -101,7 +95,7 @@ final class ConsumerCommandTest {
     startCluster(
         2,
         Map.of(setting, value, "journal_segment_bytes", "128KiB", "checkpoint_interval", "200ms"));
-    runCommand("feed --consumer billing --limit 0", ExitCodes.SUCCESS);
+    runConsumer("--limit 0");
     assertThat(runCommand("status", ExitCodes.SUCCESS)).doesNotContain("warning");
 
     assertThat(writeUntilStatusContains("warning"))
@@ -152,6 +146,21 @@ final class ConsumerCommandTest {
         balancedWriteCount++;
       }
     }
+  }
+
+  private String runConsumer(String arguments) throws Exception {
+    Path output = Files.createTempFile(directory, "consumer", "");
+    Process process =
+        JavaProcesses.createBuilder(
+                TenureCommand.class,
+                "feed --consumer billing --endpoints %s %s"
+                    .formatted(cluster.getEndpoints(), arguments)
+                    .split(" "))
+            .redirectOutput(output.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    assertThat(process.waitFor()).isZero();
+    return Files.readString(output);
   }
 
   private Process startInstance() throws IOException {

@@ -6,21 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tenure.cli.TenureCommand;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.runtime.Address;
-import io.tenure.testing.JavaProcesses;
 import io.tenure.verification.ClusterExtension;
 import java.io.File;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,45 +32,49 @@ class DataCommandsTest {
       new ClusterExtension(3, 16, Map.of(), /* secure= */ false);
 
   private final TenureClient client = TenureClient.connect(CLUSTER.getCluster().getEndpoints());
-  private final List<Process> processes = new ArrayList<>();
+  private final CommandProcesses commands =
+      new CommandProcesses(CLUSTER.getCluster().getEndpoints());
 
   @AfterEach
   void stopProcesses() {
-    processes.forEach(Process::destroyForcibly);
+    commands.close();
     client.close();
   }
 
   @Test
   void preservesBinaryValues() throws Exception {
     byte[] value = {0, (byte) 0xFF, 'a', '\n'};
-    Process put = startCommand("put binary -");
+    Process put = commands.startCommand("put binary -");
     try (var input = put.getOutputStream()) {
       input.write(value);
     }
     assertThat(put.waitFor()).isZero();
-    assertThat(startCommand("get binary").getInputStream().readAllBytes()).isEqualTo(value);
+    assertThat(commands.startCommand("get binary").getInputStream().readAllBytes())
+        .isEqualTo(value);
     assertThat(runJson("get binary").get("value_base64").binaryValue()).isEqualTo(value);
-    assertThat(runCommand(0, "scan bin")).isEqualTo("binary\t\\x00\\xffa\\n");
+    assertThat(commands.runCommand(0, "scan bin")).isEqualTo("binary\t\\x00\\xffa\\n");
   }
 
   @Test
   void reportsFailuresByExitCode() throws Exception {
     client.put("existing", "a");
-    assertThat(runCommand(1, "get missing")).isEqualTo("error: key 'missing' not found");
-    assertThat(runCommand(1, "put existing b --if-absent")).contains("existing");
-    assertThat(runCommand(2, "lock acquire short --ttl 10ms")).contains("ttl", "10", "1000");
-    assertThat(runCommand(2, "put existing b --token 3")).contains("--lock");
+    assertThat(commands.runCommand(1, "get missing")).isEqualTo("error: key 'missing' not found");
+    assertThat(commands.runCommand(1, "put existing b --if-absent")).contains("existing");
+    assertThat(commands.runCommand(2, "lock acquire short --ttl 10ms"))
+        .contains("ttl", "10", "1000");
+    assertThat(commands.runCommand(2, "put existing b --token 3")).contains("--lock");
   }
 
   @Test
   void reportsFailedOutputUnlessItsReaderHasExited() throws Exception {
     client.put("piped", "a");
-    Process piped = createCommand("scan piped").start();
+    Process piped = commands.createCommand("scan piped").start();
     piped.getInputStream().close();
     assertThat(piped.getErrorStream()).isEmpty();
     assertThat(piped.waitFor()).isEqualTo(141);
 
-    Process full = createCommand("scan piped").redirectOutput(new File("/dev/full")).start();
+    Process full =
+        commands.createCommand("scan piped").redirectOutput(new File("/dev/full")).start();
     assertThat(full.getErrorStream()).hasContent("error: cannot write to standard output");
     assertThat(full.waitFor()).isEqualTo(3);
   }
@@ -93,9 +91,9 @@ class DataCommandsTest {
 
   @Test
   void describesCommandsThatTheFirstArgumentDoesNotName() throws Exception {
-    assertThat(runCommand(0, "help put")).contains("Usage: tenure put", "--if-absent");
-    assertThat(runCommand(2, "--json get a")).contains("Options follow the command");
-    assertThat(runCommand(2, "scna a")).contains("Did you mean: tenure scan");
+    assertThat(commands.runCommand(0, "help put")).contains("Usage: tenure put", "--if-absent");
+    assertThat(commands.runCommand(2, "--json get a")).contains("Options follow the command");
+    assertThat(commands.runCommand(2, "scna a")).contains("Did you mean: tenure scan");
   }
 
   @Test
@@ -104,32 +102,32 @@ class DataCommandsTest {
         runJson("lock acquire {job}/lock --ttl 2m --holder script").get("token").asText();
     String fence = " --lock {job}/lock --token " + token;
     assertThat(runJson("lock show {job}/lock").get("holder").asText()).isEqualTo("script");
-    runCommand(1, "lock acquire {job}/lock");
+    commands.runCommand(1, "lock acquire {job}/lock");
     String version =
-        runCommand(
+        commands.runCommand(
             0, "txn --if-version {job}/a 0 --put {job}/a -1 --put {job}/b é --release" + fence);
     assertThat(runJson("get {job}/b").toString())
         .isEqualTo("{\"key\":\"{job}/b\",\"value\":\"é\",\"version\":" + version + "}");
-    runCommand(1, "delete {job}/a" + fence);
-    runCommand(1, "lock release {job}/lock --token " + token);
+    commands.runCommand(1, "delete {job}/a" + fence);
+    commands.runCommand(1, "lock release {job}/lock --token " + token);
     assertThat(client.get("{job}/a").orElseThrow().valueAsString()).isEqualTo("-1");
   }
 
   @Test
   void managesALeaseAcrossCommands() throws Exception {
-    String leaseId = runCommand(0, "lease grant {host} --ttl 2m");
-    runCommand(0, "put {host}/address a --lease " + leaseId);
-    runCommand(0, "lease renew " + leaseId);
-    runCommand(0, "lease revoke " + leaseId);
-    runCommand(1, "lease renew " + leaseId);
-    assertThat(runCommand(0, "lease show " + leaseId))
+    String leaseId = commands.runCommand(0, "lease grant {host} --ttl 2m");
+    commands.runCommand(0, "put {host}/address a --lease " + leaseId);
+    commands.runCommand(0, "lease renew " + leaseId);
+    commands.runCommand(0, "lease revoke " + leaseId);
+    commands.runCommand(1, "lease renew " + leaseId);
+    assertThat(commands.runCommand(0, "lease show " + leaseId))
         .contains("revoked: true", "keys: {host}/address");
   }
 
   @Test
   void runsACommandWithItsTokenAndThenReleasesTheLock() throws Exception {
     Process run =
-        startCommand(
+        commands.startCommand(
             "lock run renewed --ttl 3s -- sh -c", "echo $TENURE_FENCING_TOKEN; read line; exit 7");
     long token = Long.parseLong(run.inputReader(StandardCharsets.UTF_8).readLine());
     assertThat(
@@ -150,7 +148,7 @@ class DataCommandsTest {
     // The writer is an orphan that ignores SIGTERM. It ends by itself when the directory is
     // deleted.
     Process run =
-        startCommand(
+        commands.startCommand(
             "lock run " + signal + " --ttl 3s -- sh -c",
             "trap '' TERM; (while echo >>\"$0\"; do sleep 0.01; done &); sleep 60",
             output.toString());
@@ -166,31 +164,6 @@ class DataCommandsTest {
   }
 
   private JsonNode runJson(String arguments) throws Exception {
-    return new ObjectMapper().readTree(runCommand(0, arguments + " --json"));
-  }
-
-  private String runCommand(int expectedExitCode, String arguments) throws Exception {
-    Process process = startCommand(arguments);
-    String output =
-        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-    assertThat(process.waitFor())
-        .as("exit code of '%s' with output '%s'", arguments, output)
-        .isEqualTo(expectedExitCode);
-    return output;
-  }
-
-  private Process startCommand(String arguments, String... unsplitArguments) throws IOException {
-    Process process = createCommand(arguments, unsplitArguments).redirectErrorStream(true).start();
-    processes.add(process);
-    return process;
-  }
-
-  private static ProcessBuilder createCommand(String arguments, String... unsplitArguments) {
-    ProcessBuilder builder = JavaProcesses.createBuilder(TenureCommand.class);
-    Collections.addAll(builder.command(), arguments.split(" ", -1));
-    Collections.addAll(builder.command(), unsplitArguments);
-    builder.environment().put("TENURE_ENDPOINTS", CLUSTER.getCluster().getEndpoints());
-    builder.environment().put("LC_ALL", "C.UTF-8");
-    return builder;
+    return new ObjectMapper().readTree(commands.runCommand(0, arguments + " --json"));
   }
 }

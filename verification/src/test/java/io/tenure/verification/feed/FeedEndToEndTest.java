@@ -1,5 +1,6 @@
 package io.tenure.verification.feed;
 
+import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -69,21 +70,28 @@ class FeedEndToEndTest {
                 TenureCommand.class, "feed", "--endpoints", cluster.getEndpoints())
             .command();
     command.addAll(List.of(arguments.split(" ")));
-    commands.add(new ProcessBuilder(command).directory(directory.toFile()).start());
+    commands.add(
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectOutput(getOutputFile().toFile())
+            .start());
     return commands.getLast();
+  }
+
+  private static Path getOutputFile() {
+    return directory.resolve("output");
   }
 
   private List<JsonNode> runFeedCommand(String arguments) throws Exception {
     Process process = startFeedCommand("--json --until-caught-up " + arguments);
-    List<JsonNode> changes =
-        new ObjectMapper()
-            .readerFor(JsonNode.class)
-            .<JsonNode>readValues(process.getInputStream())
-            .readAll();
+
     assertThat(process.waitFor())
         .as(FakeCluster.toText(process.getErrorStream().readAllBytes()))
         .isZero();
-    return changes;
+    return new ObjectMapper()
+        .readerFor(JsonNode.class)
+        .<JsonNode>readValues(getOutputFile().toFile())
+        .readAll();
   }
 
   private List<String> readKeys(String arguments) throws Exception {
@@ -123,8 +131,8 @@ class FeedEndToEndTest {
     client.put("signal/1", "a\nb");
     String arguments = "--from earliest --prefix signal/ --cursor-file signal.cursor";
     Process process = startFeedCommand(arguments);
-    assertThat(process.inputReader(StandardCharsets.UTF_8).readLine())
-        .contains("\tput\tsignal/1\ta\\nb");
+    waitUntil(() -> Files.size(getOutputFile()) > 0);
+    assertThat(Files.readString(getOutputFile())).contains("\tput\tsignal/1\ta\\nb");
     process.toHandle().destroy();
     process.waitFor();
     client.put("signal/2", "");

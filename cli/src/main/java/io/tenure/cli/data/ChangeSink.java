@@ -1,0 +1,14 @@
+package io.tenure.cli.data;
+
+import io.tenure.client.Change;
+import java.io.IOException;
+import java.util.List;
+
+/** Where {@code tenure feed} delivers changes. */
+interface ChangeSink {
+  /** Delivers one or more of the first {@code changes}, and returns their count. */
+  int deliverChanges(List<Change> changes) throws IOException, InterruptedException;
+
+  /** Makes the delivered changes durable, before a saved cursor passes them. */
+  void syncChanges() throws IOException;
+}

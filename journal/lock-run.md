@@ -1,0 +1,24 @@
+# Ending the descendants of `lock run`
+
+`lock run` promises that nothing it started runs under the next holder. Release 0.1.0 found processes in two ways: by the command's
+session id, and from a list of descendants that the JVM refreshed every 250 ms. Both missed cases on real processes:
+
+- A descendant in another session (`su -c`, `setsid -w`) that started while the JVM was paused, just before it was killed, or in a
+  SIGTERM handler, was on no list.
+- A process whose main thread has exited has state `Z` while its other threads run, and the watchdog skipped zombies.
+
+The tests missed them because their descendants stayed in the session, and had one thread.
+
+| Option | Result |
+| --- | --- |
+| Scan more often, or in the watchdog | A double fork still escapes between two scans |
+| Mark descendants by an environment variable | `env -i` and `sudo` remove it |
+| A cgroup or a PID namespace | Needs privileges or delegation, and a namespace changes what the command sees |
+| A watchdog in Java | `pkill java` would end it together with the client |
+| **The watchdog is the command's parent and a subreaper** | Chosen: the kernel keeps every descendant in its tree |
+
+The watchdog is done when it has no child, which needs no interpretation of process states. A shell cannot call `prctl`, so a small JVM
+does and then replaces itself with `bash`; it starts while the lock is being acquired. The client is a subreaper too, and ends what
+is left if the watchdog is killed.
+
+Two limits remain. A descendant of another user cannot be signalled, and SIGKILL of both the client and the watchdog leaves the command running.

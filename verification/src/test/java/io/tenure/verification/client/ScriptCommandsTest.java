@@ -1,0 +1,166 @@
+package io.tenure.verification.client;
+
+import static io.tenure.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.LockOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.verification.ClusterExtension;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Covers what scripts rely on: arguments, {@code lock run} and {@code feed --exec}. */
+@Timeout(120)
+class ScriptCommandsTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER = new ClusterExtension(3, 4, Map.of(), /* secure= */ false);
+
+  private final String endpoints = CLUSTER.getCluster().getEndpoints();
+  private final TenureClient client = TenureClient.connect(endpoints);
+  private final CommandProcesses commands = new CommandProcesses(endpoints);
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopProcesses() {
+    commands.close();
+    client.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"put key -hello", "put key -h", "lock check -hot --token 1", "get -h key"})
+  void refusesArgumentThatLooksLikeHelpOption(String arguments) throws Exception {
+    assertThat(commands.runCommand(2, arguments)).startsWith("error: ");
+  }
+
+  @Test
+  void acceptsReplacementCharacterButNotUndecodableBytes() throws Exception {
+    client.put("a\uFFFD", "value");
+    assertThat(runWithPrintfArgument("a\\357\\277\\275")).isZero();
+    assertThat(runWithPrintfArgument("a\\377")).isEqualTo(2);
+  }
+
+  private int runWithPrintfArgument(String format) throws Exception {
+    ProcessBuilder builder = commands.createCommand("get");
+    builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" \"$(printf \"$0\")\"", format));
+    return builder.start().waitFor();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lock run options", "lock run options --ttl 30s --"})
+  void passesOptionsOnToLockRunCommand(String prefix) throws Exception {
+    assertThat(commands.runCommand(0, prefix + " echo a --json -- --timeout 5s -h b"))
+        .isEqualTo("a --json -- --timeout 5s -h b");
+  }
+
+  @Test
+  void reportsMissingLockRunCommand() throws Exception {
+    assertThat(commands.runCommand(127, "lock run missing -- no-such-program"))
+        .contains("no-such-program");
+  }
+
+  /** The descendant ignores SIGTERM, and has left both the session and its parent. */
+  @ParameterizedTest
+  @CsvSource({"client,KILL", "client,STOP", "watchdog,KILL", "command,KILL"})
+  void endsDetachedDescendantBeforeNextGrant(String target, String signal) throws Exception {
+    String lockName = target + signal;
+    Process run =
+        commands.startCommand(
+            "lock run " + lockName + " --ttl 4s -- sh -c",
+            """
+            trap '' TERM; cd "$0"; echo $PPID >watchdog; echo $$ >command
+            (setsid sh -c 'echo $$ >pid.tmp; mv pid.tmp pid; exec sleep 100' &); sleep 100
+            """,
+            directory.toString());
+    waitUntil(() -> Files.exists(directory.resolve("pid")));
+    sendSignal(signal, target.equals("client") ? run.pid() : readPid(target));
+
+    client.acquireLock(lockName, LockOptions.defaults().waitUpTo(Duration.ofSeconds(30)));
+    assertThat(Path.of("/proc/" + readPid("pid"))).doesNotExist();
+  }
+
+  @Test
+  void endsDescendantWhoseMainThreadHasExited() throws Exception {
+    commands.runCommand(
+        0,
+        "lock run threads -- sh -c",
+        """
+        cd "$0"; trap '' TERM
+        setsid python3 -c '
+        import ctypes, threading, time
+        threading.Thread(target=time.sleep, args=[100]).start()
+        ctypes.CDLL(None).pthread_exit(None)' >/dev/null 2>&1 &
+        echo $! >pid
+        until grep -q zombie /proc/$!/status; do sleep 0.01; done
+        """,
+        directory.toString());
+    assertThat(Path.of("/proc/" + readPid("pid"))).doesNotExist();
+  }
+
+  @Test
+  void doesNotRunCommandWithoutLock() throws Exception {
+    client.acquireLock("held", LockOptions.ttl(Duration.ofMinutes(1)));
+    commands.runCommand(1, "lock run held -- touch", directory.resolve("marker").toString());
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void doesNotStartCommandAfterItsDeadline() throws Exception {
+    Path script = Path.of("../cli/src/main/resources/io/tenure/cli/data/watchdog.bash");
+    Path control = Files.writeString(directory.resolve("control"), "TOKEN=1\n1\n");
+    Path marker = directory.resolve("marker");
+    Process watchdog =
+        new ProcessBuilder(
+                "bash", script.toString(), control.toString(), "100", "touch", marker.toString())
+            .start();
+    assertThat(watchdog.waitFor()).isEqualTo(1);
+    assertThat(marker).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--cursor-file", "--consumer"})
+  void redeliversBatchOfFailedFeedCommandAndRefusesPipe(String option) throws Exception {
+    String prefix = "{" + option + "}/";
+    for (int index = 0; index < 50; index++) {
+      client.put(prefix + index, "value");
+    }
+    String feed =
+        "feed --from earliest --until-caught-up --prefix %s %s %s"
+            .formatted(
+                prefix, option, option.equals("--consumer") ? "exec" : directory.resolve("cursor"));
+    Path output = directory.resolve("output");
+
+    assertThat(commands.runCommand(2, feed)).contains("--exec");
+    assertThat(commands.runCommand(1, feed + " --exec", "read line; exit 7")).contains("code 7");
+    commands.runCommand(0, feed + " --exec", "cat >>" + output);
+    commands.runCommand(0, feed + " --exec", "cat >>" + output);
+
+    assertThat(Files.readAllLines(output))
+        .hasSize(50)
+        .doesNotHaveDuplicates()
+        .allMatch(line -> line.contains(prefix));
+  }
+
+  private long readPid(String fileName) throws IOException {
+    return Long.parseLong(Files.readString(directory.resolve(fileName)).strip());
+  }
+
+  private static void sendSignal(String signal, long pid) throws Exception {
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid)).start().waitFor())
+        .isZero();
+  }
+}
