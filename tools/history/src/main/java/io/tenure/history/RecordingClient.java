@@ -31,6 +31,7 @@ public final class RecordingClient {
   final HistoryClock clock;
   private final TenureClient client;
   private final AtomicInteger lastTransactionId = new AtomicInteger();
+  volatile boolean closing;
 
   RecordingClient(HistoryRecorder recorder, TenureClient client, int clientId, HistoryClock clock) {
     this.recorder = recorder;
@@ -93,9 +94,8 @@ public final class RecordingClient {
   }
 
   /**
-   * The returned lock records its renewals, release, abandonment and loss. Release it before
-   * closing the client, which would release it unrecorded. A shared lease must come from {@link
-   * #grantLeaseAsync}.
+   * The returned lock records its renewals, release, abandonment and loss. A shared lease must come
+   * from {@link #grantLeaseAsync}.
    */
   public CompletableFuture<Lock> acquireLockAsync(String name, LockOptions options) {
     Lease lease = options.getLease();
@@ -144,6 +144,11 @@ public final class RecordingClient {
                 lease == null ? 0 : clock.convertClientNanos(lease.deadlineNanos()),
                 lease == null ? 0 : lease.id()),
         lease -> new RecordingLease(this, lease));
+  }
+
+  /** Call this before closing the client, which releases each hold after reporting its loss. */
+  public void recordClose() {
+    closing = true;
   }
 
   private KeyCall createKeyCall(

@@ -27,11 +27,7 @@ abstract class RecordingHold<H extends Hold> implements Hold {
     this.leaseId = leaseId;
     this.ttlMillis = ttlMillis;
     hold.onRenewed(this::recordRenewal);
-    hold.onLost(
-        () ->
-            client.recorder.append(
-                new HistoryEvent.LockLost(
-                    client.clientId, lockName, token, client.clock.getNanos())));
+    hold.onLost(this::recordLoss);
   }
 
   @Override
@@ -92,6 +88,14 @@ abstract class RecordingHold<H extends Hold> implements Hold {
 
   LockCall createRelease(long startNanos, Outcome outcome) {
     return createCall(LockCall.Type.RELEASE, startNanos, outcome, hold.deadlineNanos());
+  }
+
+  private void recordLoss() {
+    long lossNanos = client.clock.getNanos();
+    client.recorder.append(new HistoryEvent.LockLost(client.clientId, lockName, token, lossNanos));
+    if (client.closing) {
+      client.recorder.append(createRelease(lossNanos, Outcome.UNKNOWN));
+    }
   }
 
   private void recordRenewal(long clientDeadlineNanos) {

@@ -3,7 +3,11 @@ package io.tenure.simulation;
 import io.tenure.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** A host with a boot clock, one disk and any number of processes. */
@@ -16,6 +20,10 @@ public final class SimulatedMachine {
   private final SplittableRandom random;
   private final SimulatedDisk disk;
   private final List<SimulatedProcess> processes = new ArrayList<>();
+
+  /** The rates of this boot's clock, by the clock value at which each began. */
+  private final NavigableMap<Long, ClockSegment> clockSegments = new TreeMap<>();
+
   private boolean powered;
   private boolean frozen;
   private long lastFreezeNanos = Long.MIN_VALUE;
@@ -23,6 +31,9 @@ public final class SimulatedMachine {
   private double clockDrift;
   private long baseClockNanos;
   private long baseTrueNanos;
+  private long earlierFrozenNanos;
+
+  private record ClockSegment(long startNanos, double clockDrift) {}
 
   SimulatedMachine(Simulation simulation, String host, int index, SplittableRandom random) {
     this.simulation = simulation;
@@ -64,8 +75,11 @@ public final class SimulatedMachine {
   private void boot() {
     powered = true;
     bootId = new UUID(random.nextLong(), random.nextLong());
+    earlierFrozenNanos = getFrozenNanos();
     baseClockNanos = random.nextLong(1_000_000_000L, 100_000_000_000L);
     baseTrueNanos = simulation.getNanos();
+    clockSegments.clear();
+    startClockSegment();
   }
 
   public boolean isPowered() {
@@ -126,11 +140,36 @@ public final class SimulatedMachine {
     return frozen;
   }
 
+  /** Returns the true time that the machine has spent frozen. */
+  public long getFrozenNanos() {
+    return earlierFrozenNanos + (frozen ? simulation.getNanos() - baseTrueNanos : 0);
+  }
+
+  /**
+   * Returns the true time at which the boot clock would have reached {@code clockNanos}, a past or
+   * future value, if the machine had never been frozen.
+   */
+  public long toTrueNanosWithoutFreezes(long clockNanos) {
+    Map.Entry<Long, ClockSegment> entry =
+        Objects.requireNonNullElse(
+            clockSegments.floorEntry(clockNanos), clockSegments.firstEntry());
+    ClockSegment segment = entry.getValue();
+    return segment.startNanos
+        + (long) Math.ceil((clockNanos - entry.getKey()) / (1 + segment.clockDrift));
+  }
+
+  private void startClockSegment() {
+    clockSegments.put(
+        baseClockNanos, new ClockSegment(baseTrueNanos - earlierFrozenNanos, clockDrift));
+  }
+
   private void changeClock(double clockDrift, boolean frozen) {
+    earlierFrozenNanos = getFrozenNanos();
     baseClockNanos = getNanos();
     baseTrueNanos = simulation.getNanos();
     this.clockDrift = clockDrift;
     this.frozen = frozen;
+    startClockSegment();
     processes.forEach(process -> process.getSimulatedLoop().rescheduleTimers());
   }
 

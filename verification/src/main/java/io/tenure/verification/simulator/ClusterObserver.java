@@ -35,6 +35,9 @@ public interface ClusterObserver {
   /** The first replica has committed {@code record}, which now ends the {@link CommittedLog}. */
   default void onCommitted(int partition, LogRecord record, List<Effect> effects) {}
 
+  /** The machine of {@code host} and its clock have stopped. */
+  default void onFrozen(SimulatedHost host) {}
+
   /** An injected fault has altered a stored row. */
   default void onStateAltered() {}
 

@@ -47,8 +47,9 @@ public final class SimulatedClient extends SimulatedHost implements HistoryClock
     return cluster.getNanos();
   }
 
+  /** Omits freezes, for which no deadline of the client can account (R21). */
   @Override
   public long convertClientNanos(long clientNanos) {
-    return getMachine().toTrueNanos(clientNanos);
+    return getMachine().toTrueNanosWithoutFreezes(clientNanos);
   }
 }

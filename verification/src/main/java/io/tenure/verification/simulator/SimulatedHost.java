@@ -12,6 +12,7 @@ public abstract class SimulatedHost {
   private final SimulatedMachine machine;
   private @Nullable SimulatedProcess process;
   private long lastPowerLossNanos = -1;
+  private long lastResumeNanos = -1;
 
   SimulatedHost(SimulatedCluster cluster, String name) {
     this.cluster = cluster;
@@ -62,12 +63,19 @@ public abstract class SimulatedHost {
   public final void resume() {
     cluster.addTraceLine("%s is resumed", this);
     getProcess().resume();
+    lastResumeNanos = cluster.getNanos();
+  }
+
+  /** Returns whether the process is alive, and has not been paused since {@code startNanos}. */
+  public final boolean isRunningSince(long startNanos) {
+    return isAlive() && !getProcess().isPaused() && lastResumeNanos < startNanos;
   }
 
   /** Stops the machine and its clock, as a hypervisor's pause does, until {@link #unfreeze}. */
   public final void freeze() {
     cluster.addTraceLine("%s is frozen", this);
     machine.freeze();
+    cluster.getMonitor().notifyObservers(observer -> observer.onFrozen(this));
   }
 
   public final void unfreeze() {

@@ -4,9 +4,12 @@ import io.tenure.core.NodeSettings;
 import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.fault.FaultSpec;
+import io.tenure.verification.simulator.workload.Activity;
 import io.tenure.verification.simulator.workload.WorkloadSpec;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** The sizes, settings and intensities that a seed selects. */
@@ -16,12 +19,23 @@ record RunPlan(
     FaultSpec faults,
     Duration maxNetworkDelay,
     Duration degradedPhase,
-    Duration faultPhase) {
+    Duration faultPhase,
+    Duration idlePhase) {
   static RunPlan drawPlan(long seed) {
     // The complement keeps these draws independent of the simulation's own.
     RandomChoices choices = new RandomChoices(new SplittableRandom(~seed));
     // A few sparse runs outlast the clock sample window, the rebuild delay and the retry window.
     int timeScale = choices.drawBoolean(0.02) ? 12 : 1;
+    ClusterSpec cluster = drawClusterSpec(choices);
+    // R21: a caller that is frozen together with the primary needs read_lease=0.
+    boolean freezesClients = choices.drawBoolean(0.35);
+    boolean freezesServers = !freezesClients || cluster.nodeSettings.readLease.isZero();
+    Set<Activity> activities = EnumSet.allOf(Activity.class);
+    activities.removeIf(_ -> choices.drawBoolean(0.65));
+    if (freezesClients) {
+      // A gateway whose clock is frozen cannot date a request.
+      activities.remove(Activity.IDEMPOTENT_WRITES);
+    }
     WorkloadSpec workload =
         new WorkloadSpec(
             /* clientCount= */ choices.drawInt(2, 4),
@@ -31,21 +45,35 @@ record RunPlan(
             /* maxValueBytes= */ choices.drawBoolean(0.02)
                 ? 1 << 20
                 : choices.drawLogUniform(64, 16 << 10),
-            /* maxLeaseMillis= */ timeScale * choices.drawInt(1_000, 4_000));
+            /* maxLeaseMillis= */ timeScale * choices.drawInt(1_000, 4_000),
+            activities);
     FaultSpec faults =
         new FaultSpec(
             /* kindProbability= */ choices.drawElement(List.of(0.15, 0.3, 0.6)),
             /* maxIntervalMillis= */ timeScale * choices.drawLogUniform(500, 3_000),
             /* maxDurationMillis= */ timeScale * choices.drawLogUniform(800, 5_000),
             /* maxActiveCount= */ choices.drawInt(1, 5),
-            /* triggerProbability= */ choices.drawElement(List.of(0.0, 0.05, 0.15, 0.4)));
+            /* triggerProbability= */ choices.drawElement(List.of(0.0, 0.05, 0.15, 0.4)),
+            freezesServers,
+            freezesClients);
     return new RunPlan(
-        drawClusterSpec(choices),
+        cluster,
         workload,
         faults,
         Duration.ofNanos(choices.drawLogUniform(100_000, 8_000_000)),
         choices.drawBoolean(0.25) ? choices.drawMillis(2_000, 10_000) : Duration.ZERO,
-        choices.drawMillis(6_000, 16_000).multipliedBy(timeScale));
+        choices.drawMillis(6_000, 16_000).multipliedBy(timeScale),
+        drawIdlePhase(choices));
+  }
+
+  /** Most idle phases outlast the retention of request ids, and a few outlast any lease. */
+  private static Duration drawIdlePhase(RandomChoices choices) {
+    if (choices.drawBoolean(0.001)) {
+      return choices.drawMillis(1_000_000, 4_000_000);
+    }
+    return choices.drawBoolean(0.08)
+        ? choices.drawMillis(choices.drawBoolean(0.3) ? 10_000 : 95_000, 200_000)
+        : Duration.ZERO;
   }
 
   private static ClusterSpec drawClusterSpec(RandomChoices choices) {
@@ -99,7 +127,7 @@ record RunPlan(
 
   String describePlan() {
     NodeSettings settings = cluster.nodeSettings;
-    return "%d nodes, %d managers, %d partitions, %d zones, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, %s, %s"
+    return "%d nodes, %d managers, %d partitions, %d zones, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
         .formatted(
             cluster.nodeCount,
             cluster.managerCount,
@@ -111,6 +139,7 @@ record RunPlan(
             settings.retentionBytes,
             cluster.managerSettings.rebuildDelay,
             faultPhase,
+            idlePhase,
             workload,
             faults);
   }

@@ -25,6 +25,8 @@ public final class SeededRun {
   /** Far above the few thousand frames of a correct run's busiest second. */
   private static final int MAX_FRAMES_PER_SECOND = 200_000;
 
+  private static final Duration IDLE_MARGIN = Duration.ofSeconds(2);
+
   private final RunPlan plan;
   private final SimulatedCluster cluster;
 
@@ -62,6 +64,17 @@ public final class SeededRun {
         failure);
   }
 
+  /** Lets a long time pass cheaply. Clients and random faults are active only at its two ends. */
+  private void runIdlePhase(Workload workload, FaultInjector faults) {
+    cluster.getCoverage().increment("run.idle_phases");
+    faults.injectLongFaults(plan.idlePhase());
+    cluster.runFor(IDLE_MARGIN);
+    Duration idleTime = plan.idlePhase().minus(IDLE_MARGIN.multipliedBy(2));
+    workload.suspendSteps(idleTime);
+    faults.suspendFaults(idleTime);
+    cluster.runFor(idleTime.plus(IDLE_MARGIN));
+  }
+
   private void runPhases() {
     cluster.addTraceLine("%s", plan.describePlan());
     cluster
@@ -89,7 +102,11 @@ public final class SeededRun {
       workload.probeAvailability(faults::injectLastingFaults, plan.degradedPhase());
     }
     faults.start();
-    cluster.runFor(plan.faultPhase());
+    cluster.runFor(plan.faultPhase().dividedBy(2));
+    if (plan.idlePhase().isPositive()) {
+      runIdlePhase(workload, faults);
+    }
+    cluster.runFor(plan.faultPhase().dividedBy(2));
     new LivenessPhase(cluster, workload, faults).awaitRecovery();
     History history = workload.finishHistory();
     cluster.throwReportedFailure();

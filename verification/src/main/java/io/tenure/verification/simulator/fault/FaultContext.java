@@ -7,6 +7,7 @@ import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedServer;
 import io.tenure.verification.simulator.workload.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,9 @@ final class FaultContext {
   /** While this is false, a fault lasts until {@link #repairAll}. */
   boolean repairsScheduled;
 
+  /** What is added to the duration of the faults that start now. */
+  Duration extraDuration = Duration.ZERO;
+
   FaultContext(SimulatedCluster cluster, Workload workload, FaultSpec spec) {
     this.cluster = cluster;
     this.workload = workload;
@@ -42,7 +46,7 @@ final class FaultContext {
     cluster
         .getSimulation()
         .schedule(
-            choices.drawMillis(minMillis, spec.maxDurationMillis()),
+            choices.drawMillis(minMillis, spec.maxDurationMillis()).plus(extraDuration),
             () -> {
               if (pendingRepairs.remove(repair)) {
                 repair.run();

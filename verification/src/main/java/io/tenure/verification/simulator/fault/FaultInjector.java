@@ -7,6 +7,7 @@ import io.tenure.verification.simulator.SimulatedServer;
 import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -16,12 +17,29 @@ import java.util.stream.Stream;
 public final class FaultInjector {
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(200);
 
+  /** The faults that keep state alive in a process or a connection, for as long as they last. */
+  private static final Set<String> LONG_FAULT_NAMES =
+      Set.of(
+          "pause",
+          "freeze",
+          "client_pause",
+          "client_freeze",
+          "client_partition",
+          "connection_stall",
+          "isolation",
+          "one_way_partition",
+          "stuck_sync",
+          "kill",
+          "crash_of_all_replicas");
+
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final RandomChoices choices;
   private final List<Fault> enabledFaults;
   private final List<Fault> tolerableFaults;
+  private final List<Fault> longFaults;
   private long nextTriggerNanos;
+  private long suspensionEndNanos;
   private boolean stopped;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload, FaultSpec spec) {
@@ -29,10 +47,12 @@ public final class FaultInjector {
     this.cluster = cluster;
     this.choices = context.choices;
     DataLossFaults dataLossFaults = new DataLossFaults(context);
+    ProcessFaults processFaults = new ProcessFaults(context);
     List<Fault> faults =
         Stream.of(
                 new NetworkFaults(context).listFaults(),
-                new ProcessFaults(context).listFaults(),
+                processFaults.listFaults(),
+                processFaults.listFreezes(),
                 new DiskFaults(context).listFaults(),
                 dataLossFaults.listFaults(),
                 new TopologyFaults(context, dataLossFaults).listFaults())
@@ -41,6 +61,7 @@ public final class FaultInjector {
     enabledFaults =
         faults.stream().filter(_ -> choices.drawBoolean(spec.kindProbability())).toList();
     tolerableFaults = faults.stream().filter(Fault::tolerable).toList();
+    longFaults = faults.stream().filter(fault -> LONG_FAULT_NAMES.contains(fault.name())).toList();
     superviseServers();
   }
 
@@ -65,6 +86,20 @@ public final class FaultInjector {
         cluster.getMonitor().addObserver(new RareStateDetector(cluster, this::handleRareState));
     cluster.getFrameRules().addListener(detector::observeFrame);
     scheduleRandomFault();
+  }
+
+  /** Injects up to two faults, each of which lasts {@code duration} longer than usual. */
+  public void injectLongFaults(Duration duration) {
+    context.extraDuration = duration;
+    for (int count = choices.drawInt(0, 2); count > 0; count--) {
+      applyFault(choices.drawElement(longFaults), "long", context.drawServer());
+    }
+    context.extraDuration = Duration.ZERO;
+  }
+
+  /** Injects no random fault for {@code duration}. */
+  public void suspendFaults(Duration duration) {
+    suspensionEndNanos = cluster.getNanos() + duration.toNanos();
   }
 
   /** Repairs every active fault and injects no further one. */
@@ -112,7 +147,10 @@ public final class FaultInjector {
   }
 
   private void injectFault(String triggerName, SimulatedServer server) {
-    if (!stopped && !enabledFaults.isEmpty() && context.canStartFault()) {
+    if (!stopped
+        && cluster.getNanos() >= suspensionEndNanos
+        && !enabledFaults.isEmpty()
+        && context.canStartFault()) {
       applyFault(choices.drawElement(enabledFaults), triggerName, server);
     }
   }

@@ -13,4 +13,6 @@ public record FaultSpec(
     int maxIntervalMillis,
     int maxDurationMillis,
     int maxActiveCount,
-    double triggerProbability) {}
+    double triggerProbability,
+    boolean freezesServers,
+    boolean freezesClients) {}

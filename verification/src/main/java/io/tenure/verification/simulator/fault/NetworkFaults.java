@@ -75,7 +75,7 @@ final class NetworkFaults {
   }
 
   private void delayLinks(SimulatedServer server) {
-    Duration delay = choices.drawMillis(10, 400);
+    Duration delay = choices.drawMillis(10, choices.drawBoolean(0.8) ? 400 : 4_000);
     changeLinks(
         "delayed by " + delay.toMillis() + " ms",
         List.of(server),

@@ -5,12 +5,12 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.ClusterObserver;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The keys, locks and leases that the committed logs describe, with every earlier version of each
@@ -18,8 +18,8 @@ import java.util.TreeMap;
  */
 public final class CommittedModel implements ClusterObserver {
   private final Map<String, NavigableMap<Long, Effect>> changesByKey = new TreeMap<>();
-  private final Map<String, Long> tokensByLock = new TreeMap<>();
-  private final Set<Long> liveLeaseIds = new HashSet<>();
+  private final Map<String, Effect.LockChange> grantsByLock = new TreeMap<>();
+  private final Map<Long, Long> periodMillisByLeaseId = new HashMap<>();
 
   /** Returns the key or lock name of {@code effect}. */
   public static String decodeKey(Effect effect) {
@@ -32,19 +32,26 @@ public final class CommittedModel implements ClusterObserver {
       switch (effect.kind()) {
         case PUT, DELETE, KEY_EXPIRE ->
             getChanges(decodeKey(effect)).put(record.getIndex(), effect);
-        case LOCK_GRANT -> tokensByLock.put(decodeKey(effect), record.getIndex());
-        case LOCK_RELEASE, LOCK_EXPIRE -> tokensByLock.remove(decodeKey(effect));
-        case LEASE_GRANT -> liveLeaseIds.add(effect.leaseId());
-        case LEASE_RELEASE, LEASE_EXPIRE -> liveLeaseIds.remove(effect.leaseId());
+        case LOCK_GRANT -> grantsByLock.put(decodeKey(effect), (Effect.LockChange) effect);
+        case LOCK_RELEASE, LOCK_EXPIRE -> grantsByLock.remove(decodeKey(effect));
+        case LEASE_GRANT ->
+            periodMillisByLeaseId.put(
+                effect.leaseId(), ((Effect.LeaseChange) effect).periodMillis());
+        case LEASE_RELEASE, LEASE_EXPIRE -> periodMillisByLeaseId.remove(effect.leaseId());
         default -> {}
       }
     }
   }
 
-  /** Returns whether a lease, a lock or a key with a TTL exists. */
-  public boolean hasExpiringEntries() {
-    return !liveLeaseIds.isEmpty()
-        || !tokensByLock.isEmpty()
+  /**
+   * Returns whether a lease, a lock or a key with a TTL exists, apart from leases longer than
+   * {@code maxPeriodMillis} and their locks.
+   */
+  public boolean hasExpiringEntries(long maxPeriodMillis) {
+    return Stream.concat(
+                periodMillisByLeaseId.keySet().stream(),
+                grantsByLock.values().stream().map(Effect::leaseId))
+            .anyMatch(leaseId -> periodMillisByLeaseId.getOrDefault(leaseId, 0L) <= maxPeriodMillis)
         || changesByKey.values().stream()
             .anyMatch(
                 changes ->
@@ -76,10 +83,11 @@ public final class CommittedModel implements ClusterObserver {
 
   /** Returns the token of the lock's current grant, or 0. */
   long getToken(String lock) {
-    return tokensByLock.getOrDefault(lock, 0L);
+    Effect.LockChange grant = grantsByLock.get(lock);
+    return grant == null ? 0 : grant.token();
   }
 
   boolean isLeaseLive(long leaseId) {
-    return liveLeaseIds.contains(leaseId);
+    return periodMillisByLeaseId.containsKey(leaseId);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.client.Fence;
 import io.tenure.client.Hold;
 import io.tenure.client.Lease;
 import io.tenure.client.Lock;
@@ -8,13 +9,16 @@ import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * P3 and R13: a client believes that it holds a lock or a lease only while the committed log
- * agrees. With {@link GrantsAreExclusive}, no two clients believe that they hold a lock at one true
- * instant.
+ * P3, R13 and R20: a caller believes that it holds a lock or a lease only while the committed log
+ * agrees, and no two callers are told of one grant. With {@link GrantsAreExclusive}, no two callers
+ * believe that they hold a lock at one true instant. A holder whose machine was frozen after its
+ * deadline was set believes for that much longer (R21).
  */
 public final class HoldsAreExclusive extends Invariant {
   private record TrackedHold(
@@ -22,6 +26,7 @@ public final class HoldsAreExclusive extends Invariant {
 
   private final CommittedModel model;
   private final List<TrackedHold> holds = new ArrayList<>();
+  private final Map<Fence, SimulatedClient> holdersByGrant = new HashMap<>();
 
   public HoldsAreExclusive(SimulatedCluster cluster, CommittedModel model) {
     super(cluster);
@@ -29,12 +34,20 @@ public final class HoldsAreExclusive extends Invariant {
   }
 
   public void trackLock(SimulatedClient client, Lock lock) {
+    Fence grant = new Fence(lock.name(), lock.fencingToken());
+    trackGrant(client, grant);
     trackHold(
         new TrackedHold(
             client,
             lock,
             "lock " + lock.name() + " with token " + lock.fencingToken(),
             () -> model.getToken(lock.name()) == lock.fencingToken()));
+  }
+
+  /** Notes that a caller in {@code client} was told that {@code grant} is its own. */
+  public void trackGrant(SimulatedClient client, Fence grant) {
+    SimulatedClient earlier = holdersByGrant.put(grant, client);
+    checkCondition(earlier == null, "callers in %s and %s both got %s", earlier, client, grant);
   }
 
   public void trackLease(SimulatedClient client, Lease lease) {
@@ -64,12 +77,20 @@ public final class HoldsAreExclusive extends Invariant {
   }
 
   private void checkHold(TrackedHold tracked) {
-    if (tracked.hold.isHeld()) {
+    if (tracked.hold.isHeld() && !tracked.current.getAsBoolean()) {
       checkCondition(
-          tracked.current.getAsBoolean(),
+          isExtendedByFreeze(tracked.client, tracked.hold),
           "%s believes that it holds %s, which the committed log contradicts",
           tracked.client,
           tracked.description);
     }
+  }
+
+  /**
+   * Returns whether the deadline of {@code hold} would have passed without the client's freezes.
+   */
+  static boolean isExtendedByFreeze(SimulatedClient client, Hold hold) {
+    return client.getMachine().getFrozenNanos() > 0
+        && client.convertClientNanos(hold.deadlineNanos()) < client.getNanos();
   }
 }

@@ -31,9 +31,14 @@ public final class WriteResultsMatchLog extends Invariant {
     return ByteBuffer.wrap(value).putLong(++lastValueId).array();
   }
 
+  /** Returns the id of a value from {@link #createValue}. */
+  static long getValueId(byte[] value) {
+    return ByteBuffer.wrap(value).getLong();
+  }
+
   /** Checks the outcome of {@code call}, which writes {@code value} and returns its version. */
   public CompletableFuture<Long> checkWrite(byte[] value, CompletableFuture<Long> call) {
-    long valueId = ByteBuffer.wrap(value).getLong();
+    long valueId = getValueId(value);
     return call.whenComplete(
         (version, failure) -> {
           Long index = indexesByValueId.get(valueId);
@@ -60,7 +65,7 @@ public final class WriteResultsMatchLog extends Invariant {
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     for (Effect effect : effects) {
       if (effect instanceof Effect.Put put) {
-        long valueId = ByteBuffer.wrap(put.value()).getLong();
+        long valueId = getValueId(put.value());
         Long earlierIndex = indexesByValueId.put(valueId, record.getIndex());
         Throwable refusal = refusalsByValueId.get(valueId);
         checkCondition(

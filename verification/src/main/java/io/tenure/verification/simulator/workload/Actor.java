@@ -1,6 +1,11 @@
 package io.tenure.verification.simulator.workload;
 
+import io.tenure.client.DeleteOptions;
+import io.tenure.client.DeleteResult;
+import io.tenure.client.Hold;
 import io.tenure.client.KeyValue;
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
@@ -26,6 +31,7 @@ abstract class Actor {
   final TenureClient client;
   final RecordingClient recordingClient;
   private boolean stopped;
+  private boolean closed;
 
   Actor(WorkloadContext context, SimulatedClient host) {
     this.context = context;
@@ -41,6 +47,12 @@ abstract class Actor {
     return context.stopping;
   }
 
+  /** Makes no further step, because the client is being closed. */
+  final void closeActor() {
+    closed = true;
+    recordingClient.recordClose();
+  }
+
   final boolean isStopped() {
     return stopped;
   }
@@ -49,8 +61,10 @@ abstract class Actor {
     scheduleTask(
         choices.drawMillis(1, context.spec.maxThinkMillis()),
         () -> {
-          stopped = shouldStop();
-          if (!stopped) {
+          stopped = closed || shouldStop();
+          if (!stopped && host.getNanos() < context.idleEndNanos) {
+            scheduleStep();
+          } else if (!stopped) {
             var _ =
                 runStep()
                     .whenComplete(
@@ -101,8 +115,47 @@ abstract class Actor {
   }
 
   final CompletableFuture<Long> putKey(String key, PutOptions options) {
-    byte[] value = context.createValue();
-    return context.writes.checkWrite(value, recordingClient.putAsync(key, value, options));
+    return putKey(key, context.createValue(), options);
+  }
+
+  final CompletableFuture<Long> putKey(String key, byte[] value, PutOptions options) {
+    return trackWrite(key, value, recordingClient.putAsync(key, value, options));
+  }
+
+  final CompletableFuture<DeleteResult> deleteKey(String key, DeleteOptions options) {
+    return context.order.trackDelete(host, key, recordingClient.deleteAsync(key, options));
+  }
+
+  /**
+   * Checks {@code call}, which was just sent and puts {@code value} in the partition of {@code
+   * key}.
+   */
+  final CompletableFuture<Long> trackWrite(String key, byte[] value, CompletableFuture<Long> call) {
+    context.order.trackPut(host, key, value);
+    return context.writes.checkWrite(value, call);
+  }
+
+  /** Acquires a lock and checks it until it ends. Some acquisitions are cancelled. */
+  final CompletableFuture<Lock> acquireLock(String name, LockOptions options) {
+    CompletableFuture<Lock> acquisition = recordingClient.acquireLockAsync(name, options);
+    if (choices.drawBoolean(0.1)) {
+      scheduleTask(choices.drawMillis(1, 1_000), () -> acquisition.cancel(false));
+    }
+    return acquisition.thenApply(
+        lock -> {
+          context.holds.trackLock(host, lock);
+          context.losses.trackLock(host, lock);
+          return lock;
+        });
+  }
+
+  final CompletableFuture<?> releaseHold(Hold hold) {
+    context.losses.recordRelease(hold);
+    return hold.releaseAsync();
+  }
+
+  static long getVersion(Optional<KeyValue> entry) {
+    return entry.map(KeyValue::version).orElse(0L);
   }
 
   static Throwable unwrapFailure(Throwable failure) {

@@ -20,17 +20,12 @@ final class JobActor extends Actor {
     LockOptions options =
         LockOptions.ttl(context.drawLeasePeriod())
             .waitUpTo(choices.drawBoolean(0.2) ? Duration.ZERO : choices.drawMillis(10, 5_000));
-    CompletableFuture<Lock> acquisition = recordingClient.acquireLockAsync(name, options);
-    if (choices.drawBoolean(0.1)) {
-      scheduleTask(choices.drawMillis(1, 1_000), () -> acquisition.cancel(false));
-    }
-    return acquisition.thenCompose(
-        lock -> {
-          context.holds.trackLock(host, lock);
-          return ignoreFailure(putFenced(namespace, lock))
-              .thenCompose(_ -> awaitHoldTime())
-              .thenCompose(_ -> finishJob(namespace, lock));
-        });
+    return acquireLock(name, options)
+        .thenCompose(
+            lock ->
+                ignoreFailure(putFenced(namespace, lock))
+                    .thenCompose(_ -> awaitHoldTime())
+                    .thenCompose(_ -> finishJob(namespace, lock)));
   }
 
   private CompletableFuture<?> finishJob(KeyNamespace namespace, Lock lock) {
@@ -41,16 +36,17 @@ final class JobActor extends Actor {
           .thenCompose(_ -> putFenced(namespace, lock));
     }
     if (namespace.equals(context.plain)) {
-      return ignoreFailure(putFenced(namespace, lock)).thenCompose(_ -> lock.releaseAsync());
+      return ignoreFailure(putFenced(namespace, lock)).thenCompose(_ -> releaseHold(lock));
     }
     byte[] value = context.createValue();
+    context.losses.recordRelease(lock);
     CompletableFuture<Long> commit =
         recordingClient
             .createTransaction()
             .put(namespace.drawColocatedKey(lock.name()), value)
             .release(lock)
             .commitAsync();
-    return ignoreFailure(context.writes.checkWrite(value, commit))
+    return ignoreFailure(trackWrite(lock.name(), value, commit))
         .thenCompose(_ -> lock.releaseAsync());
   }
 

@@ -38,7 +38,7 @@ final class KeyActor extends Actor {
           readKey(key)
               .thenCompose(
                   entry -> putKey(key, PutOptions.defaults().ifVersion(getVersion(entry))));
-      case 6 -> recordingClient.deleteAsync(key, DeleteOptions.defaults());
+      case 6 -> deleteKey(key, DeleteOptions.defaults());
       case 7 ->
           putKey(context.mixed.drawKey(), PutOptions.defaults().ttl(choices.drawMillis(5, 2_000)));
       case 8 -> runTransaction();
@@ -60,13 +60,14 @@ final class KeyActor extends Actor {
                       .ifVersion(readKey, getVersion(entry))
                       .put(readKey, value);
               if (otherKey.equals(readKey)) {
-                return context.writes.checkWrite(value, transaction.commitAsync());
+                return trackWrite(readKey, value, transaction.commitAsync());
               }
               if (choices.drawBoolean(0.3)) {
-                return context.writes.checkWrite(value, transaction.delete(otherKey).commitAsync());
+                return trackWrite(readKey, value, transaction.delete(otherKey).commitAsync());
               }
               byte[] otherValue = context.createValue();
-              return context.writes.checkWrite(
+              return trackWrite(
+                  readKey,
                   value,
                   context.writes.checkWrite(
                       otherValue, transaction.put(otherKey, otherValue).commitAsync()));
@@ -101,9 +102,5 @@ final class KeyActor extends Actor {
               }
               return checkPages(scan, checksByKey);
             });
-  }
-
-  private static long getVersion(Optional<KeyValue> entry) {
-    return entry.map(KeyValue::version).orElse(0L);
   }
 }

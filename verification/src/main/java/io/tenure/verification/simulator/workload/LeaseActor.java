@@ -5,7 +5,9 @@ import io.tenure.client.LeaseOptions;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.verification.simulator.SimulatedClient;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Leases with an attached key and lock, which end by release, revocation or expiry. */
 final class LeaseActor extends Actor {
@@ -31,9 +33,24 @@ final class LeaseActor extends Actor {
     return putKey(context.mixed.drawColocatedKey(lockName), PutOptions.defaults().lease(lease))
         .thenCompose(
             _ ->
-                recordingClient.acquireLockAsync(
+                CompletableFuture.allOf(
+                    Stream.generate(() -> ignoreFailure(runCaller(lease, lockName)))
+                        .limit(choices.drawElement(List.of(1, 1, 2, 3)))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** Acts as one of the callers that share {@code lease} and compete for the lock. */
+  private CompletableFuture<?> runCaller(Lease lease, String lockName) {
+    return awaitDelay(choices.drawMillis(1, 300))
+        .thenCompose(
+            _ ->
+                acquireLock(
                     lockName, LockOptions.lease(lease).waitUpTo(choices.drawMillis(1, 2_000))))
-        .thenAccept(lock -> context.holds.trackLock(host, lock));
+        .thenCompose(
+            lock ->
+                choices.drawBoolean(0.3)
+                    ? releaseHold(lock).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(true));
   }
 
   private CompletableFuture<?> endLease(Lease lease) {
@@ -45,8 +62,8 @@ final class LeaseActor extends Actor {
       case 1 ->
           ignoreFailure(client.revokeLeaseAsync(lease.id()))
               .thenCompose(_ -> awaitDelay(lease.ttl()))
-              .thenCompose(_ -> lease.releaseAsync());
-      default -> lease.releaseAsync();
+              .thenCompose(_ -> releaseHold(lease));
+      default -> releaseHold(lease);
     };
   }
 }

@@ -25,6 +25,9 @@ public final class Workload {
   private final List<WorkloadClient> clients = new ArrayList<>();
   private final List<String> unreadKeys;
 
+  /** The actors of a client that holds nothing and suffers no fault of its own. */
+  private final List<Actor> outsideActors = new ArrayList<>();
+
   public Workload(SimulatedCluster cluster, WorkloadSpec spec) {
     context = new WorkloadContext(cluster, spec);
     unreadKeys = new KeyNamespace(cluster, context.choices, "unread/", 1, 0).listKeys();
@@ -36,6 +39,19 @@ public final class Workload {
     for (int i = 0; i < context.spec.clientCount(); i++) {
       clients.add(new WorkloadClient(context));
     }
+    SimulatedClient outsideHost = connectClient();
+    if (context.isEnabled(Activity.FOREIGN_RELEASES)) {
+      outsideActors.add(new ForeignReleaseActor(context, outsideHost));
+    }
+    if (context.isEnabled(Activity.IDEMPOTENT_WRITES)) {
+      outsideActors.add(new IdempotentWriteActor(context, outsideHost, this::getHosts));
+    }
+    outsideActors.forEach(Actor::scheduleStep);
+  }
+
+  /** Starts no step for {@code duration}. Calls in flight and renewals continue. */
+  public void suspendSteps(Duration duration) {
+    context.idleEndNanos = context.cluster.getNanos() + duration.toNanos();
   }
 
   /**
@@ -75,11 +91,12 @@ public final class Workload {
   }
 
   public boolean hasStoppedWriting() {
-    return clients.stream().allMatch(WorkloadClient::hasStoppedWriting);
+    return clients.stream().allMatch(WorkloadClient::hasStoppedWriting)
+        && outsideActors.stream().allMatch(Actor::isStopped);
   }
 
   public boolean hasExpiringEntries() {
-    return context.model.hasExpiringEntries();
+    return context.model.hasExpiringEntries(LongHoldActor.MIN_PERIOD_MILLIS - 1);
   }
 
   public boolean areReadersCaughtUp() {
@@ -90,6 +107,8 @@ public final class Workload {
   public void terminateClients() {
     clients.forEach(WorkloadClient::terminate);
     clients.clear();
+    outsideActors.forEach(actor -> actor.host.kill());
+    outsideActors.clear();
   }
 
   /**
@@ -101,7 +120,11 @@ public final class Workload {
     clients.forEach(WorkloadClient::recordCaughtUp);
     context.history.append(new HistoryEvent.WritesEnded(context.cluster.getNanos()));
     runCalls(
-        Stream.of(context.plain.listKeys(), context.mixed.listKeys(), listRecoverableUnreadKeys())
+        Stream.of(
+                context.plain.listKeys(),
+                context.mixed.listKeys(),
+                context.guarded.listKeys(),
+                listRecoverableUnreadKeys())
             .flatMap(List::stream)
             .toList(),
         Actor::readKey);

@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class WorkloadClient {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(300);
 
+  private static final Duration EXIT_DELAY = Duration.ofMillis(500);
+
   private final WorkloadContext context;
   private final List<Actor> writers = new ArrayList<>();
   private SimulatedClient host;
   private @Nullable FeedActor feedActor;
   private boolean terminated;
+  private boolean closed;
 
   WorkloadClient(WorkloadContext context) {
     this.context = context;
@@ -30,7 +33,7 @@ final class WorkloadClient {
 
   /** Returns whether no call of the current process is in flight, and none will follow. */
   boolean hasStoppedWriting() {
-    return writers.stream().allMatch(Actor::isStopped);
+    return !closed && writers.stream().allMatch(Actor::isStopped);
   }
 
   boolean isCaughtUp() {
@@ -39,6 +42,35 @@ final class WorkloadClient {
 
   void recordCaughtUp() {
     Objects.requireNonNull(feedActor).recordCaughtUp();
+  }
+
+  /** Closes the client in the middle of its work. The process ends once that has completed. */
+  private void closeClient() {
+    SimulatedClient closing = host;
+    context.cluster.addTraceLine("%s closes its client", closing);
+    context.cluster.getCoverage().increment("client.closes");
+    writers.forEach(Actor::closeActor);
+    Objects.requireNonNull(feedActor).closeActor();
+    // The process outlives its client, so that its holders can still believe.
+    var _ =
+        closing
+            .getApi()
+            .closeAsync()
+            .thenRun(() -> context.cluster.getSimulation().schedule(EXIT_DELAY, closing::kill));
+    closed = true;
+  }
+
+  private void slewClock(SimulatedClient client) {
+    if (client.isAlive()) {
+      // Half of the slews are extreme.
+      client.setClockSlew(
+          SimulatedClient.MAX_CLOCK_SLEW
+              * Math.clamp(context.choices.random().nextDouble(-2, 2), -1, 1));
+      context
+          .cluster
+          .getSimulation()
+          .schedule(context.choices.drawMillis(500, 120_000), () -> slewClock(client));
+    }
   }
 
   void terminate() {
@@ -53,6 +85,7 @@ final class WorkloadClient {
     if (!host.isAlive() || host.getConnection().isCompletedExceptionally()) {
       host.getProcess().kill();
       writers.clear();
+      closed = false;
       host = startHost();
     }
     context.cluster.getSimulation().schedule(SUPERVISION_INTERVAL, this::superviseHost);
@@ -66,6 +99,9 @@ final class WorkloadClient {
             .callTimeout(context.choices.drawMillis(200, 30_000))
             .idleTimeout(context.choices.drawMillis(1_000, 300_000));
     SimulatedClient started = context.cluster.startClient(options);
+    if (context.isEnabled(Activity.CLOCK_SLEWS)) {
+      slewClock(started);
+    }
     var _ =
         started
             .getConnection()
@@ -80,6 +116,26 @@ final class WorkloadClient {
         context.choices.drawBoolean(0.5)
             ? new KeyActor(context, host)
             : new LeaseActor(context, host));
+    if (context.isEnabled(Activity.FENCED_UPDATES)) {
+      writers.add(new FencedUpdateActor(context, host));
+    }
+    if (context.isEnabled(Activity.PIPELINES)) {
+      writers.add(new PipelineActor(context, host));
+    }
+    if (context.isEnabled(Activity.LONG_HOLDS)) {
+      writers.add(new LongHoldActor(context, host));
+    }
+    if (context.isEnabled(Activity.CLIENT_CLOSES)) {
+      writers
+          .getFirst()
+          .scheduleTask(
+              context.choices.drawMillis(1_000, 30_000),
+              () -> {
+                if (!context.stopping) {
+                  closeClient();
+                }
+              });
+    }
     writers.forEach(Actor::scheduleStep);
     feedActor =
         new FeedActor(context, host, feedActor == null ? null : feedActor.getSavedProgress());

@@ -6,9 +6,12 @@ import io.tenure.history.MemoryHistory;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.invariant.CommittedModel;
+import io.tenure.verification.simulator.invariant.HoldersAreToldFirst;
 import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
+import io.tenure.verification.simulator.invariant.UpdatesAreNotLost;
 import io.tenure.verification.simulator.invariant.WriteResultsMatchLog;
+import io.tenure.verification.simulator.invariant.WritesCommitInOrder;
 import java.time.Duration;
 
 /** What all clients of a workload share: the keys, the history and the invariants on results. */
@@ -20,6 +23,9 @@ final class WorkloadContext {
   final ReadsAreFresh reads;
   final WriteResultsMatchLog writes;
   final HoldsAreExclusive holds;
+  final HoldersAreToldFirst losses;
+  final WritesCommitInOrder order;
+  final UpdatesAreNotLost updates;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
   final HistoryRecorder recorder;
 
@@ -29,7 +35,14 @@ final class WorkloadContext {
   /** Also gets transactions, TTLs and shared leases. */
   final KeyNamespace mixed;
 
+  /** Each lock guards one key, in the next partition. */
+  final KeyNamespace guarded;
+
   boolean stopping;
+
+  /** The true time before which no writer starts a step. */
+  long idleEndNanos;
+
   int lastHistoryId;
 
   WorkloadContext(SimulatedCluster cluster, WorkloadSpec spec) {
@@ -40,10 +53,19 @@ final class WorkloadContext {
     reads = new ReadsAreFresh(cluster, model);
     writes = cluster.getMonitor().addObserver(new WriteResultsMatchLog(cluster));
     holds = cluster.getMonitor().addObserver(new HoldsAreExclusive(cluster, model));
+    losses = cluster.getMonitor().addObserver(new HoldersAreToldFirst(cluster));
+    order = cluster.getMonitor().addObserver(new WritesCommitInOrder(cluster));
+    updates = cluster.getMonitor().addObserver(new UpdatesAreNotLost(cluster, model));
+    guarded = new KeyNamespace(cluster, choices, "guarded/", 1, 1);
     plain = new KeyNamespace(cluster, choices, "plain/", spec.keyCount(), spec.lockCount());
     mixed = new KeyNamespace(cluster, choices, "mixed/", spec.keyCount(), spec.lockCount());
     cluster.getMonitor().addObserver(new PowerOutageRecorder(cluster, history));
-    recorder = new HistoryRecorder(history, _ -> true);
+    // A history cannot describe one write that several clients attempt.
+    recorder = new HistoryRecorder(history, key -> !key.startsWith(IdempotentWriteActor.PREFIX));
+  }
+
+  boolean isEnabled(Activity activity) {
+    return spec.activities().contains(activity);
   }
 
   KeyNamespace drawNamespace() {

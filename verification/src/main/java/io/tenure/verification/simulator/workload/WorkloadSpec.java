@@ -1,5 +1,7 @@
 package io.tenure.verification.simulator.workload;
 
+import java.util.Set;
+
 /**
  * The intensity of a {@link Workload}.
  *
@@ -13,4 +15,5 @@ public record WorkloadSpec(
     int lockCount,
     int maxThinkMillis,
     int maxValueBytes,
-    int maxLeaseMillis) {}
+    int maxLeaseMillis,
+    Set<Activity> activities) {}

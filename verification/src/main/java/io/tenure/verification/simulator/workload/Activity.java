@@ -1,0 +1,19 @@
+package io.tenure.verification.simulator.workload;
+
+/** What clients may do besides the basic workload. Each seed enables a subset. */
+public enum Activity {
+  /** Read-modify-write under a lock in another partition. */
+  FENCED_UPDATES,
+  /** Deep pipelines of writes. */
+  PIPELINES,
+  /** Locks with periods of up to an hour. */
+  LONG_HOLDS,
+  /** Releases and revocations by a client that is not the holder. */
+  FOREIGN_RELEASES,
+  /** Writes that several clients attempt under one idempotency key. */
+  IDEMPOTENT_WRITES,
+  /** Closing a client that has holds and calls in flight. */
+  CLIENT_CLOSES,
+  /** Client clocks whose rate changes by up to 10%. */
+  CLOCK_SLEWS
+}
