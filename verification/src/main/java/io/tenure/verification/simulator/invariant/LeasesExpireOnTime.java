@@ -5,16 +5,20 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedHost;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * P3 and R11, in true time: a lease never expires before its period has passed, and the partition
- * clock reaches its deadline within the skew bound, whatever failovers intervene.
+ * clock reaches its deadline within the skew bound, whatever failovers intervene. Every record
+ * during the period tests the second part, so a long lease need not run to its end.
  *
  * <p>Whether a primary is available to record the expiry is left to the liveness phase and the
  * history checker.
@@ -23,7 +27,14 @@ final class LeasesExpireOnTime extends Invariant {
   private static final long MAX_SKEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long ROUNDING_NANOS = TimeUnit.MICROSECONDS.toNanos(10);
 
-  private record Period(long startNanos, long durationNanos, long deadlineMicros) {}
+  /**
+   * @param lagging whether a primary that had been frozen set the deadline, which shortens the hold
+   * @param lostNanos {@link FrozenClocks#getLostNanos} at the start
+   */
+  private record Period(
+      long startNanos, long durationNanos, long deadlineMicros, boolean lagging, long lostNanos) {}
+
+  private final List<FrozenClocks> frozenClocks;
 
   private final Map<Integer, Map<Long, Period>> periodsByPartitionAndLease = new HashMap<>();
 
@@ -35,6 +46,24 @@ final class LeasesExpireOnTime extends Invariant {
 
   LeasesExpireOnTime(SimulatedCluster cluster) {
     super(cluster);
+    frozenClocks =
+        IntStream.range(0, cluster.getSpec().partitionCount)
+            .mapToObj(partition -> new FrozenClocks(cluster, partition))
+            .toList();
+  }
+
+  @Override
+  public void onFrozen(SimulatedHost host) {
+    if (host instanceof SimulatedNode node) {
+      frozenClocks.forEach(clocks -> clocks.recordFreeze(node));
+    }
+  }
+
+  @Override
+  public void onAppended(SimulatedNode node, int partition, LogRecord record) {
+    if (cluster.getCommittedLog(partition).getCreationNanos(record) == cluster.getNanos()) {
+      frozenClocks.get(partition).recordCreation(node, record);
+    }
   }
 
   @Override
@@ -56,6 +85,8 @@ final class LeasesExpireOnTime extends Invariant {
       return;
     }
     long creationNanos = cluster.getCommittedLog(partition).getCreationNanos(record);
+    FrozenClocks clocks = frozenClocks.get(partition);
+    clocks.recordCommit(record, creationNanos);
     Map<Long, Period> periods =
         periodsByPartitionAndLease.computeIfAbsent(partition, _ -> new LinkedHashMap<>());
     periods.forEach(
@@ -65,7 +96,7 @@ final class LeasesExpireOnTime extends Invariant {
         continue;
       }
       Period period = periods.get(change.leaseId());
-      if (change.kind() == EffectKind.LEASE_EXPIRE && period != null) {
+      if (change.kind() == EffectKind.LEASE_EXPIRE && period != null && !period.lagging) {
         long elapsedNanos = creationNanos - period.startNanos;
         checkCondition(
             elapsedNanos * (1 + MAX_CLOCK_DRIFT) + ROUNDING_NANOS >= period.durationNanos,
@@ -90,16 +121,27 @@ final class LeasesExpireOnTime extends Invariant {
             change);
         periods.put(
             change.leaseId(),
-            new Period(creationNanos, durationMicros * 1000, change.deadlineMicros()));
+            new Period(
+                creationNanos,
+                durationMicros * 1000,
+                change.deadlineMicros(),
+                clocks.isLagging(record),
+                clocks.getLostNanos()));
       }
     }
   }
 
   private void checkNotLate(
       int partition, LogRecord record, long creationNanos, long leaseId, Period period) {
+    FrozenClocks clocks = frozenClocks.get(partition);
     long elapsedNanos = creationNanos - period.startNanos;
-    if (record.getTimeMicros() < period.deadlineMicros
-        && elapsedNanos > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT) + MAX_SKEW_NANOS) {
+    long leftNanos = (period.deadlineMicros - record.getTimeMicros()) * 1000;
+    // Nothing later raises the time of a primary that serves, and was not frozen.
+    long expiryNanos = elapsedNanos + (record.getKind() == LogRecord.Kind.EFFECTS ? leftNanos : 0);
+    if (leftNanos > 0
+        && !clocks.isLagging(record)
+        && expiryNanos - (clocks.getLostNanos() - period.lostNanos)
+            > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT) + MAX_SKEW_NANOS) {
       checkCondition(
           powerLossNanos.getOrDefault(partition, -1L) > period.startNanos,
           "partition %d: lease %d with a period of %d ms has %d ms left at %s, %d ms after its"

@@ -1,0 +1,89 @@
+package io.tenure.verification.simulator.invariant;
+
+import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows which members of one partition may lack time because of a freeze (R11, R21). A member
+ * regains it in its next exchange with one that lacks none. The time is lost only if no such member
+ * is left.
+ */
+final class FrozenClocks {
+  private final SimulatedCluster cluster;
+  private final int partition;
+  private final Set<LogPosition> laggingRecords = new HashSet<>();
+
+  /** The members that lack no time, or null if that is all of them. */
+  private @Nullable Set<Member> currentMembers;
+
+  /** The frozen time of all nodes together when {@link #currentMembers} was last null. */
+  private long settledFrozenNanos;
+
+  private long lastFreezeNanos;
+  private long lostNanos;
+
+  FrozenClocks(SimulatedCluster cluster, int partition) {
+    this.cluster = cluster;
+    this.partition = partition;
+  }
+
+  /** Returns an upper bound of the time that the partition's clock has lost for good. */
+  long getLostNanos() {
+    return lostNanos;
+  }
+
+  /** Returns whether the time of {@code record} may be behind that of another member. */
+  boolean isLagging(LogRecord record) {
+    return laggingRecords.contains(record.getPosition());
+  }
+
+  void recordFreeze(SimulatedNode node) {
+    if (currentMembers == null) {
+      currentMembers = new HashSet<>(cluster.getConfig(partition).inSync());
+      settledFrozenNanos = sumFrozenNanos();
+    }
+    currentMembers.removeIf(member -> member.nodeId() == node.getNodeId());
+    lastFreezeNanos = cluster.getNanos();
+  }
+
+  void recordCreation(SimulatedNode primary, LogRecord record) {
+    if (currentMembers != null && !currentMembers.contains(primary.getMember())) {
+      laggingRecords.add(record.getPosition());
+    }
+  }
+
+  /** Every in-sync member has received {@code record}, and the primary has their answers. */
+  void recordCommit(LogRecord record, long creationNanos) {
+    PartitionConfig config = cluster.getConfig(partition);
+    if (currentMembers == null
+        || creationNanos <= lastFreezeNanos
+        || record.getPosition().primaryEpoch() != config.primaryEpoch()
+        || config.inSync().stream().anyMatch(this::isFrozen)) {
+      return;
+    }
+    if (!isLagging(record)) {
+      currentMembers = null;
+      return;
+    }
+    if (Collections.disjoint(currentMembers, config.inSync())) {
+      lostNanos += sumFrozenNanos() - settledFrozenNanos;
+    }
+    currentMembers.add(config.primary());
+  }
+
+  private boolean isFrozen(Member member) {
+    return cluster.getNode(member.nodeId()).getMachine().isFrozen();
+  }
+
+  private long sumFrozenNanos() {
+    return cluster.getNodes().stream().mapToLong(node -> node.getMachine().getFrozenNanos()).sum();
+  }
+}
