@@ -123,7 +123,7 @@ abstract class Actor {
   }
 
   final CompletableFuture<DeleteResult> deleteKey(String key, DeleteOptions options) {
-    return context.order.trackDelete(host, key, recordingClient.deleteAsync(key, options));
+    return recordingClient.deleteAsync(key, options);
   }
 
   /**

@@ -54,7 +54,7 @@ final class WorkloadContext {
     writes = cluster.getMonitor().addObserver(new WriteResultsMatchLog(cluster));
     holds = cluster.getMonitor().addObserver(new HoldsAreExclusive(cluster, model));
     losses = cluster.getMonitor().addObserver(new HoldersAreToldFirst(cluster));
-    order = cluster.getMonitor().addObserver(new WritesCommitInOrder(cluster));
+    order = new WritesCommitInOrder(cluster);
     updates = cluster.getMonitor().addObserver(new UpdatesAreNotLost(cluster, model));
     guarded = new KeyNamespace(cluster, choices, "guarded/", 1, 1);
     plain = new KeyNamespace(cluster, choices, "plain/", spec.keyCount(), spec.lockCount());
