@@ -115,11 +115,12 @@ final class ClientGateway implements Acceptor.Service {
                   .formatted(partition, requestCounts.length)));
       return;
     }
+    // A client overestimates the clock of a node that was frozen, until it gets this response.
     if (call.getRequest().operation().isWrite()
         && call.getRemainingMillis() > MAX_DEADLINE_MILLIS) {
       call.sendResult(
           new Result.Failure(
-              ErrorCode.INVALID_ARGUMENT,
+              ErrorCode.UNAVAILABLE,
               "deadline is %d ms ahead; the limit is %d"
                   .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS)));
       return;

@@ -26,12 +26,7 @@ public final class RecordBody {
     static Cause decode(ByteReader reader) {
       int type = reader.readByte();
       return switch (type) {
-        case Call.TYPE ->
-            new Call(
-                reader.readLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                StoredResult.decodeOptional(reader));
+        case Call.VERSION_1_TYPE, Call.TYPE -> Call.decodeFields(type, reader);
         case Expiry.TYPE -> new Expiry(reader.readVarLong());
         default -> throw new MalformedDataException("unknown record cause " + type);
       };
@@ -43,11 +38,31 @@ public final class RecordBody {
    *
    * @param result the result, or null for a {@link Result.Written} with the record's index and no
    *     deleted key
+   * @param ordered whether the request counts for its client's write order (R22)
+   * @param clockMillis the primary's monotonic clock, or {@link #NO_CLOCK} in format version 1
    */
   public record Call(
-      long clientId, long sequence, long firstIncompleteSequence, @Nullable Result result)
+      long clientId,
+      long sequence,
+      long firstIncompleteSequence,
+      @Nullable Result result,
+      boolean ordered,
+      long clockMillis)
       implements Cause {
-    static final int TYPE = 0;
+    public static final long NO_CLOCK = -1;
+
+    static final int VERSION_1_TYPE = 0;
+    static final int TYPE = 2;
+
+    private static Call decodeFields(int type, ByteReader reader) {
+      return new Call(
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          StoredResult.decodeOptional(reader),
+          type == TYPE && reader.readBoolean(),
+          type == TYPE ? reader.readVarLong() : NO_CLOCK);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -56,6 +71,8 @@ public final class RecordBody {
       writer.writeVarLong(sequence);
       writer.writeVarLong(firstIncompleteSequence);
       StoredResult.encodeOptional(result, writer);
+      writer.writeBoolean(ordered);
+      writer.writeVarLong(clockMillis);
     }
   }
 

@@ -18,12 +18,12 @@ public record CallOrigin(long primaryEpoch, long clockMillis) implements Compara
         : Long.compare(clockMillis, other.clockMillis);
   }
 
-  void encode(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeVarLong(primaryEpoch);
     writer.writeVarLong(clockMillis);
   }
 
-  static CallOrigin decode(ByteReader reader) {
+  public static CallOrigin decode(ByteReader reader) {
     return new CallOrigin(reader.readVarLong(), reader.readVarLong());
   }
 }

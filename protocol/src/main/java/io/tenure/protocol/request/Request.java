@@ -24,6 +24,7 @@ public record Request(
     long primaryEpoch,
     long deadlineMillis,
     Operation operation,
+    WriteOrder order,
     long predecessorSequence,
     CallOrigin origin,
     ClockRange clockRange)
@@ -32,6 +33,8 @@ public record Request(
    * A {@code firstIncompleteSequence} of at least this value is part of an idempotency key's hash.
    */
   public static final long MIN_KEYED_SEQUENCE = 1L << 62;
+
+  private static final WriteOrder[] ORDERS = WriteOrder.values();
 
   /** Creates an attempt without a predecessor or clock samples. */
   public Request(
@@ -52,6 +55,7 @@ public record Request(
         primaryEpoch,
         deadlineMillis,
         operation,
+        WriteOrder.UNORDERED,
         0,
         CallOrigin.NONE,
         ClockRange.NONE);
@@ -67,6 +71,7 @@ public record Request(
         primaryEpoch,
         deadlineMillis,
         operation,
+        order,
         predecessorSequence,
         origin,
         clockRange);
@@ -88,6 +93,11 @@ public record Request(
     return hasIdempotencyKey() ? firstIncompleteSequence : sequence;
   }
 
+  /** Returns whether R22 applies. The clients that share an idempotency key have no order. */
+  public boolean isOrdered() {
+    return order != WriteOrder.UNORDERED && sequence > 0 && !hasIdempotencyKey();
+  }
+
   @Override
   public int getType() {
     return FrameTypes.REQUEST;
@@ -103,6 +113,7 @@ public record Request(
     writer.writeVarLong(primaryEpoch);
     writer.writeVarLong(deadlineMillis);
     writer.writeStructure(operation, Operation::encode);
+    writer.writeEnum(order);
     writer.writeVarLong(predecessorSequence);
     origin.encode(writer);
     clockRange.encode(writer);
@@ -118,6 +129,7 @@ public record Request(
         reader.readVarLong(),
         reader.readVarLong(),
         Operation.decode(reader.readStructure()),
+        reader.readEnum(ORDERS),
         reader.readVarLong(),
         CallOrigin.decode(reader),
         ClockRange.decode(reader));

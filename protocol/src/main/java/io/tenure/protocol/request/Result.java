@@ -53,6 +53,7 @@ public sealed interface Result {
               reader.readStructures(LockStatus::decode),
               reader.readBoolean(),
               reader.readVarLong());
+      case NotEvaluated.TYPE -> new NotEvaluated(reader.readEnum(NotEvaluated.REASONS));
       default -> throw new MalformedDataException("unknown result type " + type);
     };
   }
@@ -66,6 +67,31 @@ public sealed interface Result {
       writer.writeByte(TYPE);
       code.encode(writer);
       writer.writeString(message);
+    }
+  }
+
+  /**
+   * This attempt of a write had no effect, for a reason that the client's next attempt can remove.
+   */
+  record NotEvaluated(Reason reason) implements Result {
+    static final int TYPE = 12;
+    static final Reason[] REASONS = Reason.values();
+
+    /** The ordinal is the wire value. */
+    public enum Reason {
+      /** The request's predecessor has not been evaluated (R22). */
+      PREDECESSOR_MISSING,
+      /**
+       * The request id is unknown and its origin is not above the partition's discard floor, so the
+       * outcome of every other attempt that was not refused is unknown (R10).
+       */
+      ORIGIN_TOO_OLD
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeEnum(reason);
     }
   }
 

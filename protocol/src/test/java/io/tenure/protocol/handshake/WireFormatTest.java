@@ -37,6 +37,7 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import io.tenure.protocol.request.WriteOrder;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -155,7 +156,18 @@ class WireFormatTest {
       addFrame(
           "Request." + operation.getClass().getSimpleName(),
           new Request(
-              7, 6, 5, 1, 3, 4, 300, operation, 2, new CallOrigin(3, 200), new ClockRange(8, 9)),
+              7,
+              6,
+              5,
+              1,
+              3,
+              4,
+              300,
+              operation,
+              WriteOrder.ORDERED,
+              2,
+              new CallOrigin(3, 200),
+              new ClockRange(8, 9)),
           Request::decode);
     }
   }
@@ -174,6 +186,7 @@ class WireFormatTest {
             new Result.LeaseStatus(2, 2000, 300, true, "owner", List.of(KEY), List.of(VALUE)),
             new Result.LockGranted(1, 2),
             new Result.Queued(1),
+            new Result.NotEvaluated(Result.NotEvaluated.Reason.ORIGIN_TOO_OLD),
             new Result.LockPage(List.of(LOCK), false, 5))) {
       addFrame(
           "Response." + result.getClass().getSimpleName(),

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.call;
 
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.NodeClock;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.route.MapWatcher;
@@ -14,6 +15,8 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.request.CallOrigin;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
@@ -29,7 +32,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes calls to primaries and retries them (R10).
+ * Routes calls to primaries and retries them (R10), writes in their order (R22).
  *
  * <p>A call has no timer. While calls are incomplete, one tick checks them for timeouts, due
  * retries and stalls. A new primary epoch or a failed connection is handled at once.
@@ -56,12 +59,14 @@ final class CallDispatcher {
   private final RelayRoutes relays;
   private final ClientCounters counters;
   private final CallTable calls = new CallTable();
+  private final WriteChains chains;
   private final StallThreshold stallThreshold = new StallThreshold();
   private final long clientId;
   private long tick;
   private boolean tickScheduled;
   private boolean routesChanged;
   private boolean stopped;
+  private boolean confirmingReads;
   private @Nullable Runnable onDrained;
 
   CallDispatcher(
@@ -76,11 +81,16 @@ final class CallDispatcher {
     this.watcher = new MapWatcher(loop, routes, links, endpoints);
     this.relays = new RelayRoutes(loop);
     this.counters = counters;
+    this.chains = new WriteChains(routes.getPartitionCount());
     this.clientId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   RouteTable getRoutes() {
     return routes;
+  }
+
+  void requireConfirmedReads() {
+    confirmingReads = true;
   }
 
   /** Starts {@code call}. Its listener never runs during this method. */
@@ -90,11 +100,19 @@ final class CallDispatcher {
     call.startNanos = nowNanos;
     call.deadlineNanos = Math.min(call.deadlineNanos, nowNanos + call.timeoutNanos);
     calls.addCall(call);
+    if (call.ordered) {
+      chains.addWrite(call);
+    }
     dispatchCall(call, nowNanos);
     scheduleTick();
   }
 
-  Request createAttempt(Call call, long nodeDeadlineMillis, long nowNanos) {
+  Request createAttempt(Call call, NodeClock clock, long nowNanos) {
+    if (call.write && !call.mayTakeEffect()) {
+      call.origin =
+          new CallOrigin(
+              call.primaryEpoch, TimeUnit.NANOSECONDS.toMillis(clock.getLatestSampleNanos()));
+    }
     if (call.attemptCount++ == 0) {
       call.firstSendNanos = nowNanos;
     } else {
@@ -110,8 +128,12 @@ final class CallDispatcher {
         call.attemptCount,
         call.partition,
         call.primaryEpoch,
-        nodeDeadlineMillis,
-        call.operation);
+        TimeUnit.NANOSECONDS.toMillis(clock.getLowerBound(call.deadlineNanos)),
+        call.operation,
+        chains.selectOrder(call),
+        call.predecessor == null ? 0 : call.predecessor.sequence,
+        call.origin,
+        call.relayed || confirmingReads ? ClockRange.NONE : clock.createRange(nowNanos));
   }
 
   void handleResponse(NodeLink link, Response response) {
@@ -124,6 +146,7 @@ final class CallDispatcher {
     Result result = response.result();
     if (awaited && !call.isLongPoll()) {
       long nowNanos = loop.getNanos();
+      link.addClockSample(response.clockNanos(), call.sendNanos, nowNanos);
       stallThreshold.addResponseTime(nowNanos - call.dispatchNanos, nowNanos);
       links.getBudget().recordResponse(nowNanos - call.sendNanos, calls.getSize());
       if (Errors.hasCode(result, ErrorCode.OVERLOADED)) {
@@ -134,8 +157,16 @@ final class CallDispatcher {
     }
     if (result instanceof Result.Redirect redirect) {
       handleRedirect(link, call, redirect, awaited);
+    } else if (result instanceof Result.NotEvaluated refusal) {
+      call.refusedAttemptCount++;
+      if (awaited) {
+        switch (refusal.reason()) {
+          case PREDECESSOR_MISSING -> handleMissingPredecessor(call);
+          case ORIGIN_TOO_OLD -> handleOldOrigin(call);
+        }
+      }
     } else if (result instanceof Result.Failure failure && Errors.isTransient(failure)) {
-      handleRefusal(link, call, failure, awaited);
+      handleRefusal(call, failure, awaited);
     } else if (lastAttempt
         && result instanceof Result.Failure failure
         && failure.code() == ErrorCode.NOT_AUTHORIZED) {
@@ -246,7 +277,33 @@ final class CallDispatcher {
     }
   }
 
-  private void handleRefusal(NodeLink link, Call call, Result.Failure refusal, boolean awaited) {
+  private void handleMissingPredecessor(Call call) {
+    call.orderRefusalCount++;
+    blockCall(call);
+    // Without a known cause, the predecessor's next attempt or its completion resumes the call.
+    if (call.refusalExpected || call.predecessor == null) {
+      resumeIfBlocked(call);
+    }
+  }
+
+  /**
+   * The next attempt gets a new origin if all earlier ones are refused, which takes a moment to
+   * learn.
+   */
+  private void handleOldOrigin(Call call) {
+    long nowNanos = loop.getNanos();
+    String message =
+        "partition %d has discarded request ids that are as recent as this call"
+            .formatted(call.partition);
+    if (call.mayTakeEffect() && nowNanos - call.startNanos >= LONG_STALL_NANOS) {
+      failCall(call, ErrorCode.UNAVAILABLE, message);
+    } else {
+      call.lastRefusal = new Result.Failure(ErrorCode.UNAVAILABLE, message);
+      parkCall(call, nowNanos);
+    }
+  }
+
+  private void handleRefusal(Call call, Result.Failure refusal, boolean awaited) {
     if (refusal.code() != ErrorCode.OUTCOME_UNKNOWN) {
       call.refusedAttemptCount++;
     }
@@ -260,17 +317,35 @@ final class CallDispatcher {
           default -> true;
         };
     if (retried || call.mayTakeEffect()) {
-      long nowNanos = loop.getNanos();
       call.lastRefusal = refusal;
-      parkCall(call, nowNanos);
-      link.sendProbe(nowNanos); // The attempt's deadline may have come from an old clock sample.
+      parkCall(call, loop.getNanos());
     } else {
       failCall(call, refusal.code(), refusal.message());
     }
   }
 
+  /** Dispatches {@code call} and the blocked writes that follow it. */
   private void dispatchCall(Call call, long nowNanos) {
+    Call next = call;
+    do {
+      dispatchSingleCall(next, nowNanos);
+      next = next.successor;
+    } while (next != null && canResume(next));
+  }
+
+  private void resumeIfBlocked(Call call) {
+    if (canResume(call)) {
+      dispatchCall(call, loop.getNanos());
+    }
+  }
+
+  private boolean canResume(Call call) {
+    return call.state == Call.State.BLOCKED && WriteChains.canDispatch(call) && !stopped;
+  }
+
+  private void dispatchSingleCall(Call call, long nowNanos) {
     call.dispatchNanos = nowNanos;
+    call.refusalExpected = false;
     if (call.link != null && call.state == Call.State.SENT) {
       call.link.markDown();
     }
@@ -283,6 +358,10 @@ final class CallDispatcher {
       return;
     }
     call.primaryEpoch = routes.getPrimaryEpoch(call.partition);
+    if (!WriteChains.canDispatch(call)) {
+      blockCall(call);
+      return;
+    }
     NodeLink relay = selectRelay(call, nowNanos);
     call.relayed = relay != null;
     NodeLink link = relay != null ? relay : links.getLink(address);
@@ -307,13 +386,23 @@ final class CallDispatcher {
     return relay;
   }
 
+  private static void blockCall(Call call) {
+    WriteChains.expectRefusalsAfter(call);
+    call.state = Call.State.BLOCKED;
+    call.link = null;
+  }
+
   private void parkCall(Call call, long nowNanos) {
+    WriteChains.expectRefusalsAfter(call);
     call.state = Call.State.PARKED;
     call.link = null;
     call.retryNanos =
         nowNanos
             + Backoff.getDelayNanos(
-                call.priority == Call.Priority.URGENT ? 1 : call.attemptCount, loop.getRandom());
+                call.priority == Call.Priority.URGENT
+                    ? 1
+                    : call.attemptCount - call.orderRefusalCount,
+                loop.getRandom());
   }
 
   /**
@@ -347,7 +436,7 @@ final class CallDispatcher {
    * Skips {@code watchedPartitions} and adds to them, because under overload every call is stalled.
    */
   private void watchIfStalled(Call call, BitSet watchedPartitions, long nowNanos) {
-    if (watchedPartitions.get(call.partition)) {
+    if (watchedPartitions.get(call.partition) || call.state == Call.State.BLOCKED) {
       return;
     }
     NodeLink link = call.link;
@@ -448,7 +537,11 @@ final class CallDispatcher {
     String cause =
         call.link != null
             ? call.link.describeFailure()
-            : refusal != null ? refusal.message() : "it has no primary";
+            : refusal != null
+                ? refusal.message()
+                : call.state == Call.State.BLOCKED
+                    ? "an earlier write of this client is incomplete"
+                    : "it has no primary";
     String message =
         "partition %d did not complete the call within the timeout of %d ms (%s)"
             .formatted(call.partition, TimeUnit.NANOSECONDS.toMillis(call.timeoutNanos), cause);
@@ -475,6 +568,7 @@ final class CallDispatcher {
    * OUTCOME_UNKNOWN}.
    */
   private void failCall(Call call, ErrorCode definiteCode, String message) {
+    WriteChains.expectRefusalsAfter(call);
     if (call.mayTakeEffect()) {
       completeCall(call, createUnknownOutcome(message));
       return;
@@ -488,6 +582,13 @@ final class CallDispatcher {
   private void completeCall(Call call, Result result) {
     calls.removeCall(call);
     call.state = Call.State.COMPLETE;
+    Call successor = call.successor;
+    if (call.ordered) {
+      chains.removeWrite(call, result);
+    }
+    if (successor != null) {
+      resumeIfBlocked(successor);
+    }
     call.listener.onResult(result, call.firstSendNanos);
     if (onDrained != null && calls.isEmpty()) {
       loop.execute(onDrained);

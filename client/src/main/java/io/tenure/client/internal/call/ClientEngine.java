@@ -2,6 +2,7 @@ package io.tenure.client.internal.call;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.NodeClock;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.route.Bootstrap;
@@ -100,6 +101,14 @@ public final class ClientEngine {
   }
 
   /**
+   * Makes primaries confirm all later reads of this client. A client in a node's process needs
+   * this, because its clock freezes together with the node's (R21). Thread-safe.
+   */
+  public void requireConfirmedReads() {
+    loop.execute(() -> getDispatcher().requireConfirmedReads());
+  }
+
+  /**
    * Runs {@code listener} when closing starts. Closing waits briefly for the calls that it starts.
    */
   public void addCloseListener(Runnable listener) {
@@ -190,6 +199,7 @@ public final class ClientEngine {
                   new Result.Failure(ErrorCode.UNAVAILABLE, "the client is closed"), 0));
     } else {
       if (call.idempotencyKey != null) {
+        call.ordered = false;
         call.deadlineNanos = call.idempotencyKey.deadlineNanos() - runtime.nanoTimeOffset();
       }
       getDispatcher().startCall(call);
@@ -253,8 +263,8 @@ public final class ClientEngine {
 
   private final class LinkListener implements NodeLink.Listener {
     @Override
-    public Request createAttempt(Call call, long nodeDeadlineMillis, long nowNanos) {
-      return getDispatcher().createAttempt(call, nodeDeadlineMillis, nowNanos);
+    public Request createAttempt(Call call, NodeClock clock, long nowNanos) {
+      return getDispatcher().createAttempt(call, clock, nowNanos);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.link;
 
 import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.util.function.Consumer;
@@ -17,13 +18,18 @@ public final class Call {
      * the node is overloaded.
      */
     WINDOWED,
-    /** A renewal or release. It is retried, and bypasses the connection's backlog. */
+    /**
+     * A renewal or release. It is retried, and bypasses the connection's backlog unless its
+     * predecessor is there.
+     */
     URGENT
   }
 
   public enum State {
     /** Waits for {@link #retryNanos} or for a new primary. */
     PARKED,
+    /** Waits until {@link #predecessor} has been sent again or is complete. */
+    BLOCKED,
     /** Waits in the backlog of {@link #link}. */
     QUEUED,
     /** Waits for the response to the last attempt. */
@@ -55,6 +61,27 @@ public final class Call {
   /** Whether the call has spent a watch credit of the {@link RecoveryBudget}. */
   public boolean watchAllowed;
 
+  /**
+   * Whether the call takes effect in order with the client's other writes to the partition (R22).
+   */
+  public boolean ordered;
+
+  /** The adjacent incomplete ordered writes to the partition. */
+  public @Nullable Call predecessor;
+
+  public @Nullable Call successor;
+
+  /**
+   * Whether an earlier write was refused, so that the node will probably refuse this attempt too.
+   */
+  public boolean refusalExpected;
+
+  /** Whether the last attempt asked for a record because of an earlier write's unknown outcome. */
+  public boolean recordRequested;
+
+  /** Precedes every attempt that may have taken effect (R10). */
+  public CallOrigin origin = CallOrigin.NONE;
+
   public long sequence;
   public @Nullable Call previous;
   public @Nullable Call next;
@@ -74,6 +101,10 @@ public final class Call {
   public long firstSendNanos;
   public int attemptCount;
   public int refusedAttemptCount;
+
+  /** The attempts that were refused for their predecessor. They do not raise the backoff. */
+  public int orderRefusalCount;
+
   public Result.@Nullable Failure lastRefusal;
 
   public Call(
@@ -81,6 +112,7 @@ public final class Call {
     this.partition = partition;
     this.operation = operation;
     this.write = operation.isWrite();
+    this.ordered = write && !(operation instanceof Operation.RenewLease);
     this.priority = priority;
     this.timeoutNanos = timeoutNanos;
     this.listener = listener;
@@ -89,6 +121,12 @@ public final class Call {
   /** Returns whether an attempt has taken effect or still can, for all the client knows. */
   public boolean mayTakeEffect() {
     return write && refusedAttemptCount < attemptCount;
+  }
+
+  /** Returns whether the call may be sent ahead of its link's backlog. */
+  boolean canBypassBacklog() {
+    return priority == Priority.URGENT
+        && (predecessor == null || predecessor.state != State.QUEUED);
   }
 
   /** Returns whether the node is expected to delay its response. */

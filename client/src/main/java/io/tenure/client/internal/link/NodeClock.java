@@ -1,27 +1,106 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.ClockRange;
+import java.util.concurrent.TimeUnit;
 
-/** A lower bound of one node process's monotonic clock. */
-final class NodeClock {
-  private long nodeNanos;
-  private long sampleNanos;
+/**
+ * Samples of one node process's monotonic clock, and the bounds that follow from them (R21). The
+ * node read each sample between the local times at which it was requested and received.
+ */
+public final class NodeClock {
+  /** The local clock may be slewed by 10%, and the node's may drift. */
+  private static final long MAX_RATE_ERROR_PERCENT = 12;
 
-  /** Starts from a reading that the node took before local time {@code nowNanos}. */
-  NodeClock(long nodeNanos, long nowNanos) {
-    this.nodeNanos = nodeNanos;
-    this.sampleNanos = nowNanos;
+  /**
+   * A little more than the default read lease, so that the current lease began after the sample.
+   */
+  private static final long MIN_RANGE_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(110);
+
+  /** The upper estimate from an older sample lies beyond a lease that is due for renewal. */
+  private static final long MAX_RANGE_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final class Sample {
+    long nodeNanos;
+    long requestNanos;
+    long receiveNanos;
+
+    void copyFrom(Sample other) {
+      nodeNanos = other.nodeNanos;
+      requestNanos = other.requestNanos;
+      receiveNanos = other.receiveNanos;
+    }
+
+    long getRoundTripNanos() {
+      return receiveNanos - requestNanos;
+    }
   }
 
-  void addSample(long sampledNodeNanos, long nowNanos) {
-    nodeNanos = Math.max(sampledNodeNanos, getLowerBound(nowNanos));
-    sampleNanos = nowNanos;
+  private final Sample latestSample = new Sample();
+  private final Sample rangeSample = new Sample();
+
+  /** Replaces {@link #rangeSample} once it is old enough. */
+  private final Sample nextRangeSample = new Sample();
+
+  private boolean hasNextRangeSample;
+  private long lastRequestNanos;
+
+  NodeClock(long nodeNanos, long requestNanos, long nowNanos) {
+    lastRequestNanos = requestNanos;
+    addSample(nodeNanos, requestNanos, nowNanos);
+    rangeSample.copyFrom(latestSample);
+  }
+
+  /** Replaces the lower bound even by a lower one, because the node may have been frozen. */
+  void addSample(long nodeNanos, long requestNanos, long nowNanos) {
+    latestSample.nodeNanos = nodeNanos;
+    latestSample.requestNanos = requestNanos;
+    latestSample.receiveNanos = nowNanos;
+    lastRequestNanos = Math.max(lastRequestNanos, requestNanos);
+    advanceRangeSample(nowNanos);
+    if (!hasNextRangeSample
+        || 2 * latestSample.getRoundTripNanos() < nextRangeSample.getRoundTripNanos()) {
+      nextRangeSample.copyFrom(latestSample);
+      hasNextRangeSample = true;
+    }
+  }
+
+  /** Returns an upper bound of the time since the node read the latest sample. */
+  long getSampleAgeNanos(long nowNanos) {
+    return nowNanos - lastRequestNanos;
+  }
+
+  /** Returns a time that the node's clock has reached even if it has been frozen since. */
+  public long getLatestSampleNanos() {
+    return latestSample.nodeNanos;
   }
 
   /**
-   * Returns a time that the node's clock has reached when the local clock shows {@code localNanos}.
+   * Returns a time that the node's clock, unless frozen, has reached when the local clock shows
+   * {@code localNanos}.
    */
-  long getLowerBound(long localNanos) {
-    return nodeNanos + Limits.discountDrift(localNanos - sampleNanos);
+  public long getLowerBound(long localNanos) {
+    long elapsedNanos = localNanos - latestSample.receiveNanos;
+    return latestSample.nodeNanos + elapsedNanos - getMaxErrorNanos(elapsedNanos);
+  }
+
+  public ClockRange createRange(long nowNanos) {
+    advanceRangeSample(nowNanos);
+    long elapsedNanos = nowNanos - rangeSample.requestNanos;
+    return new ClockRange(
+        rangeSample.nodeNanos,
+        rangeSample.nodeNanos + elapsedNanos + getMaxErrorNanos(elapsedNanos));
+  }
+
+  private void advanceRangeSample(long nowNanos) {
+    if (hasNextRangeSample
+        && (nowNanos - nextRangeSample.receiveNanos >= MIN_RANGE_SAMPLE_AGE_NANOS
+            || nowNanos - rangeSample.requestNanos > MAX_RANGE_SAMPLE_AGE_NANOS)) {
+      rangeSample.copyFrom(nextRangeSample);
+      hasNextRangeSample = false;
+    }
+  }
+
+  private static long getMaxErrorNanos(long elapsedNanos) {
+    return (elapsedNanos / 100 + 1) * MAX_RATE_ERROR_PERCENT;
   }
 }

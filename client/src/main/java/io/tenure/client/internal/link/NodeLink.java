@@ -12,6 +12,7 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.ClockProbe;
+import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
@@ -37,7 +38,11 @@ import org.jspecify.annotations.Nullable;
  * backoff.
  */
 public final class NodeLink implements ConnectionHandler {
-  private static final long CLOCK_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** Keeps a write's origin far above the partition's discard floor (R10). */
+  private static final long MAX_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** The allowance for slew on a sample of this many timeouts takes half of the timeout. */
+  private static final int MAX_SAMPLE_AGE_IN_TIMEOUTS = 4;
 
   /** A clock sample from a slower handshake may be too old for the attempts' deadlines. */
   private static final long MAX_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -53,7 +58,7 @@ public final class NodeLink implements ConnectionHandler {
   /** Receives the events of links. */
   public interface Listener {
     /** Encodes the next attempt of {@code call}, which left the backlog. */
-    Request createAttempt(Call call, long nodeDeadlineMillis, long nowNanos);
+    Request createAttempt(Call call, NodeClock clock, long nowNanos);
 
     void onResponse(NodeLink link, Response response);
 
@@ -78,6 +83,7 @@ public final class NodeLink implements ConnectionHandler {
   private @Nullable NodeClock clock;
   private int nodeId = PartitionConfig.NO_NODE;
   private boolean ready;
+  private boolean awaitingSample;
   private boolean mapRequested;
   private boolean probePending;
   private boolean downSinceLastFrame;
@@ -160,13 +166,17 @@ public final class NodeLink implements ConnectionHandler {
   public void sendCall(Call call, long nowNanos) {
     lastUseNanos = nowNanos;
     call.link = this;
-    boolean held = ready && pacer.tryHoldCall(call, backlog.size(), nowNanos);
-    if (!held && !backlog.isEmpty()) {
-      onWritable(); // A release must not overtake the held writes of its holder.
+    if (ready && needsFreshSample(call, nowNanos)) {
+      awaitingSample = true;
+      sendProbe(nowNanos);
     }
-    if (ready
+    boolean held = canSendCalls() && pacer.tryHoldCall(call, backlog.size(), nowNanos);
+    if (!held && !backlog.isEmpty()) {
+      onWritable(); // The held calls share this call's packet.
+    }
+    if (canSendCalls()
         && !held
-        && (call.priority == Call.Priority.URGENT || (backlog.isEmpty() && isWritable()))) {
+        && (call.canBypassBacklog() || (backlog.isEmpty() && isWritable()))) {
       writeAttempt(call, nowNanos);
     } else {
       call.state = Call.State.QUEUED;
@@ -177,6 +187,11 @@ public final class NodeLink implements ConnectionHandler {
         openConnectionInTurn(nowNanos);
       }
     }
+  }
+
+  /** Adds a sample from the response to an attempt that was sent at {@code requestNanos}. */
+  public void addClockSample(long nodeNanos, long requestNanos, long nowNanos) {
+    Objects.requireNonNull(clock).addSample(nodeNanos, requestNanos, nowNanos);
   }
 
   /**
@@ -206,7 +221,7 @@ public final class NodeLink implements ConnectionHandler {
     reconnectTurnNanos = 0;
   }
 
-  public void sendProbe(long nowNanos) {
+  private void sendProbe(long nowNanos) {
     if (connection != null && clock != null && !probePending) {
       probePending = true;
       probeNanos = nowNanos;
@@ -274,6 +289,7 @@ public final class NodeLink implements ConnectionHandler {
     connection = null;
     clock = null;
     ready = false;
+    awaitingSample = false;
     mapRequested = false;
     watchesByPartition.clear();
     probePending = false;
@@ -317,7 +333,7 @@ public final class NodeLink implements ConnectionHandler {
         case FrameTypes.CLOCK_PROBE -> {
           probePending = false;
           pool.getBudget().recordRoundTrip(loop.getNanos() - probeNanos);
-          clock.addSample(ClockProbe.decode(body).nodeNanos(), loop.getNanos());
+          clock.addSample(ClockProbe.decode(body).nodeNanos(), probeNanos, loop.getNanos());
           startSending();
         }
         default -> throw new MalformedDataException("unexpected frame type " + type);
@@ -336,12 +352,23 @@ public final class NodeLink implements ConnectionHandler {
   @Override
   public void onWritable() {
     long nowNanos = loop.getNanos();
-    while (ready && !backlog.isEmpty() && isWritable()) {
+    while (canSendCalls() && !backlog.isEmpty() && isWritable()) {
       Call call = backlog.remove();
       if (isQueuedHere(call)) {
         writeAttempt(call, nowNanos);
       }
     }
+  }
+
+  private boolean canSendCalls() {
+    return ready && !awaitingSample;
+  }
+
+  /** A get has no deadline or origin, and the primary confirms it if its sample is too old. */
+  private boolean needsFreshSample(Call call, long nowNanos) {
+    return !(call.operation instanceof Operation.Get)
+        && Objects.requireNonNull(clock).getSampleAgeNanos(nowNanos)
+            > Math.min(MAX_SAMPLE_AGE_NANOS, MAX_SAMPLE_AGE_IN_TIMEOUTS * call.timeoutNanos);
   }
 
   private boolean canConnect(long nowNanos) {
@@ -367,7 +394,7 @@ public final class NodeLink implements ConnectionHandler {
     }
     long nowNanos = loop.getNanos();
     nodeId = welcome.sender().nodeId();
-    clock = new NodeClock(welcome.clockNanos(), nowNanos);
+    clock = new NodeClock(welcome.clockNanos(), probeNanos, nowNanos);
     if (failureCount > 1) {
       pool.clearReconnectTurns();
     }
@@ -383,13 +410,14 @@ public final class NodeLink implements ConnectionHandler {
   }
 
   private void startSending() {
-    if (ready) {
+    if (canSendCalls()) {
       return;
     }
     ready = true;
+    awaitingSample = false;
     onWritable();
     for (Call call : backlog) {
-      if (call.priority == Call.Priority.URGENT && isQueuedHere(call)) {
+      if (call.canBypassBacklog() && isQueuedHere(call)) {
         writeAttempt(call, loop.getNanos());
       }
     }
@@ -402,14 +430,10 @@ public final class NodeLink implements ConnectionHandler {
     }
     call.sendNanos = nowNanos;
     pacer.recordSend(nowNanos);
-    long nodeDeadlineMillis =
-        TimeUnit.NANOSECONDS.toMillis(
-            Objects.requireNonNull(clock).getLowerBound(call.deadlineNanos));
-    Request request = pool.getListener().createAttempt(call, nodeDeadlineMillis, nowNanos);
+
+    Request request =
+        pool.getListener().createAttempt(call, Objects.requireNonNull(clock), nowNanos);
     sendFrame(call.relayed ? new RelayedGet(request) : request);
-    if (nowNanos - probeNanos > CLOCK_REFRESH_NANOS) {
-      sendProbe(nowNanos);
-    }
   }
 
   private void sendFrame(Message message) {

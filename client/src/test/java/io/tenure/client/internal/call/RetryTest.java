@@ -95,7 +95,7 @@ class RetryTest {
         .allSatisfy(
             attempt ->
                 assertThat(attempt.request().deadlineMillis() - attempt.nodeNanos() / 1_000_000)
-                    .isBetween(4_700L, 4_991L));
+                    .isBetween(4_350L, 5_000L * 10 / 11)); // The client's clock may be 10% fast.
   }
 
   @Test

@@ -272,13 +272,30 @@ class HoldTest {
   }
 
   @Test
-  void sendsAReleaseAheadOfQueuedBulkWrites() {
+  void sendsAReleaseAheadOfQueuedBulkWritesToAnotherPartition() {
+    int otherPartition = (cluster.getPartition(name) + 1) % ScriptedCluster.NODE_COUNT;
+    String key = cluster.getKey(otherPartition);
+    cluster.promoteNode(otherPartition, cluster.getPartition(name));
+    results.put(Operation.Get.class, new Result.NotFound(1));
+    cluster.await(client.getAsync(key));
     Lock lock = acquireLock(LockOptions.defaults());
     List<CompletableFuture<Long>> puts =
-        IntStream.range(0, 50).mapToObj(i -> client.putAsync(name, new byte[1 << 20])).toList();
+        IntStream.range(0, 50).mapToObj(i -> client.putAsync(key, new byte[1 << 20])).toList();
     cluster.await(lock.releaseAsync());
     assertThat(cluster.attempts.indexOf(cluster.awaitAttempt(Mutation.Release.class, 0)))
         .isLessThan(puts.size() / 5);
+  }
+
+  @Test
+  void sendsAReleaseBehindQueuedWritesToItsPartition() {
+    Lock lock = acquireLock(LockOptions.defaults());
+    List<CompletableFuture<Long>> puts =
+        IntStream.range(0, 20).mapToObj(i -> client.putAsync(name, new byte[1 << 20])).toList();
+    cluster.await(lock.releaseAsync());
+    var lastPut = cluster.findAttempts(Mutation.Put.class).get(puts.size() - 1);
+    var release = cluster.awaitAttempt(Mutation.Release.class, 0);
+    assertThat(cluster.attempts).containsSubsequence(lastPut, release);
+    assertThat(release.request().predecessorSequence()).isEqualTo(lastPut.request().sequence());
   }
 
   @ParameterizedTest

@@ -33,7 +33,7 @@ public final class CommittedState {
   public final Keyspace keyspace;
   public final PartitionHeader header = new PartitionHeader();
   public final LeaseTable leases;
-  public final RequestTable requests = new RequestTable();
+  public final RequestTable requests = new RequestTable(header);
   public final RowTable rows;
 
   /** Only a primary queues tasks, but a load can outlast the period of serving that started it. */
@@ -119,7 +119,7 @@ public final class CommittedState {
   void drainChanges(StoreBatch batch) {
     batch.putRow(keyspace.getHeaderKey(), encodeHeaderRow());
     leases.drainChanges(keyspace, batch);
-    requests.drainChanges(keyspace, header.appliedIndex, batch);
+    requests.drainChanges(keyspace, batch);
     rows.drainChanges(batch);
     if (header.sweptMicros > storedSweptMicros) {
       byte[] fromKey = keyspace.createOrderedKey(Keyspace.DEADLINES, storedSweptMicros);
@@ -142,7 +142,7 @@ public final class CommittedState {
   /** Restores the next row, in key order, of the sections before {@link Keyspace#DEADLINES}. */
   public void restoreRow(byte[] storeKey, ByteReader value) {
     switch (storeKey[Keyspace.SECTION_OFFSET]) {
-      case Keyspace.REQUESTS -> requests.restoreSegment(Keyspace.decodeOrder(storeKey), value);
+      case Keyspace.REQUESTS -> requests.restoreSegment(storeKey, value);
       case Keyspace.CLAIMS ->
           leases.applyEffect(Effect.decode(value), Keyspace.decodeOrder(storeKey));
       default -> leases.applyEffect(Effect.decode(value), 0);
@@ -172,7 +172,7 @@ public final class CommittedState {
 
   private long applyBody(ByteReader body, long index) {
     switch (RecordBody.Cause.decode(body)) {
-      case RecordBody.Call call -> requests.addCall(call, index, header.appliedTimeMicros);
+      case RecordBody.Call call -> requests.addCall(call);
       case RecordBody.Expiry expiry ->
           header.sweptMicros = Math.max(header.sweptMicros, expiry.sweptMicros());
     }

@@ -4,6 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.requests.RefusalTable;
+import io.tenure.core.state.requests.UnrecordedResults;
 import io.tenure.core.state.rows.RowCache;
 import io.tenure.core.state.rows.RowLoader;
 import io.tenure.core.state.rows.RowPrefetcher;
@@ -24,6 +25,7 @@ public final class StateResources {
   final RowLoader loader;
   public final StoreWriter writer;
   public final RefusalTable refusals;
+  public final UnrecordedResults unrecordedResults = new UnrecordedResults();
 
   /** Reads pages of views for scans, snapshots and key expiry. */
   public final Worker scanner;

@@ -1,5 +1,6 @@
 package io.tenure.core.state.format;
 
+import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 
@@ -26,6 +27,9 @@ public final class PartitionHeader {
   /** No key has a TTL deadline at or above this. */
   public long deadlineLimitMicros;
 
+  /** The highest primary epoch and clock among the records of discarded request ids (R10). */
+  public CallOrigin discardFloor = CallOrigin.NONE;
+
   public byte[] toByteArray() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(appliedPrimaryEpoch);
@@ -36,6 +40,7 @@ public final class PartitionHeader {
     writer.writeVarLong(lockHoldoffEndMicros);
     writer.writeVarLong(sweptMicros);
     writer.writeVarLong(deadlineLimitMicros);
+    discardFloor.encode(writer);
     return writer.toByteArray();
   }
 
@@ -48,5 +53,8 @@ public final class PartitionHeader {
     lockHoldoffEndMicros = reader.readVarLong();
     sweptMicros = reader.readVarLong();
     deadlineLimitMicros = reader.readVarLong();
+    if (reader.getRemaining() > 0) { // A row of format version 1 ends here.
+      discardFloor = CallOrigin.decode(reader);
+    }
   }
 }

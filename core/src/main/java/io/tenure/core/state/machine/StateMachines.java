@@ -25,7 +25,7 @@ import java.util.UUID;
 
 /** The states of a node's replicas, over one {@link StateStore}. */
 public final class StateMachines implements StateService {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final StateResources resources;
   private final Map<Integer, ReplicaState> replicas = new HashMap<>();
@@ -96,18 +96,21 @@ public final class StateMachines implements StateService {
   private static void checkFormat(StateStore store, UUID clusterId) throws IOException {
     byte[] key = {Keyspace.FORMAT_TAG};
     byte[] stored = store.getValues(List.of(key)).getFirst();
-    if (stored == null) {
+    if (stored == null || checkStoredFormat(new ByteReader(stored), clusterId) < FORMAT_VERSION) {
+      // Rows of earlier versions stay readable. An earlier release refuses the store from now on.
       ByteWriter value = new ByteWriter();
       value.writeInt(FORMAT_VERSION);
       value.writeUuid(clusterId);
       store.writeBatch(batch -> batch.put(key, value.getArray(), 0, value.getSize()));
-      return;
     }
-    ByteReader reader = new ByteReader(stored);
+  }
+
+  /** Returns the format version of a store that this node can use. */
+  private static int checkStoredFormat(ByteReader reader, UUID clusterId) throws IOException {
     int formatVersion = reader.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IOException(
-          "state store has format version %d; this node supports %d"
+          "state store has format version %d; this node supports 1 to %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
     UUID storedClusterId = reader.readUuid();
@@ -116,6 +119,7 @@ public final class StateMachines implements StateService {
           "state store belongs to cluster %s; this node belongs to cluster %s"
               .formatted(storedClusterId, clusterId));
     }
+    return formatVersion;
   }
 
   /**

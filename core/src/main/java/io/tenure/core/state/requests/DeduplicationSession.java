@@ -13,11 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeduplicationSession {
   /** The heap size of a session, its map slot and its array header. */
-  private static final int OVERHEAD_BYTES = 104;
+  private static final int OVERHEAD_BYTES = 128;
 
   final long clientId;
   public long firstIncompleteSequence;
   long lastTimeMicros;
+
+  /** The highest sequence of an ordered write with a record, or 0 (R22). */
+  public long lastOrderedSequence;
+
+  /** With {@link #lastClockMillis}, the primary and its clock at the last record (R10). */
+  long lastPrimaryEpoch;
+
+  long lastClockMillis;
 
   /** Whether this session changed since it was last added to a store batch. */
   boolean dirty;
@@ -83,6 +91,9 @@ public final class DeduplicationSession {
     writer.writeLong(clientId);
     writer.writeVarLong(firstIncompleteSequence);
     writer.writeVarLong(lastTimeMicros);
+    writer.writeVarLong(lastOrderedSequence);
+    writer.writeVarLong(lastPrimaryEpoch);
+    writer.writeVarLong(lastClockMillis);
     writer.writeVarInt(end - start);
     for (int slot = start; slot < end; slot++) {
       writer.writeVarLong(pairs[2 * slot]);
@@ -91,10 +102,15 @@ public final class DeduplicationSession {
     }
   }
 
-  static DeduplicationSession decode(ByteReader reader) {
+  static DeduplicationSession decode(ByteReader reader, boolean isVersion1) {
     DeduplicationSession session = new DeduplicationSession(reader.readLong());
     session.firstIncompleteSequence = reader.readVarLong();
     session.lastTimeMicros = reader.readVarLong();
+    if (!isVersion1) {
+      session.lastOrderedSequence = reader.readVarLong();
+      session.lastPrimaryEpoch = reader.readVarLong();
+      session.lastClockMillis = reader.readVarLong();
+    }
     for (int count = reader.readVarInt(); count > 0; count--) {
       session.addResult(
           reader.readVarLong(), reader.readVarLong(), StoredResult.decodeOptional(reader));

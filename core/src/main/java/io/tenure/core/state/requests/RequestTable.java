@@ -1,9 +1,11 @@
 package io.tenure.core.state.requests;
 
 import io.tenure.core.state.format.Keyspace;
+import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayDeque;
@@ -25,7 +27,13 @@ public final class RequestTable {
   /** Sessions expire at multiples of this in partition time, so they need no order by age. */
   private static final long EXPIRY_INTERVAL_MICROS = 10_000_000;
 
-  private record StoredSegment(long index, long lastTimeMicros) {}
+  /** Follows the index in a segment's key. Format version 1 has nothing there. */
+  private static final byte SEGMENT_VERSION = 2;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record StoredSegment(byte[] storeKey, long lastTimeMicros) {}
+
+  private final PartitionHeader header;
 
   private final Long2ObjectHashMap<DeduplicationSession> sessions = new Long2ObjectHashMap<>();
   private final ArrayDeque<StoredSegment> segments = new ArrayDeque<>(0);
@@ -34,6 +42,15 @@ public final class RequestTable {
 
   /** No session has its last write before this time. */
   private long cutoffMicros;
+
+  public RequestTable(PartitionHeader header) {
+    this.header = header;
+  }
+
+  /** Returns whether a call with {@code origin} may have had a record whose id is discarded. */
+  public boolean mayHaveDiscarded(CallOrigin origin) {
+    return header.discardFloor.primaryEpoch() != 0 && origin.compareTo(header.discardFloor) <= 0;
+  }
 
   public @Nullable DeduplicationSession findSession(long clientId) {
     return sessions.get(clientId);
@@ -48,7 +65,8 @@ public final class RequestTable {
     return timeMicros >= cutoffMicros + EXPIRY_INTERVAL_MICROS + RETENTION_MICROS;
   }
 
-  public void addCall(RecordBody.Call call, long index, long timeMicros) {
+  /** Adds the cause of the record at the applied position. */
+  public void addCall(RecordBody.Call call) {
     DeduplicationSession session = sessions.get(call.clientId());
     if (session == null) {
       session = new DeduplicationSession(call.clientId());
@@ -57,8 +75,15 @@ public final class RequestTable {
       estimatedBytes -= session.estimateBytes();
     }
     session.trimResults(call.firstIncompleteSequence());
-    session.addResult(call.sequence(), index, call.result());
-    session.lastTimeMicros = timeMicros;
+    session.addResult(call.sequence(), header.appliedIndex, call.result());
+    session.lastTimeMicros = header.appliedTimeMicros;
+    if (call.ordered()) {
+      session.lastOrderedSequence = call.sequence();
+    }
+    if (call.clockMillis() != RecordBody.Call.NO_CLOCK) {
+      session.lastPrimaryEpoch = header.appliedPrimaryEpoch;
+      session.lastClockMillis = call.clockMillis();
+    }
     estimatedBytes += session.estimateBytes();
     if (!session.dirty) {
       session.dirty = true;
@@ -76,6 +101,10 @@ public final class RequestTable {
     List<DeduplicationSession> expiredSessions =
         sessions.values().stream().filter(isExpired).toList();
     for (DeduplicationSession session : expiredSessions) {
+      CallOrigin lastRecord = new CallOrigin(session.lastPrimaryEpoch, session.lastClockMillis);
+      if (lastRecord.compareTo(header.discardFloor) > 0) {
+        header.discardFloor = lastRecord;
+      }
       sessions.remove(session.clientId);
       estimatedBytes -= session.estimateBytes();
     }
@@ -85,11 +114,11 @@ public final class RequestTable {
     }
   }
 
-  public void drainChanges(Keyspace keyspace, long appliedIndex, StoreBatch batch) {
+  public void drainChanges(Keyspace keyspace, StoreBatch batch) {
     boolean replacesAllSegments = dirtySessions.size() == sessions.size();
     while (!segments.isEmpty()
         && (replacesAllSegments || segments.element().lastTimeMicros() < cutoffMicros)) {
-      batch.deleteRow(keyspace.createOrderedKey(Keyspace.REQUESTS, segments.remove().index()));
+      batch.deleteRow(segments.remove().storeKey());
     }
     if (!dirtySessions.isEmpty()) {
       ByteWriter segment = new ByteWriter();
@@ -99,23 +128,25 @@ public final class RequestTable {
         session.encode(segment);
         lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
       }
-      segments.add(new StoredSegment(appliedIndex, lastTimeMicros));
-      batch.putRow(
-          keyspace.createOrderedKey(Keyspace.REQUESTS, appliedIndex), segment.toByteArray());
+      byte[] storeKey =
+          keyspace.createOrderedKey(Keyspace.REQUESTS, header.appliedIndex, SEGMENT_VERSION);
+      segments.add(new StoredSegment(storeKey, lastTimeMicros));
+      batch.putRow(storeKey, segment.toByteArray());
       dirtySessions = new ArrayList<>();
     }
   }
 
   /** Adds the next stored segment, whose sessions may have expired. */
-  public void restoreSegment(long index, ByteReader reader) {
+  public void restoreSegment(byte[] storeKey, ByteReader reader) {
+    boolean isVersion1 = storeKey.length == Keyspace.SUFFIX_OFFSET + Long.BYTES;
     long lastTimeMicros = 0;
     while (reader.getRemaining() > 0) {
-      DeduplicationSession session = DeduplicationSession.decode(reader);
+      DeduplicationSession session = DeduplicationSession.decode(reader, isVersion1);
       DeduplicationSession previous = sessions.put(session.clientId, session);
       estimatedBytes += session.estimateBytes() - (previous == null ? 0 : previous.estimateBytes());
       lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
     }
-    segments.add(new StoredSegment(index, lastTimeMicros));
+    segments.add(new StoredSegment(storeKey, lastTimeMicros));
   }
 
   /** Encodes all sessions, in a form that does not depend on when segments were stored. */

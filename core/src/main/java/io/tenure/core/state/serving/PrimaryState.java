@@ -14,7 +14,9 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WriteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ public final class PrimaryState {
     this.log = log;
     partition = committed.keyspace.partition();
     loads = committed.loads;
-    state = new SpeculativeState(committed, log, resources.cache.hashSeed);
+    state = new SpeculativeState(committed, log, resources.loop, resources.cache.hashSeed);
     responder = new Responder(resources, log);
     admission = new WriteAdmission(resources, state, log, responder);
     fenceQueue =
@@ -83,7 +85,9 @@ public final class PrimaryState {
       evaluateWrite(call, List.of(), null);
     } else {
       KeyAccess access = KeyAccess.fromOperation(operation);
-      if (loads.isReady(access)) {
+      // The queue of loads may hold the predecessor (R22).
+      if ((loads.isEmpty() || call.getRequest().predecessorSequence() == 0)
+          && loads.isReady(access)) {
         evaluateCall(call, access.readKeys(), null);
       } else {
         loads.addTask(
@@ -165,16 +169,16 @@ public final class PrimaryState {
             ? fenceRefusal
             : evaluator.evaluateWrite(
                 call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
-    if (state.hasEffects() || (call.getRequest().hasIdempotencyKey() && isFinal(result))) {
+    if (state.hasEffects()
+        || (requiresRecord(call.getRequest()) && !Refusals.isTransient(result))) {
       state.appendCallRecord(call, result);
     } else {
       admission.sendResultWithoutRecord(call, result);
     }
   }
 
-  private static boolean isFinal(Result result) {
-    return !(result instanceof Result.Failure failure
-        && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.OVERLOADED));
+  private static boolean requiresRecord(Request request) {
+    return request.hasIdempotencyKey() || request.order() == WriteOrder.AFTER_UNKNOWN_OUTCOME;
   }
 
   private void expireDueState(List<Key> loadedKeys) {

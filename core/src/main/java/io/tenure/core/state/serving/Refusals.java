@@ -15,6 +15,12 @@ final class Refusals {
 
   private Refusals() {}
 
+  /** Returns whether the client may answer {@code result} with another attempt. */
+  static boolean isTransient(Result result) {
+    return result instanceof Result.Failure failure
+        && (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.OVERLOADED);
+  }
+
   static Result createLeaseNotFound(long leaseId) {
     return new Result.Failure(
         ErrorCode.LEASE_NOT_FOUND, "lease " + leaseId + " has ended or never existed");

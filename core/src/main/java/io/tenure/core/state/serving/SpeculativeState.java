@@ -16,11 +16,13 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +33,32 @@ final class SpeculativeState {
   /** An uncommitted record, with the call that it answers, if any. */
   static final class PendingRecord extends EntryMap.Entry<PendingRecord> {
     final LogRecord record;
+
+    /** Null for an expiry. */
+    final RecordBody.@Nullable Call cause;
+
+    /** Null if no attempt waits for this record. */
     final @Nullable ClientCall call;
+
     final Result result;
 
-    PendingRecord(LogRecord record, @Nullable ClientCall call, Result result, int requestIdHash) {
+    PendingRecord(
+        LogRecord record,
+        RecordBody.@Nullable Call cause,
+        @Nullable ClientCall call,
+        Result result,
+        int requestIdHash) {
       super(requestIdHash);
       this.record = record;
+      this.cause = cause;
       this.call = call;
       this.result = result;
     }
 
     private boolean hasRequestId(Request request) {
-      Request own = Objects.requireNonNull(call).getRequest();
-      return own.clientId() == request.clientId() && own.getIdSequence() == request.getIdSequence();
+      return cause != null
+          && cause.clientId() == request.clientId()
+          && cause.sequence() == request.getIdSequence();
     }
   }
 
@@ -54,13 +69,20 @@ final class SpeculativeState {
   private final PrimaryLog log;
   private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>(0);
   private final EntryMap<PendingRecord> pendingByRequestId;
+
+  /** By client id, the sequence of the last ordered write among the uncommitted records. */
+  private final Long2LongHashMap pendingOrderedSequences =
+      new Long2LongHashMap(/* missingValue= */ 0);
+
+  private final EventLoop loop;
   private final List<Effect> effects = new ArrayList<>();
   private Consumer<Effect> leaseListener = _ -> {};
   private long timeMicros;
   private long lastLeaseChangeIndex;
   private long fencedIndex;
 
-  SpeculativeState(CommittedState committed, PrimaryLog log, long hashSeed) {
+  SpeculativeState(CommittedState committed, PrimaryLog log, EventLoop loop, long hashSeed) {
+    this.loop = loop;
     this.pendingByRequestId = new EntryMap<>(hashSeed);
     this.committed = committed;
     this.log = log;
@@ -127,7 +149,7 @@ final class SpeculativeState {
   }
 
   @Nullable PendingRecord findPendingRecord(Request request) {
-    int hash = hashRequestId(request);
+    int hash = pendingByRequestId.computeHash(request.clientId(), request.getIdSequence());
     PendingRecord pending = pendingByRequestId.findFirst(hash);
     while (pending != null && (pending.hash != hash || !pending.hasRequestId(request))) {
       pending = pending.next;
@@ -135,8 +157,9 @@ final class SpeculativeState {
     return pending;
   }
 
-  private int hashRequestId(Request request) {
-    return pendingByRequestId.computeHash(request.clientId(), request.getIdSequence());
+  /** Returns the highest sequence of the client's ordered writes with uncommitted records, or 0. */
+  long getPendingOrderedSequence(long clientId) {
+    return pendingOrderedSequences.get(clientId);
   }
 
   void addEffect(Effect effect) {
@@ -150,28 +173,50 @@ final class SpeculativeState {
 
   /** Appends the added effects. {@code call} gets {@code result} when the record is applied. */
   void appendCallRecord(ClientCall call, Result result) {
-    Request request = call.getRequest();
+    appendRequestRecord(call.getRequest(), call.getRequest().getIdSequence(), call, result);
+  }
+
+  /**
+   * Appends a record without effects that holds the result of the predecessor of {@code request}.
+   */
+  void appendPredecessorRecord(Request request, Result result) {
+    readClock();
+    appendRequestRecord(request, request.predecessorSequence(), null, result);
+  }
+
+  private void appendRequestRecord(
+      Request request, long sequence, @Nullable ClientCall call, Result result) {
     boolean isDefaultResult =
         result instanceof Result.Written written
             && written.index() != 0
             && written.deletedCount() == 0;
-    LogRecord record =
-        appendRecord(
-            new RecordBody.Call(
-                request.clientId(),
-                request.getIdSequence(),
-                request.firstIncompleteSequence(),
-                isDefaultResult ? null : result));
-    PendingRecord pending = new PendingRecord(record, call, result, hashRequestId(request));
+    RecordBody.Call cause =
+        new RecordBody.Call(
+            request.clientId(),
+            sequence,
+            request.firstIncompleteSequence(),
+            isDefaultResult ? null : result,
+            request.isOrdered(),
+            TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
+    PendingRecord pending =
+        new PendingRecord(
+            appendRecord(cause),
+            cause,
+            call,
+            result,
+            pendingByRequestId.computeHash(request.clientId(), sequence));
     pendingRecords.add(pending);
     pendingByRequestId.addEntry(pending);
+    if (cause.ordered()) {
+      pendingOrderedSequences.put(cause.clientId(), sequence);
+    }
   }
 
   /** Appends the added effects with the cause {@link RecordBody.Expiry}. */
   void appendExpiryRecord(long sweptMicros) {
     LogRecord record = appendRecord(new RecordBody.Expiry(sweptMicros));
     pendingRecords.add(
-        new PendingRecord(record, null, new Result.Written(record.getIndex(), 0), 0));
+        new PendingRecord(record, null, null, new Result.Written(record.getIndex(), 0), 0));
   }
 
   /**
@@ -182,8 +227,14 @@ final class SpeculativeState {
     PendingRecord pending = pendingRecords.peek();
     if (pending != null && pending.record.getIndex() == index) {
       pendingRecords.remove();
-      if (pending.call != null) {
+      RecordBody.Call cause = pending.cause;
+      if (cause != null) {
         pendingByRequestId.removeEntry(pending);
+        if (pendingOrderedSequences.get(cause.clientId()) == cause.sequence()) {
+          pendingOrderedSequences.remove(cause.clientId());
+        }
+      }
+      if (pending.call != null) {
         pending.call.sendResult(pending.result);
       }
     }

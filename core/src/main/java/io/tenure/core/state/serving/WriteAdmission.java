@@ -18,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an attempt of a write is evaluated: it must not be a retry of a recorded request,
- * stale (R10) or beyond the node's capacity.
+ * stale (R10), out of order (R22) or beyond the node's capacity.
  */
 final class WriteAdmission {
+  private static final Result PREDECESSOR_MISSING =
+      new Result.NotEvaluated(Result.NotEvaluated.Reason.PREDECESSOR_MISSING);
+  private static final Result ORIGIN_TOO_OLD =
+      new Result.NotEvaluated(Result.NotEvaluated.Reason.ORIGIN_TOO_OLD);
+
   private final StateResources resources;
   private final SpeculativeState state;
   private final RequestTable requests;
@@ -56,13 +61,47 @@ final class WriteAdmission {
               ErrorCode.UNAVAILABLE,
               "attempt %d of sequence %d is past its deadline or superseded"
                   .formatted(request.attempt(), request.sequence()));
+    } else if (requests.mayHaveDiscarded(request.origin())) {
+      refusal = ORIGIN_TOO_OLD;
     } else {
       refusal = checkCapacity(request.operation());
+    }
+    if (refusal == null && request.isOrdered()) {
+      refusal = enforceOrder(request, session);
     }
     if (refusal != null) {
       call.sendResult(refusal);
     }
     return refusal == null;
+  }
+
+  /**
+   * Returns null once every write that precedes {@code request} has a record or never will. A
+   * predecessor that left no record gets one now, so that its retry returns the original result
+   * instead of being evaluated after {@code request}. See journal/write-order.md.
+   */
+  private @Nullable Result enforceOrder(Request request, @Nullable DeduplicationSession session) {
+    long lastSequence =
+        Math.max(
+            session == null ? 0 : session.lastOrderedSequence,
+            state.getPendingOrderedSequence(request.clientId()));
+    if (request.sequence() < lastSequence) {
+      return new Result.Failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "sequence %d precedes the client's recorded sequence %d"
+              .formatted(request.sequence(), lastSequence));
+    }
+    if (request.predecessorSequence() > lastSequence) {
+      Result predecessorResult = resources.unrecordedResults.takePredecessorResult(request);
+      if (predecessorResult == null) {
+        return PREDECESSOR_MISSING;
+      }
+      state.appendPredecessorRecord(request, predecessorResult);
+    }
+    if (request.attempt() > 1) {
+      resources.unrecordedResults.removeResult(request);
+    }
+    return null;
   }
 
   /** Returns true if the request of {@code call} has a record, whose result the call then gets. */
@@ -89,7 +128,11 @@ final class WriteAdmission {
    * earlier attempts are blocked.
    */
   void sendResultWithoutRecord(ClientCall call, Result result) {
-    if (resources.refusals.blockEarlierAttempts(call.getRequest())) {
+    Request request = call.getRequest();
+    if (resources.refusals.blockEarlierAttempts(request)) {
+      if (request.isOrdered() && !Refusals.isTransient(result)) {
+        resources.unrecordedResults.addResult(request, result);
+      }
       responder.sendObservedResult(call, state.getLastIndex(), result);
     } else {
       call.sendResult(

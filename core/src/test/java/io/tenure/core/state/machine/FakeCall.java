@@ -3,14 +3,20 @@ package io.tenure.core.state.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.state.ClientCall;
+import io.tenure.protocol.request.CallOrigin;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WriteOrder;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 
 /** An attempt whose request and result pass through their codecs. */
 final class FakeCall implements ClientCall {
+  /** Above every discard floor. */
+  static final CallOrigin RECENT_ORIGIN = new CallOrigin(Long.MAX_VALUE, 0);
+
   String principal = "";
   boolean expired;
   Result result;
@@ -24,10 +30,25 @@ final class FakeCall implements ClientCall {
       long firstIncompleteSequence,
       int attempt,
       Operation operation) {
+    this(
+        new Request(
+            clientId,
+            sequence,
+            firstIncompleteSequence,
+            attempt,
+            0,
+            1,
+            Long.MAX_VALUE,
+            operation,
+            WriteOrder.UNORDERED,
+            0,
+            RECENT_ORIGIN,
+            ClockRange.NONE));
+  }
+
+  FakeCall(Request sentRequest) {
     ByteWriter writer = new ByteWriter();
-    new Request(
-            clientId, sequence, firstIncompleteSequence, attempt, 0, 1, Long.MAX_VALUE, operation)
-        .encode(writer);
+    sentRequest.encode(writer);
     request = Request.decode(new ByteReader(writer.toByteArray()));
   }
 

@@ -1,0 +1,102 @@
+package io.tenure.client.internal.call;
+
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WriteOrder;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Links each partition's incomplete ordered writes (R22). The primary enforces their order; the
+ * links name each attempt's predecessor, and hold back attempts that it would refuse. See
+ * journal/write-order.md.
+ */
+final class WriteChains {
+  private final int partitionCount;
+
+  /** By partition, the last write of the chain. Allocated on first use. */
+  private @Nullable Call[] lastWrites = new Call[0];
+
+  /**
+   * By partition, the highest sequence that ended in {@code OUTCOME_UNKNOWN}, until a later write
+   * has a record.
+   */
+  private final Map<Integer, Long> unknownSequences = new HashMap<>();
+
+  WriteChains(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
+  void addWrite(Call call) {
+    if (lastWrites.length == 0) {
+      lastWrites = new Call[partitionCount];
+    }
+    Call predecessor = lastWrites[call.partition];
+    lastWrites[call.partition] = call;
+    call.predecessor = predecessor;
+    if (predecessor != null) {
+      predecessor.successor = call;
+    }
+  }
+
+  void removeWrite(Call call, Result result) {
+    if (Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
+      unknownSequences.merge(call.partition, call.sequence, Math::max);
+    } else if (call.recordRequested
+        && !(result instanceof Result.Failure)
+        && followsUnknownOutcome(call)) {
+      unknownSequences.remove(call.partition);
+    }
+    if (call.predecessor != null) {
+      call.predecessor.successor = call.successor;
+    }
+    if (call.successor != null) {
+      call.successor.predecessor = call.predecessor;
+    } else {
+      lastWrites[call.partition] = call.predecessor;
+    }
+    call.predecessor = null;
+    call.successor = null;
+  }
+
+  /** Returns the order of the next attempt of {@code call}. */
+  WriteOrder selectOrder(Call call) {
+    if (!call.ordered) {
+      return WriteOrder.UNORDERED;
+    }
+    call.recordRequested = followsUnknownOutcome(call);
+    return call.recordRequested ? WriteOrder.AFTER_UNKNOWN_OUTCOME : WriteOrder.ORDERED;
+  }
+
+  /**
+   * Returns whether an attempt of {@code call} would follow an acceptable one of its predecessor.
+   */
+  static boolean canDispatch(Call call) {
+    return call.predecessor == null || isExpectedToSucceed(call.predecessor);
+  }
+
+  /**
+   * Notes that the node will refuse the attempts that follow {@code call}. A new write then waits
+   * until they have been sent again; otherwise every write of a busy chain would be sent twice.
+   */
+  static void expectRefusalsAfter(Call call) {
+    for (Call next = call.successor;
+        next != null && isExpectedToSucceed(next);
+        next = next.successor) {
+      next.refusalExpected = true;
+    }
+  }
+
+  private static boolean isExpectedToSucceed(Call call) {
+    return (call.state == Call.State.SENT || call.state == Call.State.QUEUED)
+        && !call.refusalExpected;
+  }
+
+  private boolean followsUnknownOutcome(Call call) {
+    return !unknownSequences.isEmpty()
+        && call.sequence > unknownSequences.getOrDefault(call.partition, Long.MAX_VALUE);
+  }
+}
