@@ -32,7 +32,10 @@ public interface Change {
     LEASE_EXPIRE
   }
 
-  /** Returns an id that is unique in the cluster, and the same for every reader and filter. */
+  /**
+   * Returns an id that is unique in the cluster, and the same for every reader and filter. A
+   * snapshot row has the id of the change that wrote it.
+   */
   String id();
 
   int partition();

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * An immutable position in the feed of some or all partitions. It is valid on every replica and
- * after any failover.
+ * after any failover. It includes the prefix and the kinds of its reader.
  */
 public interface FeedCursor {
   /**
@@ -27,9 +27,10 @@ public interface FeedCursor {
   }
 
   /**
-   * Joins cursors of one cluster.
+   * Joins cursors of one cluster. The result has the filter of the changes that pass all of theirs.
    *
-   * @throws IllegalArgumentException if two of them have a partition in common
+   * @throws IllegalArgumentException if two of them have a partition in common, or no change passes
+   *     all of their filters
    */
   static FeedCursor merge(Collection<FeedCursor> cursors) {
     return PositionCursor.mergeCursors(cursors);

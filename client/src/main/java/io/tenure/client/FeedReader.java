@@ -24,12 +24,16 @@ public interface FeedReader extends Iterable<FeedBatch>, AutoCloseable {
 
   /**
    * Returns an iterator that blocks for each batch, and ends when the reader is finished or the
-   * thread is interrupted.
+   * thread is interrupted. Unless the reader resumes a cursor, the first batch has no changes, and
+   * its cursor is the start.
    */
   @Override
   Iterator<FeedBatch> iterator();
 
-  /** Returns the cursor after the last batch, or the start position before the first. */
+  /**
+   * Returns the cursor after the last batch, or the start position before the first. A reader that
+   * polls saves the start before it applies a change.
+   */
   FeedCursor cursor();
 
   /**

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.client.internal.feed.BufferedFeedReader;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.SharedRuntimes;
 import java.time.Duration;
@@ -32,7 +33,7 @@ final class FeedSubscription implements Flow.Subscription {
 
   void openReader(Supplier<CompletableFuture<FeedReader>> readerFactory) {
     try {
-      Futures.addCallbacks(readerFactory.get(), this::resumePolling, this::endSubscription);
+      Futures.addCallbacks(readerFactory.get(), this::startPolling, this::endSubscription);
     } catch (RuntimeException exception) {
       endSubscription(exception);
     }
@@ -64,6 +65,13 @@ final class FeedSubscription implements Flow.Subscription {
     if (reader != null) {
       reader.close();
     }
+  }
+
+  private void startPolling(FeedReader openReader) {
+    if (openReader instanceof BufferedFeedReader buffered) {
+      buffered.announceStart();
+    }
+    resumePolling(openReader);
   }
 
   private void resumePolling(FeedReader openReader) {

@@ -13,12 +13,6 @@ public final class Keys {
    */
   public static final String INTERNAL_PREFIX = "\0tenure/";
 
-  /**
-   * A prefix under which nothing is stored. Any principal may list it, to learn a partition's read
-   * index.
-   */
-  public static final String EMPTY_RANGE_PREFIX = INTERNAL_PREFIX + "empty/";
-
   private static final String CONSUMERS_PREFIX = INTERNAL_PREFIX + "consumer/";
   private static final byte[] INTERNAL_PREFIX_BYTES =
       INTERNAL_PREFIX.getBytes(StandardCharsets.UTF_8);

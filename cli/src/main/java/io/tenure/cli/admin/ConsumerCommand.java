@@ -113,15 +113,18 @@ public final class ConsumerCommand {
                       .collect(Collectors.joining(",")),
               status.instances().size(),
               lag.recordCount()
-                  + (lag.unavailablePartitionCount() == 0
-                      ? ""
-                      : " (%d partitions unavailable)".formatted(lag.unavailablePartitionCount())),
+                  + formatPartitionCount(lag.snapshotPartitionCount(), "in snapshot")
+                  + formatPartitionCount(lag.unavailablePartitionCount(), "unavailable"),
               formatDuration(lag.age()),
               formatDuration(lag.retention())));
     }
     PlainText.printTable(out, rows);
     statuses.forEach(
         status -> status.findWarning().ifPresent(warning -> out.println("warning: " + warning)));
+  }
+
+  private static String formatPartitionCount(int partitionCount, String state) {
+    return partitionCount == 0 ? "" : " (%d partitions %s)".formatted(partitionCount, state);
   }
 
   /** Returns whole seconds in a form such as {@code 1h30m}. */
@@ -143,6 +146,7 @@ public final class ConsumerCommand {
             .put("retention_ms", lag.retention().toMillis())
             .put("expired_partitions", lag.expiredPartitionCount())
             .put("unavailable_partitions", lag.unavailablePartitionCount())
+            .put("snapshot_partitions", lag.snapshotPartitionCount())
             .put("warning", status.findWarning().orElse(null));
     status.kinds().stream().map(PlainText::formatConstant).forEach(json.putArray("kinds")::add);
     ArrayNode instances = json.putArray("instances");

@@ -32,6 +32,7 @@ import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -196,7 +197,7 @@ class AuthorizationTest {
                   shopCredentials,
                   new Hello(Hello.ANY_CLUSTER, Role.FEED, Member.NONE),
                   new FeedOpen(1, FeedFilter.ALL),
-                  new FeedSubscribe(0, 0, 1)))
+                  new FeedSubscribe(0, 0, 1, LogPosition.ORIGIN)))
           .startsWith("NOT_AUTHORIZED");
     }
   }

@@ -19,6 +19,9 @@ public interface CommittedLogs {
    */
   long getAppliedIndex(int partition);
 
+  /** Returns the primary epoch of a current replica's record at the applied index. */
+  long getAppliedEpoch(int partition);
+
   /** Returns a lower bound on the partition time of a current replica (R11). */
   long getTimeMicros(int partition);
 

@@ -205,11 +205,15 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
           partition,
           commitIndex -> {
             confirmingPartitions.clear(partition);
-            subscriptions.sendNotice(
-                stream,
-                partition,
-                commitIndex < 0 ? FeedNotice.Kind.NOT_CURRENT : FeedNotice.Kind.CONFIRMED,
-                Math.max(commitIndex, 0));
+            stream.addNotice(
+                commitIndex < 0
+                    ? new FeedNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0, 0, null)
+                    : new FeedNotice(
+                        partition,
+                        FeedNotice.Kind.CONFIRMED,
+                        commitIndex,
+                        logs.getAppliedEpoch(partition),
+                        null));
           });
     }
 

@@ -6,7 +6,6 @@ import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.IndexRange;
-import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
@@ -24,9 +23,15 @@ final class FrameEncoder {
 
   /** Consecutive records of one partition. There is at least one. */
   record RecordRun(int partition, List<LogRecord> records) {
-    IndexRange toRange(int changeCount) {
+    long getAfterIndex() {
+      return records.getFirst().getPreviousIndex();
+    }
+
+    /** The records must have one primary epoch. */
+    private IndexRange toRange(int changeCount) {
+      LogRecord last = records.getLast();
       return new IndexRange(
-          partition, records.getFirst().getIndex() - 1, records.getLast().getIndex(), changeCount);
+          partition, getAfterIndex(), last.getIndex(), last.getPrimaryEpoch(), changeCount);
     }
   }
 
@@ -63,7 +68,9 @@ final class FrameEncoder {
       int start = 0;
       for (int end = 1; end <= run.records.size(); end++) {
         frameBytes += run.records.get(end - 1).getSize();
-        if (frameBytes >= TARGET_FRAME_BYTES || end == run.records.size()) {
+        if (frameBytes >= TARGET_FRAME_BYTES
+            || end == run.records.size()
+            || run.records.get(end).getPrimaryEpoch() != run.records.get(start).getPrimaryEpoch()) {
           frameRuns.add(new RecordRun(run.partition, run.records.subList(start, end)));
           start = end;
         }
@@ -116,12 +123,7 @@ final class FrameEncoder {
           if (filter.includesKind(effect.getKind())
               && effect.hasKeyPrefix(prefix)
               && !effect.hasInternalKey()) {
-            long ttlMillis =
-                effect.getKind() == EffectKind.PUT && effect.getDeadlineMicros() != 0
-                    ? Math.max(1, (effect.getDeadlineMicros() - record.getTimeMicros()) / 1000)
-                    : 0;
-            EncodedChange.writeHeader(changes, record.getIndex(), ordinal, ttlMillis);
-            changes.writeRaw(effect.getArray(), effect.getEffectOffset(), effect.getEffectLength());
+            EncodedChange.writeEffect(changes, record, ordinal, effect);
             changeCount++;
           }
         }

@@ -6,6 +6,8 @@ import io.tenure.protocol.feed.LagRequest;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,20 +37,16 @@ final class LagResponder {
           "more than %d lag requests are pending".formatted(LagRequest.MAX_PENDING));
     }
     PartitionConfig config = logs.getMap().findConfig(partition);
-    if (config == null || !logs.isCurrent(partition)) {
-      connection.send(new LagReply(request, false, false, 0, 0, 0));
-      return;
-    }
-    long afterIndex =
-        Math.max(
-            request.afterIndex(), Math.max(config.baseIndex(), store.getFirstIndex(partition) - 1));
-    boolean expired = afterIndex > request.afterIndex();
-    long recordCount = Math.max(0, logs.getAppliedIndex(partition) - afterIndex);
+    LagReply.Status status =
+        config == null ? LagReply.Status.NOT_CURRENT : classifyIndex(config, request.afterIndex());
+    long afterIndex = Math.max(request.afterIndex(), store.getFirstIndex(partition) - 1);
+    long recordCount =
+        logs.isCurrent(partition) ? Math.max(0, logs.getAppliedIndex(partition) - afterIndex) : 0;
     if (recordCount == 0) {
-      sendReply(request, expired, 0, 0);
+      sendReply(request, status, 0, 0);
     } else if (!request.exactAge()) {
       sendReply(
-          request, expired, recordCount, store.getAgeBound(partition, afterIndex + 1).toMillis());
+          request, status, recordCount, store.getAgeBound(partition, afterIndex + 1).toMillis());
     } else {
       long nowMicros = logs.getTimeMicros(partition);
       pendingReadCount++;
@@ -63,16 +61,39 @@ final class LagResponder {
                 records.isEmpty() ? 0 : Math.max(0, nowMicros - records.getFirst().getTimeMicros());
             sendReply(
                 request,
-                expired || records.isEmpty(),
+                records.isEmpty() && status == LagReply.Status.RETAINED
+                    ? LagReply.Status.HISTORY_MISSING
+                    : status,
                 recordCount,
                 TimeUnit.MICROSECONDS.toMillis(ageMicros));
           });
     }
   }
 
-  private void sendReply(LagRequest request, boolean expired, long recordCount, long ageMillis) {
+  private LagReply.Status classifyIndex(PartitionConfig config, long index) {
+    int partition = config.partition();
+    if (index < config.baseIndex()) {
+      return LagReply.Status.HISTORY_REPLACED;
+    }
+    if (index < store.getFirstIndex(partition) - 1) {
+      return LagReply.Status.HISTORY_MISSING;
+    }
+    return logs.isCurrent(partition) ? LagReply.Status.RETAINED : LagReply.Status.NOT_CURRENT;
+  }
+
+  private void sendReply(
+      LagRequest request, LagReply.Status status, long recordCount, long ageMillis) {
+    List<Integer> assignedNodeIds =
+        status == LagReply.Status.HISTORY_MISSING
+            ? Objects.requireNonNull(logs.getMap().findConfig(request.partition())).assigned()
+            : List.of();
     connection.send(
         new LagReply(
-            request, true, expired, recordCount, ageMillis, store.estimateRetention().toMillis()));
+            request,
+            status,
+            recordCount,
+            ageMillis,
+            store.estimateRetention().toMillis(),
+            assignedNodeIds));
   }
 }

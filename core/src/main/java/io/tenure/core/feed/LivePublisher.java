@@ -91,8 +91,8 @@ final class LivePublisher {
       feed.unpublishedRecords.clear();
       cache.appendRecords(feed, run.records());
       if (overloaded) {
-        feed.subscriptions.forEach(
-            subscription -> rewindSubscription(subscription, run.toRange(0).afterIndex()));
+        List.copyOf(feed.subscriptions)
+            .forEach(subscription -> rewindSubscription(subscription, run.getAfterIndex()));
       }
       feed.liveStreamIds.forEach(
           (filter, streamIds) -> addRun(run, new Recipients(filter, streamIds)));
@@ -167,16 +167,22 @@ final class LivePublisher {
     }
   }
 
+  /**
+   * Rewinds each subscription once. A rewound one may be live again at once, through frames that
+   * another reader's log read left, and must not then be rewound to a later dropped range.
+   */
   private void dropSharedFrames(FeedStream stream) {
+    Map<Subscription, Long> afterIndexes = new LinkedHashMap<>();
     for (OutputFrame frame : stream.dropSharedFrames()) {
       for (IndexRange range : frame.ranges) {
         // If the subscription has ended, its notice makes the reader resume from what it received.
         Subscription subscription = stream.subscriptionsByPartition.get(range.partition());
         if (subscription != null) {
-          rewindSubscription(subscription, range.afterIndex());
+          afterIndexes.putIfAbsent(subscription, range.afterIndex());
         }
       }
     }
+    afterIndexes.forEach(this::rewindSubscription);
   }
 
   private void rewindSubscription(Subscription subscription, long queuedIndex) {

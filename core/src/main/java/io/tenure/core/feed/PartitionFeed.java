@@ -36,7 +36,7 @@ final class PartitionFeed {
   long getPublishedIndex(CommittedLogs logs) {
     return unpublishedRecords.isEmpty()
         ? logs.getAppliedIndex(partition)
-        : unpublishedRecords.getFirst().getIndex() - 1;
+        : unpublishedRecords.getFirst().getPreviousIndex();
   }
 
   boolean isLive(FeedStream stream) {

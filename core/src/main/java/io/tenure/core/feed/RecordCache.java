@@ -65,7 +65,9 @@ final class RecordCache {
   /** Returns the index after which every published record is cached. */
   long getCachedAfterIndex(PartitionFeed feed) {
     Entry entry = entries.get(feed);
-    return feed.getPublishedIndex(logs) - (entry == null ? 0 : entry.records.size());
+    return entry == null || entry.records.isEmpty()
+        ? feed.getPublishedIndex(logs)
+        : entry.records.getFirst().getPreviousIndex();
   }
 
   List<LogRecord> copyRecordsAfter(PartitionFeed feed, long afterIndex) {

@@ -37,7 +37,7 @@ final class Subscriptions {
     PartitionConfig config = logs.getMap().findConfig(partition);
     long retainedAfterIndex = store.getFirstIndex(partition) - 1;
     if (config != null && request.afterIndex() < config.baseIndex()) {
-      sendNotice(stream, partition, FeedNotice.Kind.GENERATION_ENDED, config.baseIndex());
+      sendNotice(stream, partition, FeedNotice.Kind.HISTORY_REPLACED, config.baseIndex());
     } else if (request.afterIndex() < retainedAfterIndex) {
       sendNotice(stream, partition, FeedNotice.Kind.HISTORY_MISSING, retainedAfterIndex);
     } else if (!isCurrent(partition)) {
@@ -93,11 +93,11 @@ final class Subscriptions {
     feeds.stream().filter(feed -> !isCurrent(feed.partition)).toList().forEach(this::redirectAll);
   }
 
-  void sendNotice(FeedStream stream, int partition, FeedNotice.Kind kind, long value) {
+  private void sendNotice(FeedStream stream, int partition, FeedNotice.Kind kind, long value) {
     PartitionConfig config = logs.getMap().findConfig(partition);
     stream.addNotice(
         new FeedNotice(
-            partition, kind, value, kind == FeedNotice.Kind.HISTORY_MISSING ? config : null));
+            partition, kind, value, 0, kind == FeedNotice.Kind.HISTORY_MISSING ? config : null));
   }
 
   private boolean isCurrent(int partition) {

@@ -196,6 +196,11 @@ public final class Replicas implements CommittedLogs {
   }
 
   @Override
+  public long getAppliedEpoch(int partition) {
+    return getReplica(partition).getLog().getState().getAppliedPosition().primaryEpoch();
+  }
+
+  @Override
   public long getTimeMicros(int partition) {
     return getReplica(partition).getLog().getTimeBoundMicros(context.loop.getNanos());
   }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a feed as server-sent events. An event holds a whole batch and the cursor after it, so a
@@ -34,13 +35,19 @@ final class EventStream {
     this.exchange = exchange;
   }
 
-  /** Blocks until {@code reader} is finished. */
-  void copyBatches(FeedReader reader) {
-    // The first event is sent even without changes, so that a reader from "latest" has a cursor
-    // before any disconnection.
-    List<Change> firstChanges =
-        reader.poll(FIRST_POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of());
-    sendChanges(firstChanges, reader.cursor());
+  /**
+   * Blocks until {@code reader} is finished. {@code requestedCursor} is null for any other start.
+   */
+  void copyBatches(FeedReader reader, @Nullable FeedCursor requestedCursor) {
+    FeedCursor start = reader.cursor();
+    if (requestedCursor == null || !requestedCursor.hasReached(start)) {
+      // The caller saves the resolved start before it applies a change (R15).
+      sendChanges(List.of(), start);
+    } else {
+      sendChanges(
+          reader.poll(FIRST_POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of()),
+          reader.cursor());
+    }
     while (!reader.isFinished()) {
       reader
           .poll(HEARTBEAT_INTERVAL)

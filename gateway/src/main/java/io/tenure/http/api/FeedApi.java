@@ -85,7 +85,7 @@ public final class FeedApi {
     }
     try (FeedReader reader = clients.getClient(exchange).openFeed(options)) {
       var _ = exchange.getDisconnection().thenRun(reader::close);
-      stream.copyBatches(reader);
+      stream.copyBatches(reader, options.getCursor().orElse(null));
     } finally {
       permits.release();
     }

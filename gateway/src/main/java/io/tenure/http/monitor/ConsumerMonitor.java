@@ -52,6 +52,8 @@ public final class ConsumerMonitor {
       metrics.addGauge("consumer_lag_records", lag.recordCount(), labels);
       metrics.addGauge("consumer_lag_seconds", lag.age().toMillis() / 1e3, labels);
       metrics.addGauge("consumer_expired_partitions", lag.expiredPartitionCount(), labels);
+      metrics.addGauge("consumer_unavailable_partitions", lag.unavailablePartitionCount(), labels);
+      metrics.addGauge("consumer_snapshot_partitions", lag.snapshotPartitionCount(), labels);
       metrics.addFlag("consumer_at_risk", lag.isAtRisk(), labels);
     }
   }
@@ -69,6 +71,8 @@ public final class ConsumerMonitor {
               .put("lag_ms", lag.age().toMillis())
               .put("retention_ms", lag.retention().toMillis())
               .put("expired_partitions", lag.expiredPartitionCount())
+              .put("unavailable_partitions", lag.unavailablePartitionCount())
+              .put("snapshot_partitions", lag.snapshotPartitionCount())
               .put("at_risk", lag.isAtRisk());
       consumer.findWarning().ifPresent(warning -> row.put("warning", warning));
     }

@@ -1,11 +1,8 @@
 package io.tenure.protocol.access;
 
-import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * of leases.
  */
 public final class OperationAuthorizer {
-  private static final byte[] EMPTY_RANGE_PREFIX =
-      Keys.EMPTY_RANGE_PREFIX.getBytes(StandardCharsets.UTF_8);
 
   private final Principal principal;
 
@@ -85,8 +80,7 @@ public final class OperationAuthorizer {
 
   /** A feed reader loads its snapshot with listings. */
   private boolean isSnapshotPage(byte[] prefix) {
-    return principal.hasPermission(Permission.FEED, prefix)
-        || Arrays.equals(prefix, EMPTY_RANGE_PREFIX);
+    return principal.hasPermission(Permission.FEED, prefix);
   }
 
   private @Nullable String checkLockRead(byte[] name) {

@@ -2,9 +2,9 @@ package io.tenure.protocol.feed;
 
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
+import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
-import io.tenure.runtime.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -16,12 +16,14 @@ import java.util.Optional;
  * copies neither the key nor the value.
  */
 public class EncodedChange {
+  private static final EffectKind[] KINDS = EffectKind.values();
+
   private final byte[] array;
-  private final EffectKind kind;
+  private final int kindCode;
   private final long index;
   private final int ordinal;
   private final long ttlMillis;
-  private final long deadlineOrToken;
+  private final long token;
   private final long leaseId;
   private final int keyOffset;
   private final int keyLength;
@@ -31,31 +33,72 @@ public class EncodedChange {
   /** Decodes the next change of {@code reader}. */
   public EncodedChange(ByteReader reader) {
     array = reader.getArray();
+    int headerLength = reader.readByte();
+    int headerEndOffset = reader.getOffset() + headerLength;
     index = reader.readVarLong();
     ordinal = reader.readVarInt();
+    kindCode = reader.readVarInt();
+    leaseId = reader.readVarLong();
+    token = reader.readVarLong();
     ttlMillis = reader.readVarLong();
-    EffectReader effect = new EffectReader(reader);
-    if (!effect.readNext()) {
-      throw new MalformedDataException("change at index %d has no effect".formatted(index));
-    }
-    kind = effect.getKind();
-    deadlineOrToken = effect.getDeadlineMicros();
-    leaseId = effect.getLeaseId();
-    keyOffset = effect.getKeyOffset();
-    keyLength = effect.getKeyLength();
-    valueOffset = effect.getValueOffset();
-    valueLength = kind == EffectKind.PUT ? effect.getValueLength() : 0;
+    reader.skip(headerEndOffset - reader.getOffset());
+    keyLength = reader.readVarInt();
+    keyOffset = reader.getOffset();
+    reader.skip(keyLength);
+    valueLength = reader.readVarInt();
+    valueOffset = reader.getOffset();
+    reader.skip(valueLength);
   }
 
-  /** Writes the start of a change, which one encoded effect follows. */
-  public static void writeHeader(ByteWriter writer, long index, int ordinal, long ttlMillis) {
+  /** Writes the start of a change. Its key and its value follow, each with its length. */
+  public static void writeHeader(
+      ByteWriter writer,
+      long index,
+      int ordinal,
+      EffectKind kind,
+      long leaseId,
+      long token,
+      long ttlMillis) {
+    int lengthOffset = writer.getSize();
+    writer.writeByte(0);
     writer.writeVarLong(index);
     writer.writeVarInt(ordinal);
+    writer.writeEnum(kind);
+    writer.writeVarLong(leaseId);
+    writer.writeVarLong(token);
     writer.writeVarLong(ttlMillis);
+    writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
+  }
+
+  /** Writes the current effect of {@code record}, without the fields that only nodes need. */
+  public static void writeEffect(
+      ByteWriter writer, LogRecord record, int ordinal, EffectReader effect) {
+    EffectKind kind = effect.getKind();
+    long deadlineOrToken = effect.getDeadlineMicros();
+    long token =
+        switch (kind) {
+          case LOCK_GRANT, LOCK_RELEASE, LOCK_EXPIRE -> deadlineOrToken;
+          default -> 0;
+        };
+    long ttlMillis =
+        kind == EffectKind.PUT && deadlineOrToken != 0
+            ? Math.max(1, (deadlineOrToken - record.getTimeMicros()) / 1000)
+            : 0;
+    writeHeader(writer, record.getIndex(), ordinal, kind, effect.getLeaseId(), token, ttlMillis);
+    writer.writeVarInt(effect.getKeyLength());
+    writer.writeRaw(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
+    int valueLength = kind == EffectKind.PUT ? effect.getValueLength() : 0;
+    writer.writeVarInt(valueLength);
+    writer.writeRaw(effect.getArray(), effect.getValueOffset(), valueLength);
+  }
+
+  /** Returns false for a kind of a later version, which a reader skips. */
+  public final boolean hasKnownKind() {
+    return kindCode < KINDS.length;
   }
 
   public final EffectKind getEffectKind() {
-    return kind;
+    return KINDS[kindCode];
   }
 
   public final long index() {
@@ -68,10 +111,7 @@ public class EncodedChange {
   }
 
   public final long token() {
-    return switch (kind) {
-      case LOCK_GRANT, LOCK_RELEASE, LOCK_EXPIRE -> deadlineOrToken;
-      default -> 0;
-    };
+    return token;
   }
 
   public final Optional<Duration> ttl() {

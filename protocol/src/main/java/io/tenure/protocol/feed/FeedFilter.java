@@ -8,6 +8,7 @@ import io.tenure.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the changes that the node sends.
@@ -25,6 +26,22 @@ public record FeedFilter(String prefix, int kindMask) {
 
   public boolean includesKind(EffectKind kind) {
     return (kindMask & (1 << kind.ordinal())) != 0;
+  }
+
+  /** Returns whether every change that passes {@code other} passes this filter. */
+  public boolean includesFilter(FeedFilter other) {
+    return other.prefix.startsWith(prefix) && (other.kindMask & ~kindMask) == 0;
+  }
+
+  /** Returns the filter of the changes that pass both, or null if there are none. */
+  public @Nullable FeedFilter intersectFilter(FeedFilter other) {
+    String longerPrefix = prefix.length() >= other.prefix.length() ? prefix : other.prefix;
+    int commonMask = kindMask & other.kindMask;
+    return longerPrefix.startsWith(prefix)
+            && longerPrefix.startsWith(other.prefix)
+            && commonMask != 0
+        ? new FeedFilter(longerPrefix, commonMask)
+        : null;
   }
 
   void encode(ByteWriter writer) {

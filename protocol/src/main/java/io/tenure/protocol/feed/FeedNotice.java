@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a request, or ends a subscription after its last {@link FeedChanges}.
  *
+ * @param primaryEpoch with {@code CONFIRMED}, that of the record at {@code value}
  * @param config with {@code HISTORY_MISSING}, the configuration that names the other replicas
  */
-public record FeedNotice(int partition, Kind kind, long value, @Nullable PartitionConfig config)
+public record FeedNotice(
+    int partition, Kind kind, long value, long primaryEpoch, @Nullable PartitionConfig config)
     implements Message {
   /** What a notice reports. The ordinal is the wire value. */
   public enum Kind {
@@ -24,8 +26,11 @@ public record FeedNotice(int partition, Kind kind, long value, @Nullable Partiti
     NOT_CURRENT,
     /** This node retains only the records after index {@code value}. */
     HISTORY_MISSING,
-    /** The index belongs to a lost generation. The current one starts after index {@code value}. */
-    GENERATION_ENDED,
+    /**
+     * The partition's history lacks the reader's last record. The current generation starts after
+     * index {@code value}.
+     */
+    HISTORY_REPLACED,
     /** Node {@code value} should serve this reader, to balance the load. */
     MOVED
   }
@@ -40,6 +45,7 @@ public record FeedNotice(int partition, Kind kind, long value, @Nullable Partiti
     writer.writeVarInt(partition);
     writer.writeEnum(kind);
     writer.writeVarLong(value);
+    writer.writeVarLong(primaryEpoch);
     writer.writeBoolean(config != null);
     if (config != null) {
       writer.writeStructure(config, PartitionConfig::encode);
@@ -50,6 +56,7 @@ public record FeedNotice(int partition, Kind kind, long value, @Nullable Partiti
     return new FeedNotice(
         reader.readVarInt(),
         reader.readEnum(Kind.values()),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean() ? PartitionConfig.decode(reader.readStructure()) : null);
   }

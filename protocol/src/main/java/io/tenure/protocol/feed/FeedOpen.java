@@ -23,10 +23,10 @@ public record FeedOpen(int readerId, FeedFilter filter) implements Message {
   @Override
   public void encode(ByteWriter writer) {
     writer.writeInt(readerId);
-    filter.encode(writer);
+    writer.writeStructure(filter, FeedFilter::encode);
   }
 
   public static FeedOpen decode(ByteReader reader) {
-    return new FeedOpen(reader.readInt(), FeedFilter.decode(reader));
+    return new FeedOpen(reader.readInt(), FeedFilter.decode(reader.readStructure()));
   }
 }

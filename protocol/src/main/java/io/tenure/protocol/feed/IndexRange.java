@@ -6,13 +6,15 @@ import io.tenure.runtime.MalformedDataException;
 
 /**
  * A partition's records after {@code afterIndex} up to {@code lastIndex}, of whose changes {@code
- * changeCount} pass the filter.
+ * changeCount} pass the filter. They all have {@code primaryEpoch}.
  */
-public record IndexRange(int partition, long afterIndex, long lastIndex, int changeCount) {
+public record IndexRange(
+    int partition, long afterIndex, long lastIndex, long primaryEpoch, int changeCount) {
   void encode(ByteWriter writer) {
     writer.writeVarInt(partition);
     writer.writeVarLong(afterIndex);
     writer.writeVarLong(lastIndex - afterIndex);
+    writer.writeVarLong(primaryEpoch);
     writer.writeVarInt(changeCount);
   }
 
@@ -20,14 +22,12 @@ public record IndexRange(int partition, long afterIndex, long lastIndex, int cha
     int partition = reader.readVarInt();
     long afterIndex = reader.readVarLong();
     long lastIndex = afterIndex + reader.readVarLong();
-    checkIndexes(afterIndex, lastIndex);
-    return new IndexRange(partition, afterIndex, lastIndex, reader.readVarInt());
-  }
 
-  static void checkIndexes(long afterIndex, long lastIndex) {
     if (afterIndex < 0 || lastIndex <= afterIndex) {
       throw new MalformedDataException(
           "afterIndex %d is negative or not below lastIndex %d".formatted(afterIndex, lastIndex));
     }
+    return new IndexRange(
+        partition, afterIndex, lastIndex, reader.readVarLong(), reader.readVarInt());
   }
 }

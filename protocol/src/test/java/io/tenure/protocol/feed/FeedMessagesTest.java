@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.ByteReader;
@@ -16,15 +17,17 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class FeedMessagesTest {
   private static FeedChanges createChanges(byte[] value) {
     ByteWriter writer = new ByteWriter();
-    EncodedChange.writeHeader(writer, 7, 2, 30);
-    new Effect.Put(new byte[] {'k'}, value, 3, 99).encode(writer);
-    return FeedChanges.create(List.of(new IndexRange(1, 5, 9, 1)), writer);
+    EncodedChange.writeHeader(writer, 7, 2, EffectKind.PUT, 3, 0, 30);
+    writer.writeString("k");
+    writer.writeBytes(value);
+    return FeedChanges.create(List.of(new IndexRange(1, 5, 9, 4, 1)), writer);
   }
 
   private static Message createMessage(Random random) {
@@ -34,12 +37,17 @@ class FeedMessagesTest {
       case 0 ->
           new FeedOpen(random.nextInt(), new FeedFilter("é/" + partition, random.nextInt(1 << 13)));
       case 1 -> new FeedConfirm(partition);
-      case 2 -> new FeedSubscribe(partition, random.nextLong() >>> 2, FeedSubscribe.UNBOUNDED);
+      case 2 -> {
+        long index = random.nextLong() >>> 2;
+        yield new FeedSubscribe(
+            partition, index, FeedSubscribe.UNBOUNDED, new LogPosition(3, index));
+      }
       case 3 ->
           new FeedNotice(
               partition,
               FeedNotice.Kind.HISTORY_MISSING,
               random.nextLong() >>> 1,
+              2,
               new PartitionConfig(
                   partition, 1, 1, member, List.of(member), List.of(1, 2), -1, false, 0, false));
       default -> createChanges(new byte[random.nextInt(1_000)]);
@@ -90,6 +98,19 @@ class FeedMessagesTest {
     assertThat(
             List.of(change.key(), change.index(), change.ordinal(), change.lease(), change.token()))
         .isEqualTo(List.of("k", 7L, 2, 3L, 0L));
+  }
+
+  @Example
+  void skipsUnknownKindAndAppendedHeaderFields() {
+    // Index 5, ordinal 0, kind 99, three zeros, two appended bytes, key "x" and an empty value.
+    byte[] laterChange = {8, 5, 0, 99, 0, 0, 0, 42, 42, 1, 'x', 0};
+    ByteWriter writer = new ByteWriter();
+    writer.writeRaw(laterChange, 0, laterChange.length);
+    byte[] knownChange = createChanges(new byte[] {1}).payload();
+    writer.writeRaw(knownChange, 0, knownChange.length);
+    ByteReader reader = new ByteReader(writer.toByteArray());
+    assertThat(new EncodedChange(reader).hasKnownKind()).isFalse();
+    assertThat(new EncodedChange(reader).key()).isEqualTo("k");
   }
 
   @Property(tries = 30_000)

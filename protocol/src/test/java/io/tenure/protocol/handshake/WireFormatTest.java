@@ -14,8 +14,8 @@ import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.IndexRange;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
-import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
@@ -91,6 +91,7 @@ class WireFormatTest {
             Role.class,
             EffectKind.class,
             FeedNotice.Kind.class,
+            LagReply.Status.class,
             NodeInfo.Lifecycle.class)) {
       lines.add(type.getSimpleName() + " " + Arrays.toString(type.getEnumConstants()));
     }
@@ -198,25 +199,23 @@ class WireFormatTest {
   private void addFeedFrames() {
     addFrame(new FeedOpen(1, new FeedFilter("prefix", 3)), FeedOpen::decode);
     addFrame(new FeedConfirm(3), FeedConfirm::decode);
-    addFrame(new FeedSubscribe(3, 300, FeedSubscribe.UNBOUNDED), FeedSubscribe::decode);
-    List<Effect> effects =
-        List.of(
-            new Effect.Put(KEY, VALUE, 1, 2),
-            new Effect.KeyRemoval(EffectKind.DELETE, KEY, 1),
-            new Effect.LeaseChange(EffectKind.LEASE_GRANT, 1, 2, 2000, true, "owner", 0),
-            new Effect.LockChange(EffectKind.LOCK_GRANT, KEY, 1, 2, "holder"));
-    ByteWriter changes = new ByteWriter();
-    for (int ordinal = 0; ordinal < effects.size(); ordinal++) {
-      EncodedChange.writeHeader(changes, 301, ordinal, 9);
-      effects.get(ordinal).encode(changes);
-    }
     addFrame(
-        FeedChanges.create(List.of(new IndexRange(3, 300, 302, effects.size())), changes),
+        new FeedSubscribe(3, 300, FeedSubscribe.UNBOUNDED, new LogPosition(2, 301)),
+        FeedSubscribe::decode);
+    ByteWriter changes = new ByteWriter();
+    EncodedChange.writeHeader(changes, 301, 1, EffectKind.PUT, 2, 3, 4);
+    changes.writeBytes(KEY);
+    changes.writeBytes(VALUE);
+    addFrame(
+        FeedChanges.create(List.of(new IndexRange(3, 300, 302, 2, 1)), changes),
         FeedChanges::decode);
-    addFrame(new FeedNotice(2, FeedNotice.Kind.HISTORY_MISSING, 300, CONFIG), FeedNotice::decode);
+    addFrame(
+        new FeedNotice(2, FeedNotice.Kind.HISTORY_MISSING, 300, 2, CONFIG), FeedNotice::decode);
     LagRequest request = new LagRequest(3, 300, true);
     addFrame(request, LagRequest::decode);
-    addFrame(new LagReply(request, true, false, 2, 3, 4), LagReply::decode);
+    addFrame(
+        new LagReply(request, LagReply.Status.HISTORY_MISSING, 2, 3, 4, List.of(5, 6)),
+        LagReply::decode);
   }
 
   private void addFrame(Message message, Function<ByteReader, Message> decoder) {

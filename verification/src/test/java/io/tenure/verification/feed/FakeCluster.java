@@ -141,27 +141,31 @@ final class FakeCluster {
     return map.findConfig(partition).baseIndex() + logs.get(partition).size();
   }
 
+  long getLastEpoch(int partition) {
+    return getLastIndex(partition) == 0 ? 0 : 1;
+  }
+
   LogRecord getRecord(int partition, long index) {
     return logs.get(partition).get((int) (index - map.findConfig(partition).baseIndex() - 1));
   }
 
   /**
-   * Returns the ids of the committed changes that pass {@code filter}, by partition and then in
-   * commit order.
+   * Returns the positions of the committed changes that pass {@code filter}, by partition and then
+   * in commit order.
    */
-  List<String> getChangeIds(Predicate<Effect> filter) {
-    List<String> ids = new ArrayList<>();
+  List<String> getChangePositions(Predicate<Effect> filter) {
+    List<String> positions = new ArrayList<>();
     for (int partition = 0; partition < logs.size(); partition++) {
       for (LogRecord record : logs.get(partition)) {
         EffectReader effects = RecordBody.openEffects(record);
         for (int ordinal = 0; effects.readNext(); ordinal++) {
           if (filter.test(effects.toEffect())) {
-            ids.add(partition + "." + record.getIndex() + "." + ordinal);
+            positions.add(partition + "." + record.getIndex() + "." + ordinal);
           }
         }
       }
     }
-    return ids;
+    return positions;
   }
 
   /** Returns the partition's keys by replaying its log. */

@@ -168,6 +168,11 @@ final class FakeNode implements CommittedLogs {
   }
 
   @Override
+  public long getAppliedEpoch(int partition) {
+    return cluster.getLastEpoch(partition);
+  }
+
+  @Override
   public boolean isCurrent(int partition) {
     return current;
   }

@@ -29,15 +29,18 @@ final class FeedConsumer {
     pollNextBatch();
   }
 
-  List<String> getChangeIds() {
-    return toChangeIds(changes);
+  List<String> getChangePositions() {
+    return toChangePositions(changes);
   }
 
-  /** Returns the ids by partition, and then in order of delivery. */
-  static List<String> toChangeIds(List<Change> changes) {
+  /**
+   * Returns {@code PARTITION.INDEX.ORDINAL} of each change, by partition, and then in order of
+   * delivery.
+   */
+  static List<String> toChangePositions(List<Change> changes) {
     return changes.stream()
         .sorted(Comparator.comparingInt(Change::partition))
-        .map(Change::id)
+        .map(change -> change.partition() + "." + change.index() + "." + change.ordinal())
         .toList();
   }
 

@@ -52,7 +52,7 @@ class FeedDeliveryTest {
   void finishesWhenCaughtUpAndClosesItsStreams() {
     commitToEveryPartition(5);
     FeedConsumer consumer = consumeForMillis(FeedOptions.fromEarliest().untilCaughtUp(), 200);
-    assertThat(consumer.getChangeIds()).isEqualTo(cluster.getChangeIds(_ -> true));
+    assertThat(consumer.getChangePositions()).isEqualTo(cluster.getChangePositions(_ -> true));
     assertThat(consumer.reader.isFinished()).isTrue();
     assertThat(cluster.nodes).allMatch(node -> node.service.getStreamCount() == 0);
   }
@@ -80,7 +80,7 @@ class FeedDeliveryTest {
     commitToEveryPartition(1);
     cluster.nodes.forEach(node -> node.setApplying(true));
     cluster.runForMillis(200);
-    assertThat(consumer.getChangeIds()).containsExactly("1.3.0", "4.3.0");
+    assertThat(consumer.getChangePositions()).containsExactly("1.3.0", "4.3.0");
   }
 
   @ParameterizedTest
@@ -99,7 +99,7 @@ class FeedDeliveryTest {
       default -> IntStream.range(0, 6).forEach(partition -> node.resetLog(partition, 2));
     }
     cluster.runForMillis(timeoutMillis);
-    assertThat(consumer.getChangeIds()).isEqualTo(cluster.getChangeIds(_ -> true));
+    assertThat(consumer.getChangePositions()).isEqualTo(cluster.getChangePositions(_ -> true));
   }
 
   @Test
@@ -118,10 +118,10 @@ class FeedDeliveryTest {
     cluster.runForMillis(100);
     cluster.commitPut(1, "other", 1);
     cluster.runForMillis(1_000);
-    assertThat(filtered.getChangeIds()).containsExactly("0.1.2");
+    assertThat(filtered.getChangePositions()).containsExactly("0.1.2");
     assertThat(filtered.changes.getFirst().isExpiry()).isTrue();
-    assertThat(unfiltered.getChangeIds()).containsExactly("0.1.0", "0.1.2", "1.1.0");
-    assertThat(filtered.batches.getLast().cursor()).isEqualTo(getLatestCursor());
+    assertThat(unfiltered.getChangePositions()).containsExactly("0.1.0", "0.1.2", "1.1.0");
+    assertThat(filtered.batches.getLast().cursor().hasReached(getLatestCursor())).isTrue();
   }
 
   @Test
@@ -144,17 +144,17 @@ class FeedDeliveryTest {
     cluster.nodes.get(0).retainedAfterIndexes[0] = 3;
     cluster.nodes.get(1).retainedAfterIndexes[0] = 2;
     cluster.nodes.get(2).process.kill();
-    List<FeedConsumer> consumers =
-        List.of(
-            cluster.startConsumer(FeedOptions.from(cursor)),
-            cluster.startConsumer(FeedOptions.fromEarliest()));
-    cluster.runForMillis(60_000);
+    FeedConsumer resumed = consumeForMillis(FeedOptions.from(cursor), 40_000);
+    var opening = cluster.connectClient().openFeedAsync(FeedOptions.fromEarliest());
+    cluster.runForMillis(20_000);
     cluster.nodes.get(2).start();
+    FeedConsumer earliest = new FeedConsumer(cluster.await(opening));
     cluster.runForMillis(3_000);
-    assertThat(consumers)
+    assertThat(List.of(resumed, earliest))
         .allSatisfy(
             consumer ->
-                assertThat(consumer.getChangeIds()).isEqualTo(cluster.getChangeIds(_ -> true)));
+                assertThat(consumer.getChangePositions())
+                    .isEqualTo(cluster.getChangePositions(_ -> true)));
   }
 
   @Test
@@ -166,7 +166,8 @@ class FeedDeliveryTest {
     assertFailure(expired.failure, TenureException.Code.CURSOR_EXPIRED);
     assertThat(expired.changes).noneMatch(change -> change.partition() == 0);
     assertThat(
-            consumeForMillis(FeedOptions.fromEarliest().partitions(List.of(0)), 200).getChangeIds())
+            consumeForMillis(FeedOptions.fromEarliest().partitions(List.of(0)), 200)
+                .getChangePositions())
         .containsExactly("0.3.0", "0.4.0", "0.5.0");
   }
 
@@ -177,7 +178,7 @@ class FeedDeliveryTest {
     FeedConsumer consumer = consumeForMillis(FeedOptions.fromEarliest(), 250);
     cluster.nodes.forEach(node -> node.retainedAfterIndexes[0] = 8);
     cluster.runForMillis(1_000);
-    assertThat(consumer.getChangeIds()).containsExactly("0.1.0", "0.2.0");
+    assertThat(consumer.getChangePositions()).containsExactly("0.1.0", "0.2.0");
     assertFailure(consumer.failure, TenureException.Code.CURSOR_EXPIRED);
   }
 

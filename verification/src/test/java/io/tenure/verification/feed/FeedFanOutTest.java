@@ -31,9 +31,10 @@ class FeedFanOutTest {
 
   private void assertCaughtUp(List<FeedConsumer> consumers) {
     cluster.runForMillis(100);
-    List<String> expectedIds = cluster.getChangeIds(_ -> true);
+    List<String> expectedPositions = cluster.getChangePositions(_ -> true);
     assertThat(consumers)
-        .allSatisfy(consumer -> assertThat(consumer.getChangeIds()).isEqualTo(expectedIds));
+        .allSatisfy(
+            consumer -> assertThat(consumer.getChangePositions()).isEqualTo(expectedPositions));
   }
 
   @Test
@@ -69,8 +70,9 @@ class FeedFanOutTest {
       large.runForMillis(1);
     }
     large.runForMillis(50);
-    List<String> expectedIds = large.getChangeIds(_ -> true);
-    assertThat(consumers).allMatch(consumer -> consumer.getChangeIds().equals(expectedIds));
+    List<String> expectedPositions = large.getChangePositions(_ -> true);
+    assertThat(consumers)
+        .allMatch(consumer -> consumer.getChangePositions().equals(expectedPositions));
     Counters counters = large.nodes.get(1).counters;
     assertThat(counters.getCount(Event.FEED_BACKLOG_READS)).isLessThanOrEqualTo(500);
     assertThat(counters.getCount(Event.FEED_FRAMES_ENCODED)).isLessThan(1_000);

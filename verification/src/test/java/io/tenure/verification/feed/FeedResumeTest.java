@@ -47,9 +47,10 @@ class FeedResumeTest {
   void deliversEveryChangeOnceAndInOrder(long seed) {
     String prefix = seed % 2 == 0 ? "" : "a/";
     List<Change> changes = readUnderFaults(seed, FeedOptions.fromEarliest(), prefix);
-    assertThat(FeedConsumer.toChangeIds(changes))
+    assertThat(FeedConsumer.toChangePositions(changes))
         .isEqualTo(
-            cluster.getChangeIds(effect -> FakeCluster.toText(effect.key()).startsWith(prefix)));
+            cluster.getChangePositions(
+                effect -> FakeCluster.toText(effect.key()).startsWith(prefix)));
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -107,9 +108,10 @@ class FeedResumeTest {
     cluster.runForMillis(10_000);
     consumers.forEach(consumer -> consumer.setPaused(false));
     cluster.runForMillis(20_000);
-    List<String> expectedIds = cluster.getChangeIds(_ -> true);
+    List<String> expectedPositions = cluster.getChangePositions(_ -> true);
     assertThat(consumers)
-        .allSatisfy(consumer -> assertThat(consumer.getChangeIds()).isEqualTo(expectedIds));
+        .allSatisfy(
+            consumer -> assertThat(consumer.getChangePositions()).isEqualTo(expectedPositions));
   }
 
   static LongStream generateFewSeeds() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The queue between the event loop and a reader's consumer. The event loop stops reading while it
  * is full.
  */
-final class BufferedFeedReader implements FeedReader {
+public final class BufferedFeedReader implements FeedReader {
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
   private static final int TARGET_BATCH_BYTES = 1 << 20;
 
@@ -49,6 +49,9 @@ final class BufferedFeedReader implements FeedReader {
   /** Whether {@code deliveries} has changes, or an advance of the cursor that is due. */
   private boolean batchDue;
 
+  /** Whether the start was resolved at open, and no batch has been made since. */
+  private boolean startUnannounced;
+
   private boolean full;
   private boolean ended;
   private boolean closed;
@@ -67,7 +70,19 @@ final class BufferedFeedReader implements FeedReader {
 
   /** Replaces the start position, before the consumer has this reader. */
   synchronized void setStart(PositionCursor start) {
+    startUnannounced = !cursor.toCursor().isResolved();
     cursor = new LazyCursor(start);
+  }
+
+  /**
+   * Makes the first batch one without changes, unless the caller supplied the start. A loop that
+   * saves each batch's cursor then saves the start before it applies anything (R15).
+   */
+  public synchronized void announceStart() {
+    if (startUnannounced) {
+      startUnannounced = false;
+      nextBatch = new LazyBatch(cursor, List.of());
+    }
   }
 
   void addDelivery(Delivery delivery) {
@@ -140,6 +155,7 @@ final class BufferedFeedReader implements FeedReader {
         taken.add(deliveries.remove());
       }
       flushAdvances();
+      startUnannounced = false;
       nextBatch = new LazyBatch(cursor, taken);
       if (full && bufferedBytes <= MAX_BUFFERED_BYTES / 2) {
         full = false;
@@ -206,6 +222,7 @@ final class BufferedFeedReader implements FeedReader {
 
   @Override
   public Iterator<FeedBatch> iterator() {
+    announceStart();
     return Stream.generate(
             () ->
                 Thread.currentThread().isInterrupted()

@@ -34,13 +34,16 @@ final class DecodedChange extends EncodedChange implements Change {
     };
   }
 
+  /**
+   * A stored row has no ordinal, but a record writes each key and grants each lock at most once.
+   */
   @Override
   public String id() {
     return partition
         + "."
         + index()
         + "."
-        + (snapshot
+        + (SnapshotBound.writesRow(this)
             ? (kind() == Kind.PUT ? "k" : "l")
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(copyKeyBytes())
             : String.valueOf(ordinal()));

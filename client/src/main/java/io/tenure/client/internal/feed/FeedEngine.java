@@ -10,7 +10,6 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.handshake.Hello;
-import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
@@ -48,7 +47,7 @@ public final class FeedEngine {
   private final Queue<PartitionFollower> delayedSearches = new ArrayDeque<>();
   private final Runnable closeListener = this::onClientClosed;
   private int readerId;
-  private int unconfirmedCount;
+  private int unpreparedCount;
   private int unreachedTargetCount;
   private long tickCount;
   private boolean reading = true;
@@ -57,14 +56,8 @@ public final class FeedEngine {
   private FeedEngine(ClientEngine client, FeedOptions options) {
     this.client = client;
     this.options = options;
-    filter =
-        new FeedFilter(
-            options.getPrefix(),
-            FeedFilter.toKindMask(
-                Arrays.stream(EffectKind.values())
-                    .filter(kind -> options.getKinds().contains(DecodedChange.toKind(kind)))
-                    .toList()));
-    start = createStartCursor(client, options);
+    filter = Filters.toFilter(options);
+    start = createStartCursor(client, options, filter);
     reader = new BufferedFeedReader(client.getLoop(), client::runCallback, start, this::notifyLoop);
     snapshots = new SnapshotLoader(this, client, filter);
     followersByPartition = new PartitionFollower[start.getPartitionCount()];
@@ -86,20 +79,21 @@ public final class FeedEngine {
     return (int) (millis / TICK_MILLIS);
   }
 
-  private static PositionCursor createStartCursor(ClientEngine client, FeedOptions options) {
+  private static PositionCursor createStartCursor(
+      ClientEngine client, FeedOptions options, FeedFilter filter) {
     PositionCursor cursor =
         options
             .getCursor()
-            .map(PositionCursor::of)
+            .map(saved -> PositionCursor.of(saved).narrowFilter(filter))
             .orElseGet(
                 () -> {
                   Position[] positions = new Position[client.getRoutes().getPartitionCount()];
                   Arrays.fill(
                       positions,
                       options.getStart() == FeedOptions.Start.SNAPSHOT
-                          ? Position.SNAPSHOT
-                          : Position.EARLIEST);
-                  return new PositionCursor(client.getClusterId(), positions);
+                          ? Position.UNRESOLVED_SNAPSHOT
+                          : Position.UNRESOLVED_LOG);
+                  return new PositionCursor(client.getClusterId(), filter, positions);
                 });
     return options.getPartitions().isEmpty()
         ? cursor
@@ -124,31 +118,18 @@ public final class FeedEngine {
     readerId = client.getLoop().getRandom().nextInt();
     unreachedTargetCount = followers.size();
     scheduleTick();
-    if (options.isUntilCaughtUp() || options.getStart() == FeedOptions.Start.LATEST) {
-      unconfirmedCount = followers.size();
-      followers.forEach(PartitionFollower::confirmTarget);
-    } else {
-      startReading();
-    }
+    unpreparedCount = followers.size();
+    followers.forEach(follower -> follower.prepareStart(options));
   }
 
-  void onTargetConfirmed() {
-    if (--unconfirmedCount > 0) {
+  void onFollowerPrepared() {
+    if (--unpreparedCount > 0) {
       return;
     }
-    if (options.getStart() == FeedOptions.Start.LATEST) {
-      @Nullable Position[] positions = start.copyPositions();
-      for (PartitionFollower follower : followers) {
-        follower.skipToTarget();
-        positions[follower.partition] = follower.getPosition();
-      }
-      reader.setStart(new PositionCursor(start.getClusterId(), positions));
-    }
+    @Nullable Position[] positions = start.copyPositions();
+    followers.forEach(follower -> positions[follower.partition] = follower.getPosition());
+    reader.setStart(start.withPositions(positions));
     // Reading starts only now: a full queue would keep the last confirmations unread.
-    startReading();
-  }
-
-  private void startReading() {
     followers.forEach(PartitionFollower::startReading);
     snapshots.fetchPages();
     if (!opened.complete(reader)) {
@@ -184,17 +165,17 @@ public final class FeedEngine {
       snapshots.fetchPages();
     }
     long timeoutMillis = client.getOptions().getCallTimeout().toMillis();
-    if (unconfirmedCount > 0 && tickCount > toTicks(timeoutMillis)) {
+    if (unpreparedCount > 0 && tickCount > toTicks(timeoutMillis)) {
       int partition =
           followers.stream()
-              .filter(PartitionFollower::isConfirming)
+              .filter(follower -> !follower.isPrepared())
               .findFirst()
               .orElseThrow()
               .partition;
       stop(
           new UnavailableException(
-              "%d partitions, such as partition %d, had no serving primary within %d ms"
-                  .formatted(unconfirmedCount, partition, timeoutMillis)));
+              "%d partitions, such as partition %d, were unavailable for %d ms"
+                  .formatted(unpreparedCount, partition, timeoutMillis)));
     }
     if (tickCount % CURSOR_FLUSH_TICKS == 0) {
       reader.flushAdvances();

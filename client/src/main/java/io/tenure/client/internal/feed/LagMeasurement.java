@@ -29,7 +29,7 @@ public final class LagMeasurement {
   private static final int SAMPLED_PARTITION_COUNT = 64;
 
   private final ClientEngine client;
-  private final Map<LagRequest, LagReply> replies = new HashMap<>();
+  private final Map<LagRequest, LagAnswer> answers = new HashMap<>();
 
   private LagMeasurement(ClientEngine client) {
     this.client = client;
@@ -62,12 +62,12 @@ public final class LagMeasurement {
         .thenApply(done -> positions.stream().map(measurement::summarizeReplies).toList());
   }
 
-  /** A partition whose snapshot has not started needs no history, so it has no request. */
+  /** A snapshot whose start is unresolved needs no history, so it has no request. */
   private static Stream<LagRequest> createCountRequests(PositionCursor cursor) {
     return cursor.partitions().stream()
         .filter(
             partition ->
-                cursor.getPosition(partition).index() != Position.NOT_STARTED
+                cursor.getPosition(partition).isResolved()
                     || cursor.getPosition(partition).snapshotBound() == null)
         .map(
             partition ->
@@ -78,25 +78,16 @@ public final class LagMeasurement {
   private Stream<LagRequest> createAgeRequests(PositionCursor cursor) {
     List<LagReply> lagging =
         createCountRequests(cursor)
-            .map(replies::get)
+            .map(answers::get)
             .filter(Objects::nonNull)
+            .map(LagAnswer::getBestReply)
             .filter(reply -> reply.recordCount() > 0)
             .sorted(Comparator.comparingLong(LagReply::recordCount).reversed())
             .toList();
     return Stream.concat(
             lagging.stream().limit(SAMPLED_PARTITION_COUNT),
-            lagging.stream().filter(LagMeasurement::mayBeAtRisk))
+            lagging.stream().filter(LagAnswer::isAtRisk))
         .map(reply -> toAgeRequest(reply.request()));
-  }
-
-  private static boolean mayBeAtRisk(LagReply reply) {
-    return new FeedLag(
-            reply.recordCount(),
-            Duration.ofMillis(reply.ageMillis()),
-            Duration.ofMillis(reply.retentionMillis()),
-            0,
-            0)
-        .isAtRisk();
   }
 
   private static LagRequest toAgeRequest(LagRequest request) {
@@ -104,14 +95,14 @@ public final class LagMeasurement {
   }
 
   /**
-   * Sends the unanswered {@code requests} to the replica at {@code replicaIndex}, where 0 is the
-   * primary, and then to the following ones.
+   * Sends the {@code requests} without a final answer to the replica at {@code replicaIndex}, where
+   * 0 is the primary, and then to the following ones.
    */
   private CompletableFuture<Boolean> queryReplicas(List<LagRequest> requests, int replicaIndex) {
     Map<Integer, List<LagRequest>> requestsByPartition =
         requests.stream()
             .distinct()
-            .filter(request -> !replies.containsKey(request))
+            .filter(request -> !answers.containsKey(request) || !answers.get(request).isFinal())
             .collect(Collectors.groupingBy(LagRequest::partition));
     if (requestsByPartition.isEmpty() || replicaIndex == REPLICA_COUNT) {
       return CompletableFuture.completedFuture(true);
@@ -123,53 +114,79 @@ public final class LagMeasurement {
 
   private CompletableFuture<Void> queryNodes(
       Map<Integer, List<LagRequest>> requestsByPartition, int replicaIndex) {
-    Map<Address, List<LagRequest>> requestsByAddress = new LinkedHashMap<>();
+    Map<Integer, List<LagRequest>> requestsByNodeId = new LinkedHashMap<>();
     requestsByPartition.forEach(
         (partition, requests) -> {
           List<Integer> nodeIds = FeedEngine.getReplicaNodeIds(client, partition);
-          Address address =
-              replicaIndex < nodeIds.size()
-                  ? client.getRoutes().findAddress(nodeIds.get(replicaIndex))
-                  : null;
-          if (address != null) {
-            requestsByAddress.computeIfAbsent(address, key -> new ArrayList<>()).addAll(requests);
+          if (replicaIndex < nodeIds.size()) {
+            requestsByNodeId
+                .computeIfAbsent(nodeIds.get(replicaIndex), nodeId -> new ArrayList<>())
+                .addAll(requests);
           }
         });
     if (replicaIndex > 0) {
       client.refreshMap();
     }
     return CompletableFuture.allOf(
-        requestsByAddress.entrySet().stream()
-            .map(entry -> LagQuery.queryNode(client, entry.getKey(), entry.getValue(), replies))
+        requestsByNodeId.entrySet().stream()
+            .map(entry -> queryNode(entry.getKey(), entry.getValue()))
             .toArray(CompletableFuture[]::new));
   }
 
+  private CompletableFuture<?> queryNode(int nodeId, List<LagRequest> requests) {
+    Address address = client.getRoutes().findAddress(nodeId);
+    return address == null
+        ? CompletableFuture.completedFuture(true)
+        : LagQuery.queryNode(
+            client,
+            address,
+            requests,
+            reply ->
+                answers
+                    .computeIfAbsent(reply.request(), request -> new LagAnswer(reply))
+                    .addReply(nodeId, reply));
+  }
+
   private FeedLag summarizeReplies(PositionCursor cursor) {
-    long recordCount = 0;
-    long ageMillis = 0;
-    long retentionMillis = Long.MAX_VALUE;
+    int snapshotCount =
+        (int)
+            cursor.partitions().stream()
+                .filter(partition -> cursor.getPosition(partition).snapshotBound() != null)
+                .count();
+    long recordCount = snapshotCount;
     int expiredCount = 0;
     int unavailableCount = 0;
+    long retentionMillis = 0;
+    List<LagReply> ageReplies = new ArrayList<>();
     for (LagRequest request : createCountRequests(cursor).toList()) {
-      LagReply ageReply = replies.get(toAgeRequest(request));
-      LagReply reply = ageReply != null ? ageReply : replies.get(request);
-      if (reply == null) {
+      LagAnswer answer = answers.get(request);
+      if (answer == null || answer.getBestReply().status() == LagReply.Status.NOT_CURRENT) {
         unavailableCount++;
         continue;
       }
-      recordCount += reply.recordCount();
-      ageMillis = Math.max(ageMillis, ageReply == null ? 0 : ageReply.ageMillis());
-      retentionMillis = Math.min(retentionMillis, reply.retentionMillis());
-      if (reply.expired()
-          && cursor.getPosition(request.partition()).index() != Position.NOT_STARTED) {
-        expiredCount++;
+      recordCount += answer.getBestReply().recordCount();
+      retentionMillis = Math.max(retentionMillis, answer.getBestReply().retentionMillis());
+      if (!answer.isRetained() && cursor.getPosition(request.partition()).isResolved()) {
+        expiredCount += answer.isExpired() ? 1 : 0;
+        unavailableCount += answer.isExpired() ? 0 : 1;
+      }
+      LagAnswer ageAnswer = answers.get(toAgeRequest(request));
+      if (ageAnswer != null) {
+        ageReplies.add(ageAnswer.getBestReply());
       }
     }
+    // Nodes differ in retention, so it is taken from a partition whose age can be compared with it.
+    retentionMillis =
+        ageReplies.stream()
+            .max(Comparator.comparing(LagAnswer::isAtRisk).thenComparingLong(LagReply::ageMillis))
+            .map(LagReply::retentionMillis)
+            .orElse(retentionMillis);
     return new FeedLag(
         recordCount,
-        Duration.ofMillis(ageMillis),
-        Duration.ofMillis(retentionMillis == Long.MAX_VALUE ? 0 : retentionMillis),
+        Duration.ofMillis(ageReplies.stream().mapToLong(LagReply::ageMillis).max().orElse(0)),
+        Duration.ofMillis(retentionMillis),
         expiredCount,
-        unavailableCount);
+        unavailableCount,
+        snapshotCount);
   }
 }

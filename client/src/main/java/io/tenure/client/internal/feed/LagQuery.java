@@ -14,9 +14,9 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Sends lag requests to one node on a connection of their own. Used on the event loop. */
 final class LagQuery implements ConnectionHandler {
@@ -24,7 +24,7 @@ final class LagQuery implements ConnectionHandler {
 
   private final ClientEngine client;
   private final Iterator<LagRequest> unsentRequests;
-  private final Map<LagRequest, LagReply> replies;
+  private final Consumer<LagReply> replyListener;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private final Connection connection;
   private int pendingCount;
@@ -34,23 +34,20 @@ final class LagQuery implements ConnectionHandler {
       ClientEngine client,
       Address address,
       List<LagRequest> requests,
-      Map<LagRequest, LagReply> replies) {
+      Consumer<LagReply> replyListener) {
     this.client = client;
     this.unsentRequests = requests.iterator();
-    this.replies = replies;
+    this.replyListener = replyListener;
     this.connection = client.getNetwork().connect(address, this);
   }
 
-  /**
-   * Adds the answers of current replicas to {@code replies}. The result completes also if the node
-   * fails.
-   */
+  /** Passes each reply to {@code replyListener}. The result completes also if the node fails. */
   static CompletableFuture<?> queryNode(
       ClientEngine client,
       Address address,
       List<LagRequest> requests,
-      Map<LagRequest, LagReply> replies) {
-    LagQuery query = new LagQuery(client, address, requests, replies);
+      Consumer<LagReply> replyListener) {
+    LagQuery query = new LagQuery(client, address, requests, replyListener);
     query.connection.send(new Hello(client.getClusterId(), Role.FEED, Member.NONE));
     query.sendRequests();
     query.checkProgress();
@@ -60,10 +57,7 @@ final class LagQuery implements ConnectionHandler {
   @Override
   public void onFrame(int type, ByteReader body) {
     if (type == FrameTypes.FEED_LAG_REPLY) {
-      LagReply reply = LagReply.decode(body);
-      if (reply.current()) {
-        replies.put(reply.request(), reply);
-      }
+      replyListener.accept(LagReply.decode(body));
       progressed = true;
       pendingCount--;
       sendRequests();

@@ -52,7 +52,8 @@ final class LazyBatch implements FeedBatch {
         for (int i = 0; i < advance.changeCount(); i++) {
           DecodedChange change =
               new DecodedChange(reader, advance.partition(), delivery.snapshot());
-          if (delivery.snapshot() || advance.from().needsChange(change)) {
+          if (delivery.snapshot()
+              || (change.hasKnownKind() && advance.from().needsChange(change))) {
             decoded.add(change);
           }
         }
@@ -83,8 +84,12 @@ final class LazyBatch implements FeedBatch {
       DecodedChange next = decoded.get(changeCount);
       Position position =
           next.isSnapshot()
-              ? new Position(split.to().index(), 0, SnapshotBound.of(decoded.get(changeCount - 1)))
-              : new Position(next.index() - 1, next.ordinal(), split.to().snapshotBound());
+              ? split.to().withBound(SnapshotBound.of(decoded.get(changeCount - 1)))
+              : new Position(
+                  next.index() - 1,
+                  split.to().primaryEpoch(),
+                  next.ordinal(),
+                  split.to().snapshotBound());
       passed.add(
           new Advance(split.partition(), split.from(), position, changeCount - passedChangeCount));
     }

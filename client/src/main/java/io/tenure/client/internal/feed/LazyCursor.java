@@ -46,6 +46,6 @@ final class LazyCursor {
     oldestFirst.forEach(
         linkAdvances ->
             linkAdvances.forEach(advance -> positions[advance.partition()] = advance.to()));
-    return new PositionCursor(base.getClusterId(), positions);
+    return base.withPositions(positions);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.client.internal.feed;
 
+import io.tenure.client.FeedOptions;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Keeps one partition subscribed on a replica, and checks that what arrives continues its position.
  */
 final class PartitionFollower {
-  private static final long UNCONFIRMED = -1;
+  /** What the follower is asking replicas for. A follower may skip the first two phases. */
+  private enum Phase {
+    FINDING_EARLIEST,
+    CONFIRMING,
+    PREPARED
+  }
 
   // How long to wait for an out-of-sync replica, once no in-sync replica has the history.
   private static final int EARLIEST_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
@@ -30,17 +36,8 @@ final class PartitionFollower {
   /** Covers everything passed to the consumer's queue. */
   private Position position;
 
-  /**
-   * Whether the start is the oldest retained record, which may move until a record has been
-   * received.
-   */
-  private boolean seekingEarliest;
-
-  private long earliestAfterIndex;
-
-  /** The start never moves past this index, after which records are newer than this reader. */
-  private long maxEarliestAfterIndex = Long.MAX_VALUE;
-
+  private Phase phase = Phase.PREPARED;
+  private boolean needsTarget;
   private long targetIndex = Long.MAX_VALUE;
   private @Nullable NodeStream stream;
   private @Nullable ReplicaSearch search;
@@ -52,35 +49,56 @@ final class PartitionFollower {
     this.engine = engine;
     this.partition = partition;
     this.position = position;
-    this.seekingEarliest = position.equals(Position.EARLIEST);
   }
 
   Position getPosition() {
     return position;
   }
 
-  boolean isConfirming() {
-    return targetIndex == UNCONFIRMED;
+  boolean isPrepared() {
+    return phase == Phase.PREPARED;
   }
 
-  /** Asks the primary for its commit index, which becomes the target. */
-  void confirmTarget() {
-    targetIndex = UNCONFIRMED;
-    sendRequest();
+  /**
+   * Resolves the start to an index, once, so that a cursor saved from then on expires instead of
+   * moving (R15). With {@code options.isUntilCaughtUp()} it also fetches the target.
+   */
+  void prepareStart(FeedOptions options) {
+    needsTarget = options.isUntilCaughtUp();
+    if (!position.isResolved()
+        && position.snapshotBound() == null
+        && options.getStart() != FeedOptions.Start.LATEST) {
+      position = position.advanceTo(0, 0);
+      enterPhase(Phase.FINDING_EARLIEST);
+    } else {
+      confirmIfNeeded();
+    }
   }
 
-  void skipToTarget() {
-    position = position.advanceTo(targetIndex);
-    seekingEarliest = false;
+  private void confirmIfNeeded() {
+    enterPhase(needsTarget || !position.isResolved() ? Phase.CONFIRMING : Phase.PREPARED);
+  }
+
+  private void enterPhase(Phase next) {
+    leaveStream();
+    search = null;
+    phase = next;
+    if (next == Phase.PREPARED) {
+      engine.onFollowerPrepared();
+    } else {
+      sendRequest();
+    }
   }
 
   /** Requests the next snapshot page, or subscribes if there is none. */
   void startReading() {
-    if (position.snapshotBound() != null) {
-      engine.getSnapshots().requestPage(this);
-    } else {
+    if (position.snapshotBound() == null) {
       sendRequest();
       checkProgress();
+    } else if (engine.getSnapshots().mayHaveRows(partition)) {
+      engine.getSnapshots().requestPage(this);
+    } else {
+      deliverPage(new SnapshotPage(position.index(), FeedChanges.EMPTY, 0, null));
     }
   }
 
@@ -90,8 +108,8 @@ final class PartitionFollower {
    */
   void acceptPage(SnapshotPage page) {
     pendingPage = page;
-    if (position.index() == Position.NOT_STARTED || position.index() == page.readIndex()) {
-      deliverPage(page);
+    if (position.index() == page.readIndex()) {
+      checkProgress();
     } else {
       sendRequest();
     }
@@ -100,10 +118,9 @@ final class PartitionFollower {
   private void deliverPage(SnapshotPage page) {
     leaveStream();
     pendingPage = null;
-    Advance advance = moveTo(new Position(page.readIndex(), 0, page.nextBound()), page.rowCount());
+    Advance advance = moveTo(position.withBound(page.nextBound()), page.rowCount());
     engine.addDelivery(new Delivery(List.of(advance), page.rows(), /* snapshot= */ true));
     startReading();
-    engine.getSnapshots().releasePage();
   }
 
   Advance acceptRange(IndexRange range) {
@@ -112,14 +129,14 @@ final class PartitionFollower {
       throw new MalformedDataException(
           "%s is not the requested continuation of index %d".formatted(range, position.index()));
     }
-    seekingEarliest = false;
-    return moveTo(position.advanceTo(range.lastIndex()), range.changeCount());
+    return moveTo(position.advanceTo(range.lastIndex(), range.primaryEpoch()), range.changeCount());
   }
 
   /** Acts on a position whose changes have been queued. */
   void checkProgress() {
     if (pendingPage != null && position.index() == pendingPage.readIndex()) {
       deliverPage(pendingPage);
+      engine.getSnapshots().releasePage();
     } else if (position.index() >= targetIndex && position.snapshotBound() == null) {
       targetIndex = Long.MAX_VALUE;
       engine.onTargetReached();
@@ -135,21 +152,16 @@ final class PartitionFollower {
   void handleNotice(FeedNotice notice, int nodeId) {
     switch (notice.kind()) {
       case CONFIRMED -> {
-        leaveStream();
-        search = null;
         targetIndex = notice.value();
-        engine.onTargetConfirmed();
+        if (!position.isResolved()) {
+          position = position.advanceTo(notice.value(), notice.primaryEpoch());
+        }
+        enterPhase(Phase.PREPARED);
       }
       case SUBSCRIBED -> {
         search = null;
-        if (seekingEarliest) {
-          maxEarliestAfterIndex = Math.min(maxEarliestAfterIndex, notice.value());
-          engine.addDelivery(
-              new Delivery(
-                  List.of(moveTo(position.advanceTo(earliestAfterIndex), 0)),
-                  FeedChanges.EMPTY,
-                  /* snapshot= */ false));
-          checkProgress();
+        if (phase == Phase.FINDING_EARLIEST) {
+          confirmIfNeeded();
         }
       }
       case MOVED -> {
@@ -161,8 +173,8 @@ final class PartitionFollower {
         getSearch().markHistoryMissing(nodeId, notice);
         sendRequest();
       }
-      case GENERATION_ENDED ->
-          handleLostHistory(notice.value(), "a restore or forced recovery replaced that history");
+      case HISTORY_REPLACED ->
+          handleLostHistory(notice.value(), "a restore or recovery replaced that history");
     }
   }
 
@@ -189,12 +201,13 @@ final class PartitionFollower {
   private void sendRequest() {
     leaveStream();
     Message request =
-        isConfirming()
-            ? new FeedConfirm(partition)
-            : new FeedSubscribe(
-                partition,
-                seekingEarliest ? earliestAfterIndex : position.index(),
-                pendingPage == null ? FeedSubscribe.UNBOUNDED : pendingPage.readIndex());
+        switch (phase) {
+          case FINDING_EARLIEST -> createSubscription(position.index());
+          case CONFIRMING -> new FeedConfirm(partition);
+          case PREPARED ->
+              createSubscription(
+                  pendingPage == null ? FeedSubscribe.UNBOUNDED : pendingPage.readIndex());
+        };
     ReplicaSearch round = getSearch();
     round.addCandidates(engine.getReplicaNodeIds(partition));
     for (int nodeId = round.takeCandidate(); nodeId >= 0; nodeId = round.takeCandidate()) {
@@ -208,12 +221,17 @@ final class PartitionFollower {
     endRound(round);
   }
 
+  private FeedSubscribe createSubscription(long lastIndex) {
+    return new FeedSubscribe(partition, position.index(), lastIndex, position.getLastRecord());
+  }
+
   private void endRound(ReplicaSearch round) {
     boolean historyMissing = round.isHistoryMissingOnInSyncSet();
     List<Integer> unresolvedNodeIds = round.getUnresolvedNodeIds();
     if (historyMissing
         && (unresolvedNodeIds.isEmpty()
-            || (seekingEarliest && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
+            || (phase == Phase.FINDING_EARLIEST
+                && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
       handleLostHistory(
           round.getRetainedAfterIndex(),
           "no replica retains records before index " + (round.getRetainedAfterIndex() + 1));
@@ -230,10 +248,9 @@ final class PartitionFollower {
   }
 
   private void handleLostHistory(long retainedAfterIndex, String reason) {
-    if (seekingEarliest && retainedAfterIndex <= maxEarliestAfterIndex) {
-      earliestAfterIndex = retainedAfterIndex;
-      search = null;
-      sendRequest();
+    if (phase == Phase.FINDING_EARLIEST) {
+      position = position.advanceTo(retainedAfterIndex, 0);
+      enterPhase(Phase.FINDING_EARLIEST);
     } else {
       engine.stop(
           Errors.toException(

@@ -1,22 +1,39 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.feed.EncodedChange;
+import io.tenure.protocol.log.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's position in one partition.
  *
- * @param index the last record that was passed completely, or {@link #NOT_STARTED}
+ * @param index the last record that was passed completely, or {@link #UNRESOLVED}
+ * @param primaryEpoch that of the last record that was passed, also partly; 0 if it is unknown
  * @param nextOrdinal the changes of the following record with a lower ordinal were delivered
  * @param snapshotBound null unless a snapshot is in progress
  */
-record Position(long index, int nextOrdinal, @Nullable SnapshotBound snapshotBound) {
-  static final long NOT_STARTED = -1;
-  static final Position EARLIEST = new Position(NOT_STARTED, 0, null);
-  static final Position SNAPSHOT = new Position(NOT_STARTED, 0, SnapshotBound.BEFORE_LOCKS);
+record Position(
+    long index, long primaryEpoch, int nextOrdinal, @Nullable SnapshotBound snapshotBound) {
+  /** Opening a reader replaces this index, so only a cursor of format version 1 contains it. */
+  static final long UNRESOLVED = -1;
 
-  Position advanceTo(long newIndex) {
-    return new Position(newIndex, 0, snapshotBound);
+  static final Position UNRESOLVED_LOG = new Position(UNRESOLVED, 0, 0, null);
+  static final Position UNRESOLVED_SNAPSHOT = UNRESOLVED_LOG.withBound(SnapshotBound.BEFORE_LOCKS);
+
+  boolean isResolved() {
+    return index != UNRESOLVED;
+  }
+
+  Position advanceTo(long newIndex, long newPrimaryEpoch) {
+    return new Position(newIndex, newPrimaryEpoch, 0, snapshotBound);
+  }
+
+  Position withBound(@Nullable SnapshotBound newBound) {
+    return new Position(index, primaryEpoch, nextOrdinal, newBound);
+  }
+
+  LogPosition getLastRecord() {
+    return new LogPosition(primaryEpoch, nextOrdinal > 0 ? index + 1 : index);
   }
 
   /**
@@ -25,7 +42,7 @@ record Position(long index, int nextOrdinal, @Nullable SnapshotBound snapshotBou
    */
   boolean needsChange(EncodedChange change) {
     return (change.index() > index + 1 || change.ordinal() >= nextOrdinal)
-        && (snapshotBound == null || SnapshotBound.of(change).compareTo(snapshotBound) <= 0);
+        && (snapshotBound == null || !snapshotBound.isLeftToLaterPage(change));
   }
 
   boolean hasReached(Position other) {

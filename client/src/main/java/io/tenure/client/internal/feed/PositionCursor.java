@@ -2,11 +2,7 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedCursor;
 import io.tenure.protocol.Limits;
-import io.tenure.runtime.ByteReader;
-import io.tenure.runtime.ByteWriter;
-import io.tenure.runtime.Checksums;
-import io.tenure.runtime.MalformedDataException;
-import java.nio.ByteBuffer;
+import io.tenure.protocol.feed.FeedFilter;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
@@ -15,21 +11,16 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The implementation of {@link FeedCursor}. {@code docs/formats/cursor.md} describes its encoding.
- */
+/** The implementation of {@link FeedCursor}. */
 public final class PositionCursor implements FeedCursor {
-  private static final int FORMAT_VERSION = 1;
-  private static final int HAS_ORDINAL = 1;
-  private static final int HAS_SNAPSHOT_BOUND = 2;
-  private static final int FLAG_BITS = 2;
-
   private final UUID clusterId;
+  private final FeedFilter filter;
 
   /** Indexed by partition, with null for a partition that this cursor does not cover. */
   private final @Nullable Position[] positions;
 
-  PositionCursor(UUID clusterId, @Nullable Position[] positions) {
+  PositionCursor(UUID clusterId, FeedFilter filter, @Nullable Position[] positions) {
+    this.filter = filter;
     this.clusterId = clusterId;
     this.positions = positions;
   }
@@ -40,6 +31,29 @@ public final class PositionCursor implements FeedCursor {
 
   public UUID getClusterId() {
     return clusterId;
+  }
+
+  FeedFilter getFilter() {
+    return filter;
+  }
+
+  /** Returns false if a reader would still have to resolve the start of a partition. */
+  public boolean isResolved() {
+    return Arrays.stream(positions).allMatch(position -> position == null || position.isResolved());
+  }
+
+  PositionCursor withPositions(@Nullable Position[] newPositions) {
+    return new PositionCursor(clusterId, filter, newPositions);
+  }
+
+  /** Refuses a filter that passes a change which this cursor may have skipped (R15). */
+  PositionCursor narrowFilter(FeedFilter newFilter) {
+    if (!filter.includesFilter(newFilter)) {
+      throw new IllegalArgumentException(
+          "the cursor was read with %s, so resuming it with %s would skip changes; pass the same filter or a narrower one, or start from a snapshot"
+              .formatted(Filters.formatFilter(filter), Filters.formatFilter(newFilter)));
+    }
+    return new PositionCursor(clusterId, newFilter, positions);
   }
 
   int getPartitionCount() {
@@ -77,7 +91,7 @@ public final class PositionCursor implements FeedCursor {
       Position position = getPosition(partition);
       selected[partition] = position;
     }
-    return new PositionCursor(clusterId, selected);
+    return withPositions(selected);
   }
 
   public static PositionCursor mergeCursors(Collection<FeedCursor> cursors) {
@@ -86,8 +100,16 @@ public final class PositionCursor implements FeedCursor {
     }
     PositionCursor first = of(cursors.iterator().next());
     Position[] merged = new Position[first.positions.length];
+    FeedFilter mergedFilter = first.filter;
     for (FeedCursor cursor : cursors) {
       PositionCursor part = first.requireSameCluster(cursor);
+      FeedFilter commonFilter = mergedFilter.intersectFilter(part.filter);
+      if (commonFilter == null) {
+        throw new IllegalArgumentException(
+            "cursors have disjoint filters: %s, and %s"
+                .formatted(Filters.formatFilter(mergedFilter), Filters.formatFilter(part.filter)));
+      }
+      mergedFilter = commonFilter;
       for (int partition : part.partitions()) {
         if (merged[partition] != null) {
           throw new IllegalArgumentException("two cursors cover partition " + partition);
@@ -95,7 +117,7 @@ public final class PositionCursor implements FeedCursor {
         merged[partition] = part.getPosition(partition);
       }
     }
-    return new PositionCursor(first.clusterId, merged);
+    return new PositionCursor(first.clusterId, mergedFilter, merged);
   }
 
   /**
@@ -111,11 +133,11 @@ public final class PositionCursor implements FeedCursor {
         Position position = part.positions[partition];
         if (position != null
             && (lowest[partition] == null || position.index() < lowest[partition].index())) {
-          lowest[partition] = new Position(Math.max(0, position.index()), 0, null);
+          lowest[partition] = new Position(Math.max(0, position.index()), 0, 0, null);
         }
       }
     }
-    return new PositionCursor(first.clusterId, lowest);
+    return first.withPositions(lowest);
   }
 
   @Override
@@ -136,77 +158,11 @@ public final class PositionCursor implements FeedCursor {
 
   @Override
   public byte[] toBytes() {
-    ByteWriter writer = new ByteWriter();
-    writer.writeByte(FORMAT_VERSION);
-    writer.writeUuid(clusterId);
-    writer.writeVarInt(positions.length);
-    int skippedCount = 0;
-    for (Position position : positions) {
-      if (position == null) {
-        skippedCount++;
-        continue;
-      }
-      SnapshotBound bound = position.snapshotBound();
-      writer.writeVarInt(
-          (skippedCount << FLAG_BITS)
-              | (position.nextOrdinal() > 0 ? HAS_ORDINAL : 0)
-              | (bound != null ? HAS_SNAPSHOT_BOUND : 0));
-      writer.writeVarLong(position.index() + 1);
-      if (position.nextOrdinal() > 0) {
-        writer.writeVarInt(position.nextOrdinal());
-      }
-      if (bound != null) {
-        writer.writeBoolean(bound.locksComplete());
-        writer.writeBytes(bound.lastName());
-      }
-      skippedCount = 0;
-    }
-    writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
-    return writer.toByteArray();
+    return CursorCodec.encodeCursor(this);
   }
 
   public static PositionCursor decode(byte[] bytes) {
-    int contentBytes = bytes.length - Integer.BYTES;
-    if (contentBytes < 1
-        || ByteBuffer.wrap(bytes).getInt(contentBytes)
-            != Checksums.computeChecksum(bytes, 0, contentBytes)) {
-      throw new IllegalArgumentException(
-          "cursor of %d bytes fails its checksum: it is truncated, altered or not a cursor"
-              .formatted(bytes.length));
-    }
-    try {
-      return decodeContent(new ByteReader(bytes, 0, contentBytes));
-    } catch (MalformedDataException e) {
-      throw new IllegalArgumentException("cursor is malformed: " + e.getMessage(), e);
-    }
-  }
-
-  private static PositionCursor decodeContent(ByteReader reader) {
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalArgumentException(
-          "cursor has format version %d; this client supports %d"
-              .formatted(version, FORMAT_VERSION));
-    }
-    UUID clusterId = reader.readUuid();
-    int partitionCount = reader.readVarInt();
-    Limits.checkRange("cursor's partition count", partitionCount, 1, Limits.MAX_PARTITIONS);
-    Position[] positions = new Position[partitionCount];
-    int partition = -1;
-    do {
-      int header = reader.readVarInt();
-      partition += 1 + (header >>> FLAG_BITS);
-      Limits.checkRange("cursor's partition", partition, 0, partitionCount - 1L);
-      long nextIndex = reader.readVarLong();
-      Limits.checkRange("cursor's next index", nextIndex, 0, Long.MAX_VALUE);
-      int nextOrdinal = (header & HAS_ORDINAL) != 0 ? reader.readVarInt() : 0;
-      SnapshotBound bound =
-          (header & HAS_SNAPSHOT_BOUND) != 0
-              ? new SnapshotBound(reader.readBoolean(), reader.readBytes())
-              : null;
-      positions[partition] = new Position(nextIndex - 1, nextOrdinal, bound);
-    } while (reader.getRemaining() > 0);
-    return new PositionCursor(clusterId, positions);
+    return CursorCodec.decodeCursor(bytes);
   }
 
   public static PositionCursor parseText(String text) {

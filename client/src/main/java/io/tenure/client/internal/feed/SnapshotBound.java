@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.feed.EncodedChange;
+import io.tenure.protocol.log.EffectKind;
 import java.util.Arrays;
 
 /**
@@ -12,14 +13,24 @@ record SnapshotBound(boolean locksComplete, byte[] lastName) implements Comparab
   static final SnapshotBound BEFORE_LOCKS = new SnapshotBound(false, new byte[0]);
   static final SnapshotBound BEFORE_KEYS = new SnapshotBound(true, new byte[0]);
 
-  /** Returns the bound at the row that {@code change} affects. */
+  /** Returns the bound at the row that a put or a grant wrote. */
   static SnapshotBound of(EncodedChange change) {
-    return switch (change.getEffectKind()) {
-      case PUT, DELETE, KEY_EXPIRE -> new SnapshotBound(true, change.copyKeyBytes());
-      case LOCK_GRANT, LOCK_RELEASE, LOCK_EXPIRE -> new SnapshotBound(false, change.copyKeyBytes());
-      default ->
-          BEFORE_LOCKS; // Leases and waiters have no rows, so every bound includes their changes.
-    };
+    return new SnapshotBound(change.getEffectKind() == EffectKind.PUT, change.copyKeyBytes());
+  }
+
+  /** Returns whether {@code change} writes a row. Other changes remove one, or concern none. */
+  static boolean writesRow(EncodedChange change) {
+    return change.getEffectKind() == EffectKind.PUT
+        || change.getEffectKind() == EffectKind.LOCK_GRANT;
+  }
+
+  /**
+   * Returns whether {@code change} writes a row beyond this bound. No page shows a removal, and the
+   * reader may have applied the removed row without saving its cursor, so a removal is always
+   * delivered (R15).
+   */
+  boolean isLeftToLaterPage(EncodedChange change) {
+    return writesRow(change) && of(change).compareTo(this) > 0;
   }
 
   @Override

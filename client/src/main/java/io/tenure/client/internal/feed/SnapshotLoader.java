@@ -2,9 +2,7 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
-import io.tenure.protocol.Keys;
 import io.tenure.protocol.Slots;
-import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -24,6 +22,7 @@ final class SnapshotLoader {
   private final FeedEngine engine;
   private final ClientEngine client;
   private final FeedFilter filter;
+  private final byte[] prefix;
   private final Deque<PartitionFollower> waiting = new ArrayDeque<>();
   private int pendingPageCount;
 
@@ -31,11 +30,18 @@ final class SnapshotLoader {
     this.engine = engine;
     this.client = client;
     this.filter = filter;
+    this.prefix = filter.prefix().getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns false if the prefix has a hash tag that confines it to another partition. */
+  boolean mayHaveRows(int partition) {
+    return !Slots.hasHashTag(prefix)
+        || Slots.getPartition(prefix, client.getRoutes().getPartitionCount()) == partition;
   }
 
   /** Queues a request. Started partitions go first, which keeps few keys in the cursor. */
   void requestPage(PartitionFollower follower) {
-    if (follower.getPosition().index() == Position.NOT_STARTED) {
+    if (getBound(follower).compareTo(SnapshotBound.BEFORE_LOCKS) == 0) {
       waiting.addLast(follower);
     } else {
       waiting.addFirst(follower);
@@ -54,39 +60,27 @@ final class SnapshotLoader {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void fetchPage(PartitionFollower follower) {
-    SnapshotBound bound = Objects.requireNonNull(follower.getPosition().snapshotBound());
-    byte[] prefix = filter.prefix().getBytes(StandardCharsets.UTF_8);
-    // A hash tag confines the prefix to one partition. Any other needs only a read index.
-    boolean mayHaveRows =
-        !Slots.hasHashTag(prefix)
-            || Slots.getPartition(prefix, client.getRoutes().getPartitionCount())
-                == follower.partition;
-    Operation scan;
-    if (!mayHaveRows) {
-      scan =
-          new Operation.ListLocks(
-              Keys.EMPTY_RANGE_PREFIX.getBytes(StandardCharsets.UTF_8), new byte[0], 1);
-    } else if (bound.locksComplete()) {
-      scan = new Operation.Scan(prefix, bound.lastName(), PAGE_ROWS);
-    } else {
-      scan = new Operation.ListLocks(prefix, bound.lastName(), PAGE_ROWS);
-    }
-    client
-        .call(follower.partition, scan)
-        .thenAccept(
-            result -> client.getLoop().execute(() -> handleResult(follower, result, mayHaveRows)));
+  private static SnapshotBound getBound(PartitionFollower follower) {
+    return Objects.requireNonNull(follower.getPosition().snapshotBound());
   }
 
-  private void handleResult(PartitionFollower follower, Result result, boolean mayHaveRows) {
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void fetchPage(PartitionFollower follower) {
+    SnapshotBound bound = getBound(follower);
+    Operation scan =
+        bound.locksComplete()
+            ? new Operation.Scan(prefix, bound.lastName(), PAGE_ROWS)
+            : new Operation.ListLocks(prefix, bound.lastName(), PAGE_ROWS);
+    client
+        .call(follower.partition, scan)
+        .thenAccept(result -> client.getLoop().execute(() -> handleResult(follower, result)));
+  }
+
+  private void handleResult(PartitionFollower follower, Result result) {
     if (result instanceof Result.KeyPage keys) {
       follower.acceptPage(SnapshotPage.fromKeys(keys, filter));
     } else if (result instanceof Result.LockPage locks) {
-      follower.acceptPage(
-          mayHaveRows
-              ? SnapshotPage.fromLocks(locks, filter)
-              : new SnapshotPage(locks.readIndex(), FeedChanges.EMPTY, 0, null));
+      follower.acceptPage(SnapshotPage.fromLocks(locks, filter));
     } else if (Errors.isTransient(result)) {
       // The engine's next tick fetches again.
       waiting.addLast(follower);

@@ -4,7 +4,6 @@ import io.tenure.protocol.Keys;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
-import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Result;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 record SnapshotPage(
     long readIndex, FeedChanges rows, int rowCount, @Nullable SnapshotBound nextBound) {
+  private static final byte[] NO_VALUE = {};
+
   static SnapshotPage fromLocks(Result.LockPage page, FeedFilter filter) {
     List<LockStatus> locks = page.locks();
     SnapshotBound nextBound =
@@ -32,14 +33,12 @@ record SnapshotPage(
             .map(
                 lock ->
                     new Row(
+                        EffectKind.LOCK_GRANT,
                         lock.token(),
-                        0,
-                        new Effect.LockChange(
-                            EffectKind.LOCK_GRANT,
-                            lock.name(),
-                            lock.leaseId(),
-                            lock.token(),
-                            lock.holder())))
+                        lock.name(),
+                        NO_VALUE,
+                        lock.leaseId(),
+                        0))
             .toList(),
         filter,
         nextBound);
@@ -57,24 +56,32 @@ record SnapshotPage(
             .map(
                 key ->
                     new Row(
+                        EffectKind.PUT,
                         key.version(),
-                        key.remainingTtlMillis(),
-                        new Effect.Put(key.key(), key.value(), key.leaseId(), 0)))
+                        key.key(),
+                        key.value(),
+                        key.leaseId(),
+                        key.remainingTtlMillis()))
             .toList(),
         filter,
         nextBound);
   }
 
-  private record Row(long index, long ttlMillis, Effect effect) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Row(
+      EffectKind kind, long index, byte[] key, byte[] value, long leaseId, long ttlMillis) {}
 
   private static SnapshotPage encodeRows(
       long readIndex, List<Row> rows, FeedFilter filter, @Nullable SnapshotBound nextBound) {
     ByteWriter writer = new ByteWriter();
     int rowCount = 0;
     for (Row row : rows) {
-      if (filter.includesKind(row.effect.kind()) && !Keys.isInternal(row.effect.key())) {
-        EncodedChange.writeHeader(writer, row.index, 0, row.ttlMillis);
-        row.effect.encode(writer);
+      if (filter.includesKind(row.kind) && !Keys.isInternal(row.key)) {
+        long token = row.kind == EffectKind.LOCK_GRANT ? row.index : 0;
+        EncodedChange.writeHeader(
+            writer, row.index, 0, row.kind, row.leaseId, token, row.ttlMillis);
+        writer.writeBytes(row.key);
+        writer.writeBytes(row.value);
         rowCount++;
       }
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tenure.client.FeedCursor;
+import io.tenure.protocol.feed.FeedFilter;
+import io.tenure.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,11 +28,17 @@ class PositionCursorTest {
         positions[partition] =
             new Position(
                 (random.nextLong() >>> (2 + random.nextInt(62))) - 1,
+                random.nextInt(1 << random.nextInt(30)),
                 random.nextInt(3),
                 random.nextBoolean() ? null : new SnapshotBound(random.nextBoolean(), name));
       }
     }
-    return new PositionCursor(new UUID(random.nextLong(), 1), positions);
+    return new PositionCursor(
+        new UUID(random.nextLong(), 1),
+        random.nextBoolean()
+            ? FeedFilter.ALL
+            : new FeedFilter("é/" + positions.length, 1 + random.nextInt(1 << 12)),
+        positions);
   }
 
   private static byte[] repairChecksum(byte[] bytes) {
@@ -103,9 +111,49 @@ class PositionCursorTest {
   }
 
   @Example
-  void takesFiveBytesPerPartitionAtOneHundredMillionRecords() {
+  void takesFiveBytesPerPartitionAtOneHundredMillionRecordsAlsoAfterRestore() {
+    Random random = new Random(1);
     Position[] positions = new Position[4096];
-    Arrays.fill(positions, new Position(100_000_000, 0, null));
-    assertThat(new PositionCursor(new UUID(1, 1), positions).toBytes()).hasSize(23 + 5 * 4096);
+    Arrays.setAll(
+        positions,
+        partition -> new Position((1L << 50) + random.nextInt(100_000_000), 15, 0, null));
+    assertThat(new PositionCursor(new UUID(1, 1), FeedFilter.ALL, positions).toBytes())
+        .hasSizeLessThan(30 + 5 * 4096);
+  }
+
+  @Example
+  void readsFormatVersion1WithAnyFilterAndWithoutEpochs() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(1);
+    writer.writeUuid(new UUID(1, 1));
+    // Of 5 partitions: 0 is unresolved, 2 is inside record 8, and 3 is in a snapshot after key "k".
+    byte[] content = {5, 0, 0, 1 << 2 | 1, 8, 3, 2, 21, 1, 1, 'k', 0, 0, 0, 0};
+    writer.writeRaw(content, 0, content.length);
+    Position[] expected = {
+      Position.UNRESOLVED_LOG,
+      null,
+      new Position(7, 0, 3, null),
+      new Position(20, 0, 0, new SnapshotBound(true, new byte[] {'k'})),
+      null
+    };
+    assertThat(FeedCursor.fromBytes(repairChecksum(writer.toByteArray())))
+        .isEqualTo(new PositionCursor(new UUID(1, 1), FeedFilter.ALL, expected));
+  }
+
+  @Example
+  void mergesToTheNarrowestFilter() {
+    assertThat(
+            PositionCursor.mergeCursors(List.of(createPart(0, "a/", 3), createPart(1, "a/b", 6)))
+                .getFilter())
+        .isEqualTo(new FeedFilter("a/b", 2));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> FeedCursor.merge(List.of(createPart(0, "a/", 1), createPart(1, "b/", 1))))
+        .withMessageContainingAll("disjoint", "'a/'", "'b/'");
+  }
+
+  private static FeedCursor createPart(int partition, String prefix, int kindMask) {
+    Position[] positions = new Position[2];
+    positions[partition] = new Position(1, 1, 0, null);
+    return new PositionCursor(new UUID(1, 1), new FeedFilter(prefix, kindMask), positions);
   }
 }

@@ -1,0 +1,107 @@
+package io.tenure.client;
+
+import io.tenure.protocol.Limits;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link FeedOptions}. */
+final class FeedOptionValues implements FeedOptions {
+
+  private final Start start;
+  private final @Nullable FeedCursor cursor;
+  private final String prefix;
+  private final Set<Change.Kind> kinds;
+  private final List<Integer> partitions;
+  private final boolean untilCaughtUp;
+
+  FeedOptionValues(Start start, @Nullable FeedCursor cursor) {
+    this(start, cursor, "", EnumSet.allOf(Change.Kind.class), List.of(), false);
+  }
+
+  private FeedOptionValues(
+      Start start,
+      @Nullable FeedCursor cursor,
+      String prefix,
+      Set<Change.Kind> kinds,
+      List<Integer> partitions,
+      boolean untilCaughtUp) {
+    this.start = start;
+    this.cursor = cursor;
+    this.prefix = prefix;
+    this.kinds = kinds;
+    this.partitions = partitions;
+    this.untilCaughtUp = untilCaughtUp;
+  }
+
+  @Override
+  public FeedOptions prefix(String prefix) {
+    Limits.checkRange(
+        "prefix length in bytes",
+        prefix.getBytes(StandardCharsets.UTF_8).length,
+        0,
+        Limits.MAX_KEY_BYTES);
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(prefix)) {
+      throw new IllegalArgumentException("prefix '%s' has an unpaired surrogate".formatted(prefix));
+    }
+    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, untilCaughtUp);
+  }
+
+  @Override
+  public FeedOptions kinds(Change.Kind... kinds) {
+    if (kinds.length == 0) {
+      throw new IllegalArgumentException("kinds is empty; name at least one kind");
+    }
+    return new FeedOptionValues(
+        start, cursor, prefix, EnumSet.copyOf(List.of(kinds)), partitions, untilCaughtUp);
+  }
+
+  @Override
+  public FeedOptions partitions(Collection<Integer> partitions) {
+    if (partitions.isEmpty()) {
+      throw new IllegalArgumentException("partitions is empty; name at least one partition");
+    }
+    return new FeedOptionValues(
+        start, cursor, prefix, kinds, List.copyOf(partitions), untilCaughtUp);
+  }
+
+  @Override
+  public FeedOptions untilCaughtUp() {
+    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, true);
+  }
+
+  @Override
+  public Start getStart() {
+    return start;
+  }
+
+  @Override
+  public Optional<FeedCursor> getCursor() {
+    return Optional.ofNullable(cursor);
+  }
+
+  @Override
+  public String getPrefix() {
+    return prefix;
+  }
+
+  @Override
+  public Set<Change.Kind> getKinds() {
+    return Collections.unmodifiableSet(kinds);
+  }
+
+  @Override
+  public List<Integer> getPartitions() {
+    return partitions;
+  }
+
+  @Override
+  public boolean isUntilCaughtUp() {
+    return untilCaughtUp;
+  }
+}

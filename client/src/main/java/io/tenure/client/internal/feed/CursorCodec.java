@@ -1,0 +1,135 @@
+package io.tenure.client.internal.feed;
+
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.feed.FeedFilter;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Checksums;
+import io.tenure.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Writes format version 2 and reads versions 1 and 2. See {@code docs/formats/cursor.md}. */
+final class CursorCodec {
+  private static final int FORMAT_VERSION = 2;
+  private static final int ALL_KINDS = 0;
+  private static final int HAS_ORDINAL = 1;
+  private static final int HAS_SNAPSHOT_BOUND = 2;
+  private static final int HAS_SKIP = 4;
+  private static final int FLAG_BITS = 3;
+  private static final int VERSION_1_FLAG_BITS = 2;
+
+  private CursorCodec() {}
+
+  static byte[] encodeCursor(PositionCursor cursor) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeUuid(cursor.getClusterId());
+    writer.writeVarInt(cursor.getPartitionCount());
+    FeedFilter filter = cursor.getFilter();
+    writer.writeString(filter.prefix());
+    writer.writeVarInt(
+        filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
+    int skippedCount = 0;
+    long previousIndex = 0;
+    for (Position position : cursor.copyPositions()) {
+      if (position == null) {
+        skippedCount++;
+      } else {
+        writePosition(writer, position, skippedCount, previousIndex);
+        skippedCount = 0;
+        previousIndex = position.index();
+      }
+    }
+    writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
+    return writer.toByteArray();
+  }
+
+  /** The index is a difference, because a restore or a recovery raises all partitions alike. */
+  private static void writePosition(
+      ByteWriter writer, Position position, int skippedCount, long previousIndex) {
+    SnapshotBound bound = position.snapshotBound();
+    writer.writeVarLong(
+        (position.primaryEpoch() << FLAG_BITS)
+            | (position.nextOrdinal() > 0 ? HAS_ORDINAL : 0)
+            | (bound != null ? HAS_SNAPSHOT_BOUND : 0)
+            | (skippedCount > 0 ? HAS_SKIP : 0));
+    if (skippedCount > 0) {
+      writer.writeVarInt(skippedCount);
+    }
+    long difference = position.index() - previousIndex;
+    writer.writeVarLong((difference << 1) ^ (difference >> 63));
+    if (position.nextOrdinal() > 0) {
+      writer.writeVarInt(position.nextOrdinal());
+    }
+    if (bound != null) {
+      writer.writeBoolean(bound.locksComplete());
+      writer.writeBytes(bound.lastName());
+    }
+  }
+
+  static PositionCursor decodeCursor(byte[] bytes) {
+    int contentBytes = bytes.length - Integer.BYTES;
+    if (contentBytes < 1
+        || ByteBuffer.wrap(bytes).getInt(contentBytes)
+            != Checksums.computeChecksum(bytes, 0, contentBytes)) {
+      throw new IllegalArgumentException(
+          "cursor of %d bytes fails its checksum: it is truncated, altered or not a cursor"
+              .formatted(bytes.length));
+    }
+    try {
+      return decodeContent(new ByteReader(bytes, 0, contentBytes));
+    } catch (MalformedDataException e) {
+      throw new IllegalArgumentException("cursor is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  private static PositionCursor decodeContent(ByteReader reader) {
+    int version = reader.readByte();
+    if (version < 1 || version > FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "cursor has format version %d; this client supports 1 to %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    UUID clusterId = reader.readUuid();
+    int partitionCount = reader.readVarInt();
+    Limits.checkRange("cursor's partition count", partitionCount, 1, Limits.MAX_PARTITIONS);
+    // Version 1 has no filter, so it resumes with any.
+    FeedFilter filter = version == 1 ? FeedFilter.ALL : readFilter(reader);
+    Position[] positions = new Position[partitionCount];
+    long partition = -1;
+    long index = 0;
+    do {
+      long header = reader.readVarLong();
+      long primaryEpoch = 0;
+      if (version == 1) {
+        partition += 1 + (header >>> VERSION_1_FLAG_BITS);
+        index = reader.readVarLong() - 1;
+      } else {
+        primaryEpoch = header >>> FLAG_BITS;
+        partition += 1L + ((header & HAS_SKIP) != 0 ? reader.readVarInt() : 0);
+        long zigzag = reader.readVarLong();
+        index += (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+      Limits.checkRange("cursor's partition", partition, 0, partitionCount - 1L);
+      Limits.checkRange("cursor's index", index, Position.UNRESOLVED, Long.MAX_VALUE - 1);
+      int nextOrdinal = (header & HAS_ORDINAL) != 0 ? reader.readVarInt() : 0;
+      positions[(int) partition] =
+          new Position(index, primaryEpoch, nextOrdinal, readBound(reader, header));
+    } while (reader.getRemaining() > 0);
+    return new PositionCursor(clusterId, filter, positions);
+  }
+
+  private static FeedFilter readFilter(ByteReader reader) {
+    String prefix = reader.readString();
+    int kindMask = reader.readVarInt();
+    return new FeedFilter(prefix, kindMask == ALL_KINDS ? FeedFilter.ALL.kindMask() : kindMask);
+  }
+
+  private static @Nullable SnapshotBound readBound(ByteReader reader, long header) {
+    return (header & HAS_SNAPSHOT_BOUND) != 0
+        ? new SnapshotBound(reader.readBoolean(), reader.readBytes())
+        : null;
+  }
+}
