@@ -122,6 +122,12 @@ final class PartitionRecoverCommand extends AdminCommand {
               candidate.hasReport() ? position : "no answer"));
     }
     PlainText.printTable(out, rows);
+    if (candidates.stream().anyMatch(candidate -> candidate.getInSync() && candidate.hasReport())
+        && !candidates.stream().allMatch(Candidate::hasReport)) {
+      out.printf(
+          "%nAn in-sync replica has kept its data. `tenure node declare-lost NAME` for each node"
+              + " that will not return keeps cursors and locks; a forced recovery does not.%n");
+    }
     if (candidates.getFirst().hasReport()) {
       out.printf(
           "%nNothing has changed. The first candidate has the newest record. To recover from a"

@@ -37,8 +37,8 @@ public interface ManagerLink {
   /** The node's side of the link. */
   interface Listener {
     /**
-     * Reports the new incarnation, once. {@code map} is at least as new as the registration, and
-     * the link updates it in place.
+     * Reports the new incarnation, once, after the journal has synced it (R19). {@code map} is at
+     * least as new as the registration, and the link updates it in place.
      */
     void onRegistered(Member self, ClusterMap map);
 

@@ -7,6 +7,7 @@ import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.core.manager.proto.Assignment;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
+import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.LifecycleChange;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.LivenessChange;
@@ -14,6 +15,7 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.manager.proto.Registration;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
@@ -92,11 +94,20 @@ public final class ClusterFixture {
     return state.getNode(nodeId).getProcess().toBuilder().setProcessId("process-" + processCount++);
   }
 
+  /** Registers {@code process} with a counter that the superseded incarnation may have synced. */
   public MapChange registerProcess(NodeProcess.Builder process, long baseIncarnation) {
+    return registerProcess(process, baseIncarnation, new StoreCounter(baseIncarnation, 1));
+  }
+
+  public MapChange registerProcess(
+      NodeProcess.Builder process, long baseIncarnation, StoreCounter counter) {
     return applyChange(
         Change.newBuilder()
             .setRegistration(
-                Registration.newBuilder().setProcess(process).setBaseIncarnation(baseIncarnation)));
+                Registration.newBuilder()
+                    .setProcess(process)
+                    .setBaseIncarnation(baseIncarnation)
+                    .setCounter(ManagerMessages.toJournalCounter(counter))));
   }
 
   public MapChange restartNode(int nodeId) {
@@ -107,6 +118,30 @@ public final class ClusterFixture {
     return registerProcess(
         createNextProcess(nodeId).setStoreId("wiped-" + processCount),
         state.getNode(nodeId).getIncarnation());
+  }
+
+  public MapChange restartNode(int nodeId, String storeId, StoreCounter counter) {
+    return registerProcess(
+        createNextProcess(nodeId).setStoreId(storeId),
+        state.getNode(nodeId).getIncarnation(),
+        counter);
+  }
+
+  public MapChange storeCounter(int nodeId, StoreCounter counter) {
+    commands.add(
+        Command.newBuilder()
+            .addCounters(
+                CounterReport.newBuilder()
+                    .setNodeId(nodeId)
+                    .setCounter(ManagerMessages.toJournalCounter(counter)))
+            .build());
+    return machine.applyCommand(commands.getLast());
+  }
+
+  public MapChange declareLost(int nodeId) {
+    return applyChange(
+        Change.newBuilder()
+            .setLossDeclaration(ManagerMessages.toMemberId(state.getMember(nodeId))));
   }
 
   public MapChange setLiveness(int nodeId, Liveness liveness) {

@@ -203,8 +203,13 @@ final class ManagerServiceTest {
     nodeB.lastPosition = null;
     startNode(nodeA);
     startNode(nodeB);
+    startNode(nodeC);
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(countPrimaries(getMap(), nodeA) + countPrimaries(getMap(), nodeB)).isZero();
+    assertThat(
+            countPrimaries(getMap(), nodeA)
+                + countPrimaries(getMap(), nodeC)
+                + countPrimaries(getMap(), nodeB))
+        .isZero();
     nodeB.lastPosition = new LogPosition(1, 2);
     simulation.runUntil(() -> countPrimaries(getMap(), nodeB) == 12, Duration.ofMillis(100));
   }

@@ -7,6 +7,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.link.NetworkManagerLink;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
@@ -33,6 +34,7 @@ final class ModelNode implements ManagerLink.Listener {
   UUID storeId;
   LogPosition lastPosition = new LogPosition(1, 1);
   long savedMapVersion;
+  StoreCounter counter = StoreCounter.ZERO;
   SimulatedProcess process;
   NetworkManagerLink link;
   Member self;
@@ -53,8 +55,16 @@ final class ModelNode implements ManagerLink.Listener {
                 getClass().getClassLoader(),
                 new Class<?>[] {LogStore.class},
                 (_, method, arguments) -> {
-                  if (method.getName().equals("saveMapVersion")) {
-                    savedMapVersion = (long) arguments[0];
+                  switch (method.getName()) {
+                    case "saveMapVersion" -> savedMapVersion = (long) arguments[0];
+                    case "startIncarnation" -> {
+                      counter = counter.advance((long) arguments[0]);
+                      process.getEventLoop().execute((Runnable) arguments[1]);
+                    }
+                    case "getSyncedCounter" -> {
+                      return counter;
+                    }
+                    default -> {}
                   }
                   return savedMapVersion;
                 });

@@ -10,6 +10,11 @@ import io.tenure.runtime.ByteWriter;
 public record Member(int nodeId, long incarnation) {
   public static final Member NONE = new Member(0, 0);
 
+  /** Returns whether this is the member with which a forced recovery fills an in-sync set (R3). */
+  public boolean isPlaceholder() {
+    return incarnation == 0;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarInt(nodeId);
     writer.writeVarLong(incarnation);

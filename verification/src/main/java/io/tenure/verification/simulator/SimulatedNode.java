@@ -4,6 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.replication.Replicas;
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
@@ -152,14 +153,11 @@ public final class SimulatedNode extends SimulatedServer {
     return counters;
   }
 
-  /** Returns the last incarnation whose synced data an injected fault may have destroyed, or 0. */
-  public long getDataLossIncarnation() {
-    return storage.getDataLossIncarnation();
-  }
-
-  /** Returns the last incarnation whose store id was lost, which the managers can see, or 0. */
-  public long getStoreLossIncarnation() {
-    return storage.getStoreLossIncarnation();
+  /**
+   * Returns whether an injected fault may have taken data that {@code member} synced from the disk.
+   */
+  public boolean hasLostData(Member member) {
+    return storage.hasLostData(member.incarnation());
   }
 
   /** Returns whether the stores may have damage that the node has not detected. */
@@ -174,6 +172,35 @@ public final class SimulatedNode extends SimulatedServer {
       beginDiskReplacement("rolled back");
       backup.restoreDisk();
     };
+  }
+
+  /**
+   * Leaves this node, which must be down, with an empty directory. The result mounts the volume
+   * again, over whatever was stored meanwhile.
+   */
+  public Backup unmountVolume() {
+    beginDiskReplacement("unmounted");
+    Backup volume = storage.unmountVolume();
+    return () -> {
+      beginDiskReplacement("mounted");
+      volume.restoreDisk();
+    };
+  }
+
+  /**
+   * Copies only the state store. Restoring it loses no data while the log that follows is retained.
+   */
+  public Backup takeStateBackup() {
+    Backup backup = storage.takeStateBackup();
+    return () -> {
+      beginDiskReplacement("given an old state store");
+      backup.restoreDisk();
+    };
+  }
+
+  /** Returns the counter that the latest process has synced (R19). */
+  public StoreCounter getSyncedCounter() {
+    return getAssembly().logStore().getSyncedCounter();
   }
 
   @Override

@@ -18,9 +18,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -38,8 +38,13 @@ final class SimulatedNodeStorage implements NodeStorage {
   private MemoryStateStore stateStore = new MemoryStateStore();
   private UUID clusterId = Hello.ANY_CLUSTER;
   private @Nullable UUID storeId;
-  private long dataLossIncarnation;
-  private long storeLossIncarnation;
+
+  /** The incarnations whose synced data the present disk may lack. */
+  private BitSet lostIncarnations = new BitSet();
+
+  /** Whether the disk was replaced after the log mirrors were last read from it. */
+  private boolean mirrorsOutdated;
+
   private boolean flippedBits;
   private @Nullable ObservedLogStore logStore;
 
@@ -74,8 +79,7 @@ final class SimulatedNodeStorage implements NodeStorage {
 
   @Override
   public void resetStores() {
-    recordDataLoss();
-    storeLossIncarnation = dataLossIncarnation;
+    recordDataLoss(0);
     node.getDisk().wipe();
     stateStore = new MemoryStateStore();
     flippedBits = false;
@@ -85,13 +89,14 @@ final class SimulatedNodeStorage implements NodeStorage {
   public LogStore openLogStore(NodeContext context, List<Closeable> resources) throws IOException {
     if (flippedBits) {
       // Damage to the journal's last batch cannot be told from a torn write (R16).
-      recordDataLoss();
+      recordDataLoss(0);
     }
     LogStore store = DiskLogStore.open(context, getLogDirectory(), node.getMachine().getBootId());
     logsByPartition.values().forEach(log -> log.reset(0, 0, 0));
     for (RecoveredLog log : store.getRecoveredLogs()) {
       getLog(log.partition()).reset(log.base().index(), log.commitIndex(), log.lastIndex());
     }
+    mirrorsOutdated = false;
     for (int partition : List.copyOf(logsByPartition.keySet())) {
       cluster.getMonitor().notifyObservers(observer -> observer.onLogReplaced(node, partition));
     }
@@ -113,12 +118,8 @@ final class SimulatedNodeStorage implements NodeStorage {
     return logsByPartition.computeIfAbsent(partition, _ -> new LogMirror());
   }
 
-  long getDataLossIncarnation() {
-    return dataLossIncarnation;
-  }
-
-  long getStoreLossIncarnation() {
-    return storeLossIncarnation;
+  boolean hasLostData(long incarnation) {
+    return mirrorsOutdated || lostIncarnations.get(Math.toIntExact(incarnation));
   }
 
   boolean hasFlippedBits() {
@@ -170,17 +171,38 @@ final class SimulatedNodeStorage implements NodeStorage {
     resetStores();
   }
 
+  /** The copy lacks whatever the present incarnation and later ones sync. */
   SimulatedServer.Backup takeBackup() {
+    return copyStores(getIncarnation());
+  }
+
+  /** The volume lacks only what later incarnations sync. */
+  SimulatedServer.Backup unmountVolume() {
+    SimulatedServer.Backup volume = copyStores(getIncarnation() + 1);
+    wipe();
+    return volume;
+  }
+
+  /** If the log no longer reaches back to the copy, the node finds its stores damaged. */
+  SimulatedServer.Backup takeStateBackup() {
+    MemoryStateStore savedState = stateStore.copyStore();
+    return () -> {
+      stateStore = savedState.copyStore();
+      flippedBits = true;
+    };
+  }
+
+  private SimulatedServer.Backup copyStores(int firstLostIncarnation) {
+    BitSet savedLostIncarnations = (BitSet) lostIncarnations.clone();
     SimulatedDisk.Image image = node.getDisk().copyImage();
     MemoryStateStore savedState = stateStore.copyStore();
     UUID savedClusterId = clusterId;
     UUID savedStoreId = storeId;
     boolean savedFlippedBits = flippedBits;
     return () -> {
-      recordDataLoss();
-      if (!Objects.equals(storeId, savedStoreId)) {
-        storeLossIncarnation = dataLossIncarnation;
-      }
+      lostIncarnations = (BitSet) savedLostIncarnations.clone();
+      recordDataLoss(firstLostIncarnation);
+      mirrorsOutdated = true;
       node.getDisk().restoreImage(image);
       stateStore = savedState.copyStore();
       clusterId = savedClusterId;
@@ -223,9 +245,13 @@ final class SimulatedNodeStorage implements NodeStorage {
     return rows;
   }
 
-  private void recordDataLoss() {
+  private void recordDataLoss(int firstLostIncarnation) {
+    lostIncarnations.set(firstLostIncarnation, getIncarnation() + 1);
+  }
+
+  private int getIncarnation() {
     NodeInfo info = node.findInfo();
-    dataLossIncarnation = info == null ? 0 : info.incarnation();
+    return info == null ? 0 : Math.toIntExact(info.incarnation());
   }
 
   private SimulatedDirectory getLogDirectory() {

@@ -42,6 +42,12 @@ public final class SimulatedOperator extends SimulatedHost {
             .build());
   }
 
+  /** States that {@code node} will not return (R7). */
+  public CompletableFuture<AdminReply> declareLost(SimulatedNode node) {
+    cluster.addTraceLine("the operator declares %s lost", node);
+    return sendRequest(AdminRequest.newBuilder().setDeclareLost(node.getName()).build());
+  }
+
   /** Recovers {@code partition} by force from its best candidate (R15). */
   public CompletableFuture<AdminReply> recoverPartition(int partition, boolean holdersStopped) {
     cluster.addTraceLine("the operator recovers partition %d", partition);

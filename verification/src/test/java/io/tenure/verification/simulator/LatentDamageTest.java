@@ -193,8 +193,9 @@ class LatentDamageTest {
     cluster.runFor(cluster.getSpec().nodeSettings.checkpointInterval.multipliedBy(2));
     List<SimulatedNode> secondaries = cluster.getSecondaries(0);
     secondaries.forEach(SimulatedNode::kill);
-    secondaries.forEach(SimulatedNode::wipeDisk);
-    secondaries.forEach(SimulatedNode::start);
+    // This stays listed and intact, because the primary cannot shrink its in-sync set alone.
+    secondaries.getLast().wipeDisk();
+    secondaries.getLast().start();
     cluster.runFor(SETTLE_TIME);
     assertThat(
             cluster

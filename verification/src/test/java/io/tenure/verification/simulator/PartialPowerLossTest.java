@@ -28,7 +28,10 @@ class PartialPowerLossTest {
   })
   void countsOutageWhenOneRestartedReplicaKeptPower(
       int unpoweredIndex, int poweredIndex, boolean uncommittedRecord, boolean secondOutage) {
-    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+    // With the default, the outages and R7's wait for the third replica outlast the lease.
+    SimulatedCluster cluster =
+        SimulatedCluster.startCluster(
+            1, spec -> spec.managerSettings.recoveryTimeout = Duration.ofSeconds(1));
     SimulatedClient holder = cluster.connectClient();
     List<SimulatedNode> replicas = new ArrayList<>(cluster.getSecondaries(0));
     replicas.addFirst(cluster.getPrimary(0));

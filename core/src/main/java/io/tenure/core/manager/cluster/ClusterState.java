@@ -53,6 +53,7 @@ public final class ClusterState {
     state.failovers.addAll(snapshot.getFailoversList());
     update.configs().forEach(state::putConfig);
     state.changedPartitions.clear();
+    new StoreRules(state).addMissingStores();
     state.map.applyUpdate(update);
     return state;
   }
@@ -181,12 +182,32 @@ public final class ClusterState {
   }
 
   /**
-   * Returns whether the node is listed in the in-sync set and has kept its store since that
-   * incarnation (R7).
+   * Returns whether the store that its node now uses holds all that {@code member} synced (R19).
    */
+  public boolean isIntact(Member member) {
+    return nodes
+        .get(member.nodeId())
+        .getStoresList()
+        .getLast()
+        .getIncarnationsList()
+        .contains(member.incarnation());
+  }
+
+  /** Returns whether the node is listed in the in-sync set, as a member that is intact. */
   public boolean isIntact(PartitionConfig config, int nodeId) {
     Member member = config.findInSync(nodeId);
-    return member != null && member.incarnation() >= nodes.get(nodeId).getStoreIncarnation();
+    return member != null && isIntact(member);
+  }
+
+  /** Returns whether the operator has stated that the node will not return. */
+  public boolean isLostForGood(int nodeId) {
+    NodeRecord node = nodes.get(nodeId);
+    return node.getDeclaredLost() || node.getLifecycle() == NodeLifecycle.REMOVED;
+  }
+
+  /** Replaces a node in fields that the map does not show, so that it needs no new version. */
+  void putNodeOutsideMap(int nodeId, NodeRecord node) {
+    nodes.set(nodeId, node);
   }
 
   /** Replaces a node, or adds one if {@code nodeId} is the node count. */

@@ -31,11 +31,14 @@ public final class ClusterStateMachine {
     NodeRules nodeRules = new NodeRules(state);
     ConfigRules configRules = new ConfigRules(state);
     PromotionRules promotionRules = new PromotionRules(state, unlinkedNodeIds);
+    command.getCountersList().forEach(new StoreRules(state)::applyCounter);
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case REGISTRATION -> nodeRules.applyRegistration(change.getRegistration());
         case LIVENESS -> nodeRules.applyLiveness(change.getLiveness());
         case LIFECYCLE -> nodeRules.applyLifecycle(change.getLifecycle());
+        case LOSS_DECLARATION ->
+            nodeRules.applyLossDeclaration(ManagerMessages.toMember(change.getLossDeclaration()));
         case ASSIGNMENT -> configRules.applyAssignment(change.getAssignment());
         case PROPOSAL -> configRules.applyProposal(change.getProposal());
         case PROMOTION -> promotionRules.applyPromotion(change.getPromotion());

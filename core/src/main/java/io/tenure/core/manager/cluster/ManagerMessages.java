@@ -4,12 +4,16 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tenure.core.manager.proto.AdminError;
 import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.JournalCounter;
+import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.PositionReport;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.MalformedDataException;
+import java.util.stream.IntStream;
 
 /** Conversions between the manager's protobuf messages and the protocol's types. */
 public final class ManagerMessages {
@@ -26,8 +30,32 @@ public final class ManagerMessages {
         .build();
   }
 
+  public static StoreCounter toCounter(JournalCounter counter) {
+    return new StoreCounter(counter.getIncarnation(), counter.getSequence());
+  }
+
+  public static JournalCounter toJournalCounter(StoreCounter counter) {
+    return JournalCounter.newBuilder()
+        .setIncarnation(counter.incarnation())
+        .setSequence(counter.sequence())
+        .build();
+  }
+
   public static LogPosition toPosition(PositionReport report) {
     return new LogPosition(report.getPrimaryEpoch(), report.getIndex());
+  }
+
+  /** Adds the members that are not intact, and the nodes that will not return. */
+  public static void addLosses(ClusterState state, ManagerStatus.Builder status) {
+    IntStream.range(0, state.getNodeCount())
+        .filter(state::isLostForGood)
+        .forEach(status::addLostNodeIds);
+    IntStream.range(0, state.isPlaced() ? state.getPartitionCount() : 0)
+        .mapToObj(state::getConfig)
+        .flatMap(config -> config.inSync().stream())
+        .distinct()
+        .filter(member -> !state.isIntact(member))
+        .forEach(member -> status.addLostMembers(toMemberId(member)));
   }
 
   public static AdminReply createErrorReply(ErrorCode code, String message) {

@@ -89,7 +89,7 @@ public final class NodeRules {
             .count();
     return inSyncCount == 0
         ? null
-        : "node '%s' is in the in-sync set of %d partitions, which may need its data; restart it, or wait until they have replaced it"
+        : "node '%s' is in the in-sync set of %d partitions, which may need its data; restart it, or wait until they have replaced it (see `tenure status`)"
             .formatted(name, inSyncCount);
   }
 
@@ -105,16 +105,30 @@ public final class NodeRules {
     if (previous.getProcess().getProcessId().equals(process.getProcessId())) {
       return;
     }
-    long incarnation = registration.getBaseIncarnation() + 1;
-    boolean sameStore = previous.getProcess().getStoreId().equals(process.getStoreId());
-    state.putNode(
-        nodeId,
+    NodeRecord.Builder node =
         previous.toBuilder()
             .setProcess(process)
-            .setIncarnation(incarnation)
-            .setStoreIncarnation(sameStore ? previous.getStoreIncarnation() : incarnation)
+            .setIncarnation(registration.getBaseIncarnation() + 1)
             .setLiveness(Liveness.UP)
-            .build());
+            .setDeclaredLost(false);
+    new StoreRules(state).registerStore(nodeId, node, registration);
+    state.putNode(nodeId, node.build());
+  }
+
+  /**
+   * The node is also marked down, so that its return as the same incarnation ends the declaration.
+   */
+  void applyLossDeclaration(Member member) {
+    if (state.isCurrent(member)) {
+      NodeRecord node = state.getNode(member.nodeId());
+      boolean canResume = node.getLiveness() == Liveness.UP || node.getLiveness() == Liveness.DOWN;
+      state.putNode(
+          member.nodeId(),
+          node.toBuilder()
+              .setDeclaredLost(true)
+              .setLiveness(canResume ? Liveness.DOWN : Liveness.STOPPED)
+              .build());
+    }
   }
 
   void applyLiveness(LivenessChange change) {
@@ -132,7 +146,12 @@ public final class NodeRules {
           case STOPPED, UNRECOGNIZED -> false;
         };
     if (allowed) {
-      state.putNode(member.nodeId(), node.toBuilder().setLiveness(next).build());
+      state.putNode(
+          member.nodeId(),
+          node.toBuilder()
+              .setLiveness(next)
+              .setDeclaredLost(node.getDeclaredLost() && next != Liveness.UP)
+              .build());
     }
   }
 

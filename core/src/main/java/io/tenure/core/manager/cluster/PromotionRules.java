@@ -25,23 +25,12 @@ public final class PromotionRules {
   /** Covers the lost records if the clock has stepped back. It equals 17 s of the clock index. */
   private static final long MIN_SKIPPED_INDEXES = 1L << 24;
 
-  /** The number of reports that outvote one rolled-back disk (R7). */
-  public static final int MIN_REPORT_COUNT = 2;
-
   private final ClusterState state;
   private final BitSet unlinkedNodeIds;
 
   PromotionRules(ClusterState state, BitSet unlinkedNodeIds) {
     this.state = state;
     this.unlinkedNodeIds = unlinkedNodeIds;
-  }
-
-  /**
-   * Returns whether R7 counts a report from the node: it is an in-sync member that has restarted
-   * with its store.
-   */
-  public static boolean canReport(ClusterState state, PartitionConfig config, int nodeId) {
-    return state.isIntact(config, nodeId) && !config.inSync().contains(state.getMember(nodeId));
   }
 
   /**
@@ -81,12 +70,16 @@ public final class PromotionRules {
     Map<Member, LogPosition> positions = new LinkedHashMap<>();
     for (PositionReport report : promotion.getReportsList()) {
       if (isCurrentReport(state, config, report)
-          && canReport(state, config, report.getSender().getNodeId())) {
+          && ReportQuorum.canReport(state, config, report.getSender().getNodeId())) {
         positions.put(
             ManagerMessages.toMember(report.getSender()), ManagerMessages.toPosition(report));
       }
     }
-    if (positions.size() < MIN_REPORT_COUNT) {
+    ReportQuorum quorum =
+        ReportQuorum.countReports(
+            state, config, positions.keySet().stream().map(Member::nodeId).toList());
+    boolean waiting = promotion.getTimeout() == RestartPromotion.Timeout.RUNNING;
+    if (!(waiting ? quorum.isComplete() : quorum.sufficesAfterTimeout())) {
       return;
     }
     LogPosition highest = Collections.max(positions.values());
@@ -110,7 +103,9 @@ public final class PromotionRules {
         state.findConfigAtEpoch(recovery.getPartition(), recovery.getBaseEpoch());
     Member primary = ManagerMessages.toMember(recovery.getMember());
     if (config == null
-        || config.inSync().stream().anyMatch(this::isReachable)
+        || config.inSync().stream()
+            .filter(member -> !(recovery.getPrimaryDamaged() && member.equals(config.primary())))
+            .anyMatch(this::isReachable)
         || !state.isHealthy(primary)
         || !config.assigned().contains(primary.nodeId())
         || Math.max(config.baseIndex(), recovery.getHighestIndex())

@@ -1,7 +1,8 @@
 package io.tenure.core.manager.health;
 
 import io.tenure.core.manager.ClusterSettings;
-import io.tenure.core.manager.cluster.PromotionRules;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.cluster.ReportQuorum;
 import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.protocol.map.ClusterMap;
@@ -27,6 +28,7 @@ public final class ClusterHealth {
   private final ClusterMap map;
   private final @Nullable ManagerStatus managerStatus;
   private final Set<Integer> unreachableNodeIds;
+  private final Set<Member> lostMembers;
 
   /**
    * Creates a view of {@code map}, which must not change while the view is in use.
@@ -39,6 +41,12 @@ public final class ClusterHealth {
     this.map = map;
     this.managerStatus = managerStatus;
     this.unreachableNodeIds = unreachableNodeIds;
+    this.lostMembers =
+        managerStatus == null
+            ? Set.of()
+            : managerStatus.getLostMembersList().stream()
+                .map(ManagerMessages::toMember)
+                .collect(Collectors.toSet());
   }
 
   public ClusterMap getMap() {
@@ -173,15 +181,20 @@ public final class ClusterHealth {
   }
 
   private boolean hasLostData(Member member) {
-    return managerStatus != null
-        && member.nodeId() < managerStatus.getStoreIncarnationsCount()
-        && member.incarnation() < managerStatus.getStoreIncarnations(member.nodeId());
+    return lostMembers.contains(member);
+  }
+
+  private boolean isLostForGood(int nodeId) {
+    return managerStatus != null && managerStatus.getLostNodeIdsList().contains(nodeId);
   }
 
   private String describeFailure(Member member) {
     NodeInfo node = map.getNode(member.nodeId());
-    if (member.incarnation() == 0) {
+    if (member.isPlaceholder()) {
       return node.name() + " has not joined since the forced recovery";
+    }
+    if (isLostForGood(node.id())) {
+      return node.name() + " is lost for good";
     }
     if (hasLostData(member)) {
       return node.name() + " lost its data";
@@ -204,12 +217,46 @@ public final class ClusterHealth {
     if (runningCount > 0) {
       return "one in-sync replica is running, and a second replica must join";
     }
-    if (failedMembers.stream().filter(member -> !hasLostData(member)).count()
-        >= PromotionRules.MIN_REPORT_COUNT) {
-      return "service resumes once two in-sync replicas run with their data; if they cannot, use"
-          + " `tenure partition recover`";
+    return describeReportWait(config);
+  }
+
+  /** Describes what R7 waits for in a partition without a running member. */
+  private String describeReportWait(PartitionConfig config) {
+    int intactCount = 0;
+    List<Member> missingMembers = new ArrayList<>();
+    for (Member member : config.inSync()) {
+      if (member.isPlaceholder() || isLostForGood(member.nodeId())) {
+        continue;
+      }
+      if (getNodeState(map.getNode(member.nodeId())) != NodeHealth.State.UP) {
+        missingMembers.add(member);
+      } else if (!hasLostData(member)) {
+        intactCount++;
+      }
     }
-    return "fewer than two in-sync replicas kept their data; use `tenure partition recover`";
+    ReportQuorum quorum = new ReportQuorum(intactCount, missingMembers.size());
+    String missingNames =
+        missingMembers.stream()
+            .map(member -> map.getNode(member.nodeId()).name())
+            .sorted()
+            .collect(Collectors.joining(" and "));
+    if (quorum.isComplete()) {
+      return "the replica with the newest log is being promoted";
+    }
+    if (quorum.sufficesAfterTimeout()) {
+      return "service resumes when %s returns, or after recovery_timeout".formatted(missingNames);
+    }
+    if (intactCount > 0) {
+      return ("waiting for %s, which may have newer writes; start each, or run `tenure node"
+              + " declare-lost NAME` for one that will not return")
+          .formatted(missingNames);
+    }
+    if (!missingMembers.stream().allMatch(this::hasLostData)) {
+      return "start %s; if no in-sync replica can run with its data, use `tenure partition recover`"
+          .formatted(missingNames);
+    }
+    return "no in-sync replica runs with its data; restart a node on its own data directory if that"
+        + " still exists, or else use `tenure partition recover`";
   }
 
   private String describePlacementDelay() {

@@ -4,13 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.NodeRules;
-import io.tenure.core.manager.cluster.PromotionRules;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleChange;
 import io.tenure.core.manager.proto.LifecycleRequest;
+import io.tenure.core.manager.proto.LossDeclared;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.PositionReport;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,13 @@ final class AdminHandler {
     switch (request.getKindCase()) {
       case STATUS ->
           callback.accept(AdminReply.newBuilder().setStatus(statusSupplier.get()).build());
-      case LIFECYCLE -> changeLifecycle(request.getLifecycle(), callback);
+      case LIFECYCLE ->
+          resolveNode(
+              request.getLifecycle().getNodeName(),
+              callback,
+              nodeId -> changeLifecycle(nodeId, request.getLifecycle(), callback));
+      case DECLARE_LOST ->
+          resolveNode(request.getDeclareLost(), callback, nodeId -> declareLost(nodeId, callback));
       case LIST_CANDIDATES -> listCandidates(request.getListCandidates(), callback);
       case RECOVER -> forceRecovery(request.getRecover(), callback);
       case KIND_NOT_SET ->
@@ -78,17 +85,44 @@ final class AdminHandler {
     }
   }
 
-  private void changeLifecycle(LifecycleRequest request, Consumer<AdminReply> callback) {
-    int nodeId = state.findNodeId(request.getNodeName());
-    NodeLifecycle lifecycle = request.getLifecycle();
+  private void resolveNode(String name, Consumer<AdminReply> callback, IntConsumer onFound) {
+    int nodeId = state.findNodeId(name);
     if (nodeId == PartitionConfig.NO_NODE) {
       replyError(
           callback,
           ErrorCode.INVALID_ARGUMENT,
-          "no node is named '%s'; `tenure status` lists the nodes"
-              .formatted(request.getNodeName()));
+          "no node is named '%s'; `tenure status` lists the nodes".formatted(name));
+    } else {
+      onFound.accept(nodeId);
+    }
+  }
+
+  private void declareLost(int nodeId, Consumer<AdminReply> callback) {
+    if (links.isLinked(nodeId)) {
+      replyError(
+          callback,
+          ErrorCode.CONDITION_FAILED,
+          "node '%s' is running and connected to the manager, so it cannot be declared lost"
+              .formatted(state.getNodeName(nodeId)));
       return;
     }
+    LossDeclared.Builder declared = LossDeclared.newBuilder();
+    state.getConfigsOfNode(nodeId).stream()
+        .filter(config -> config.findInSync(nodeId) != null)
+        .forEach(config -> declared.addPartitions(config.partition()));
+    submitChange(
+        Change.newBuilder().setLossDeclaration(ManagerMessages.toMemberId(state.getMember(nodeId))),
+        () -> state.isLostForGood(nodeId),
+        reply ->
+            callback.accept(
+                reply.hasError()
+                    ? reply
+                    : AdminReply.newBuilder().setLossDeclared(declared).build()));
+  }
+
+  private void changeLifecycle(
+      int nodeId, LifecycleRequest request, Consumer<AdminReply> callback) {
+    NodeLifecycle lifecycle = request.getLifecycle();
     if (lifecycle == NodeLifecycle.UNRECOGNIZED) {
       replyError(
           callback,
@@ -157,7 +191,10 @@ final class AdminHandler {
     long baseIndex = state.getConfig(partition).baseIndex();
     Member member = ManagerMessages.toMember(request.getMember());
     submitChange(
-        Change.newBuilder().setForcedRecovery(request),
+        Change.newBuilder()
+            .setForcedRecovery(
+                request.toBuilder()
+                    .setPrimaryDamaged(recovery.isLastMemberDamaged(state.getConfig(partition)))),
         () ->
             state.getConfig(partition).baseIndex() > baseIndex
                 && state.getConfig(partition).primary().equals(member),
@@ -179,30 +216,48 @@ final class AdminHandler {
     }
     PartitionConfig config = state.findConfig(partition);
     if (config != null && recovery.isLastMemberDamaged(config)) {
-      return ManagerMessages.createErrorReply(
-          ErrorCode.CONDITION_FAILED,
-          ("the only running in-sync replica of partition %d, on node '%s', has damaged state, so"
-                  + " no other can be built from it. Start another in-sync replica if one has its"
-                  + " data. Otherwise restart that node and repeat this command, which deletes the"
-                  + " damaged keys. If the damage remains after that, a whole block is unreadable:"
-                  + " restore a backup")
-              .formatted(partition, state.getNodeName(config.primary().nodeId())));
+      return findDamageRefusal(config);
     }
     String reason;
     if (config == null) {
       reason = "it has not been placed";
     } else if (recovery.hasReachableMember(config)) {
       reason = "a running in-sync replica has all of its data";
-    } else if (recovery.getReporterIds(config).size() >= PromotionRules.MIN_REPORT_COUNT) {
+    } else if (recovery.canRecoverFromReports(config)) {
       reason =
-          "two of its in-sync replicas have restarted with their data, so it recovers"
-              + " automatically";
+          "enough of its in-sync replicas have restarted with their data, so it recovers"
+              + " automatically within recovery_timeout";
     } else {
       return null;
     }
     return ManagerMessages.createErrorReply(
         ErrorCode.CONDITION_FAILED,
         "partition %d needs no forced recovery: %s".formatted(partition, reason));
+  }
+
+  /**
+   * A forced recovery deletes the damaged keys, so it is refused while another member may have
+   * them.
+   */
+  private @Nullable AdminReply findDamageRefusal(PartitionConfig config) {
+    List<String> intactNames =
+        config.inSync().stream()
+            .filter(member -> !member.equals(config.primary()))
+            .filter(member -> state.isIntact(member) && !state.isLostForGood(member.nodeId()))
+            .map(member -> state.getNodeName(member.nodeId()))
+            .toList();
+    return intactNames.isEmpty()
+        ? null
+        : ManagerMessages.createErrorReply(
+            ErrorCode.CONDITION_FAILED,
+            ("the only running in-sync replica of partition %d, on node '%s', has damaged state, so"
+                    + " no other can be built from it. %s may have the damaged keys. Start it; or"
+                    + " stop it, run `tenure node declare-lost`, and repeat this command, which"
+                    + " deletes those keys")
+                .formatted(
+                    config.partition(),
+                    state.getNodeName(config.primary().nodeId()),
+                    String.join(" or ", intactNames)));
   }
 
   private void submitChange(

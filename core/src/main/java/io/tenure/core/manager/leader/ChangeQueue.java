@@ -20,14 +20,16 @@ final class ChangeQueue {
   private final EventLoop loop;
   private final Consensus consensus;
   private final NodeLinks links;
+  private final CounterRecorder counters;
   private final List<Change> changes = new ArrayList<>();
   private final List<Callback> callbacks = new ArrayList<>();
   private boolean stopped;
 
-  ChangeQueue(EventLoop loop, Consensus consensus, NodeLinks links) {
+  ChangeQueue(EventLoop loop, Consensus consensus, NodeLinks links, CounterRecorder counters) {
     this.loop = loop;
     this.consensus = consensus;
     this.links = links;
+    this.counters = counters;
   }
 
   void submitChange(Change.Builder change, Callback callback) {
@@ -55,6 +57,7 @@ final class ChangeQueue {
     Command command =
         Command.newBuilder()
             .addAllChanges(changes)
+            .addAllCounters(counters.takeCountersForEntry(loop.getNanos()))
             .addAllUnlinkedNodeIds(links.getUnlinkedNodeIds())
             .build();
     List<Callback> entryCallbacks = List.copyOf(callbacks);

@@ -9,12 +9,14 @@ import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.placement.NodeHistory;
 import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.Heartbeat;
 import io.tenure.core.manager.proto.HeartbeatReply;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.PrimaryProposal;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -52,6 +54,7 @@ public final class Leader {
   private final NodeLinks links;
   private final MapPublisher publisher;
   private final NodeHistory history;
+  private final CounterRecorder counters;
   private final ChangeQueue queue;
   private final Registrar registrar;
   private final FailureDetector detector;
@@ -79,11 +82,12 @@ public final class Leader {
     this.state = state;
     links = new NodeLinks(state, loop.getNanos());
     history = new NodeHistory(state, settings, loop.getNanos());
-    queue = new ChangeQueue(loop, consensus, links);
+    counters = new CounterRecorder(state, links, loop.getNanos());
+    queue = new ChangeQueue(loop, consensus, links, counters);
     publisher = new MapPublisher(loop, state);
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
-    recovery = new PartitionRecovery(state, links, publisher, queue, loop.getNanos());
+    recovery = new PartitionRecovery(state, settings, links, publisher, queue, loop.getNanos());
     planner =
         new PlacementPlanner(
             state, settings, history, links::isLinked, links::acceptsReplicas, loop.getRandom());
@@ -139,6 +143,13 @@ public final class Leader {
       if (session != null && node.up() && state.isFailed(node.toMember())) {
         publisher.cancelLargeDeltas(session);
       }
+      if (node.incarnation() > 0
+          && state.getNode(node.id()).getLossIncarnation() > node.incarnation()) {
+        logger.warn(
+            "Node {} has registered with an empty, damaged or old data directory, so its replicas"
+                + " are not intact (R19)",
+            node.name());
+      }
       affectedNodeIds.set(node.id());
       state.getConfigsOfNode(node.id()).forEach(this::markAffected);
     }
@@ -159,7 +170,6 @@ public final class Leader {
         .getMemberAddresses()
         .forEach(address -> status.addMemberAddresses(address.toString()));
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
-      status.addStoreIncarnations(state.getNode(nodeId).getStoreIncarnation());
       if (links.isLinkLost(nodeId)) {
         status.addUnlinkedNodeIds(nodeId);
       }
@@ -167,6 +177,7 @@ public final class Leader {
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       status.addRequestRates((float) planner.getRequestRate(partition));
     }
+    ManagerMessages.addLosses(state, status);
     for (FailoverRecord record : state.getFailovers()) {
       ManagerStatus.Failover.Builder failover =
           ManagerStatus.Failover.newBuilder().setRecord(record);
@@ -209,6 +220,14 @@ public final class Leader {
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.acceptsReplicas = heartbeat.getAcceptsReplicas();
+    if (heartbeat.getCounterSequence() > 0) {
+      StoreCounter counter = new StoreCounter(member.incarnation(), heartbeat.getCounterSequence());
+      session.counter =
+          CounterReport.newBuilder()
+              .setNodeId(member.nodeId())
+              .setCounter(ManagerMessages.toJournalCounter(counter))
+              .build();
+    }
     if (heartbeat.hasLoad()) {
       session.damagedPartitions = heartbeat.getLoad().getDamagedPartitionsList();
     }
@@ -245,6 +264,9 @@ public final class Leader {
     evaluateFailures();
     recovery.evaluatePartitions(loop.getNanos());
     submitPlan();
+    if (counters.needsEntry(loop.getNanos())) {
+      queue.submitChanges(List.of(), _ -> {});
+    }
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
   }
 

@@ -56,6 +56,7 @@ final class NodeLinks {
     session.member = member;
     sessionsByNodeId[member.nodeId()] = session;
     if (previous != null) {
+      session.counter = previous.counter;
       previous.close();
     }
   }

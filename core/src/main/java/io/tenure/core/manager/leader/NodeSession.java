@@ -1,6 +1,7 @@
 package io.tenure.core.manager.leader;
 
 import io.tenure.core.manager.link.LinkFrame;
+import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.protocol.map.Member;
@@ -29,6 +30,9 @@ public final class NodeSession {
   boolean acceptsReplicas;
   List<Integer> damagedPartitions = List.of();
   int unansweredPositionRequests;
+
+  /** The counter of the last heartbeat that had one. */
+  @Nullable CounterReport counter;
 
   public NodeSession(
       Connection connection,

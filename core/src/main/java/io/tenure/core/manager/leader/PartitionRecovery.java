@@ -1,9 +1,11 @@
 package io.tenure.core.manager.leader;
 
+import io.tenure.core.manager.ManagerSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.core.manager.cluster.PromotionRules;
+import io.tenure.core.manager.cluster.ReportQuorum;
 import io.tenure.core.manager.link.LinkTiming;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.LinkMessage;
@@ -29,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * member (R7), and those whose primary needs a configuration change but has lost its manager link.
  */
 final class PartitionRecovery {
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final ClusterState state;
+  private final long recoveryTimeoutNanos;
   private final NodeLinks links;
   private final MapPublisher publisher;
   private final ChangeQueue queue;
@@ -43,8 +48,12 @@ final class PartitionRecovery {
    */
   private final long[] changeNanos;
 
+  /** When {@code recovery_timeout} expires for each partition that has two intact reports. */
+  private final long[] reportDeadlineNanos;
+
   PartitionRecovery(
       ClusterState state,
+      ManagerSettings settings,
       NodeLinks links,
       MapPublisher publisher,
       ChangeQueue queue,
@@ -55,12 +64,16 @@ final class PartitionRecovery {
     this.queue = queue;
     this.changeNanos = new long[state.getPartitionCount()];
     Arrays.fill(changeNanos, nowNanos);
+    this.recoveryTimeoutNanos = settings.recoveryTimeout.toNanos();
+    this.reportDeadlineNanos = new long[state.getPartitionCount()];
+    Arrays.fill(reportDeadlineNanos, NEVER);
   }
 
   void onMapChanged(MapChange change, long nowNanos) {
     for (PartitionConfig previous : change.previousConfigs()) {
       PartitionConfig config = state.getConfig(previous.partition());
       reportsByPartitionAndNode.remove(config.partition());
+      reportDeadlineNanos[config.partition()] = NEVER;
       if (config.primaryEpoch() != previous.primaryEpoch()
           || !config.inSync().containsAll(previous.inSync())) {
         changeNanos[config.partition()] = nowNanos;
@@ -80,14 +93,16 @@ final class PartitionRecovery {
     Map<Integer, List<Integer>> requestsByNodeId = new TreeMap<>();
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       PartitionConfig config = state.getConfig(partition);
-      if (config.primary().incarnation() == reachableIncarnations[config.primary().nodeId()]
-          || pendingPartitions.get(partition)) {
+      if (pendingPartitions.get(partition)) {
         continue;
       }
-      if (hasReachableMember(config)) {
+      if (config.primary().incarnation() == reachableIncarnations[config.primary().nodeId()]) {
+        reportDeadlineNanos[partition] = NEVER;
+      } else if (hasReachableMember(config)) {
+        reportDeadlineNanos[partition] = NEVER;
         replaceUnlinkedPrimary(config, nowNanos);
       } else {
-        promoteFromReports(config, requestsByNodeId);
+        promoteFromReports(config, requestsByNodeId, nowNanos);
       }
     }
     requestsByNodeId.forEach(this::requestPositions);
@@ -148,36 +163,55 @@ final class PartitionRecovery {
             .equals(List.of(config.primary()));
   }
 
+  /** Returns whether R7 promotes one of the running members without an operator. */
+  boolean canRecoverFromReports(PartitionConfig config) {
+    return ReportQuorum.countReports(state, config, getReporterIds(config)).sufficesAfterTimeout();
+  }
+
   /** Returns the running nodes whose reports R7 counts. */
-  List<Integer> getReporterIds(PartitionConfig config) {
+  private List<Integer> getReporterIds(PartitionConfig config) {
     return config.assigned().stream()
         .filter(
             nodeId ->
                 state.isUp(nodeId)
                     && links.isLinked(nodeId)
-                    && PromotionRules.canReport(state, config, nodeId))
+                    && ReportQuorum.canReport(state, config, nodeId))
         .toList();
   }
 
   private void promoteFromReports(
-      PartitionConfig config, Map<Integer, List<Integer>> requestsByNodeId) {
-    List<Integer> reporterIds = getReporterIds(config);
-    if (reporterIds.size() < PromotionRules.MIN_REPORT_COUNT) {
-      return;
-    }
-    RestartPromotion.Builder promotion =
-        RestartPromotion.newBuilder().setPartition(config.partition()).setBaseEpoch(config.epoch());
-    for (int nodeId : reporterIds) {
+      PartitionConfig config, Map<Integer, List<Integer>> requestsByNodeId, long nowNanos) {
+    int partition = config.partition();
+    Map<Integer, PositionReport> reportsByNodeId = new TreeMap<>();
+    for (int nodeId : getReporterIds(config)) {
       PositionReport report = findReport(config, nodeId);
       if (report != null) {
-        promotion.addReports(report);
+        reportsByNodeId.put(nodeId, report);
       } else if (Objects.requireNonNull(links.findSession(nodeId)).unansweredPositionRequests
           <= 0) {
-        requestsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(config.partition());
+        requestsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition);
       }
     }
-    if (promotion.getReportsCount() >= PromotionRules.MIN_REPORT_COUNT) {
-      submitChange(config.partition(), Change.newBuilder().setRestartPromotion(promotion));
+    ReportQuorum quorum = ReportQuorum.countReports(state, config, reportsByNodeId.keySet());
+    reportDeadlineNanos[partition] =
+        quorum.sufficesAfterTimeout()
+            ? Math.min(reportDeadlineNanos[partition], nowNanos + recoveryTimeoutNanos)
+            : NEVER;
+    // A leader that has just resumed from a pause may not have read the last member's frames.
+    boolean expired = nowNanos >= reportDeadlineNanos[partition] && !links.isInGracePeriod();
+    if (quorum.isComplete() || expired) {
+      submitChange(
+          partition,
+          Change.newBuilder()
+              .setRestartPromotion(
+                  RestartPromotion.newBuilder()
+                      .setPartition(partition)
+                      .setBaseEpoch(config.epoch())
+                      .addAllReports(reportsByNodeId.values())
+                      .setTimeout(
+                          expired
+                              ? RestartPromotion.Timeout.EXPIRED
+                              : RestartPromotion.Timeout.RUNNING)));
     }
   }
 

@@ -134,7 +134,8 @@ final class Registrar {
               .setRegistration(
                   Registration.newBuilder()
                       .setProcess(process)
-                      .setBaseIncarnation(baseIncarnation)),
+                      .setBaseIncarnation(baseIncarnation)
+                      .setCounter(request.getCounter())),
           applied -> {
             session.attachPending = false;
             if (applied && !session.isClosed()) {

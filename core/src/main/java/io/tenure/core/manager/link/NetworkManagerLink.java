@@ -74,6 +74,12 @@ public final class NetworkManagerLink implements ManagerLink {
   private List<Member> suspects = List.of();
   private boolean stopping;
   private boolean attached;
+
+  /**
+   * Whether the incarnation is synced. Until then the node reports and acknowledges nothing (R19).
+   */
+  private boolean incarnationSynced;
+
   private boolean heartbeatDeferred;
   private long roundTripNanos;
   private long nextHeartbeatNanos;
@@ -201,6 +207,9 @@ public final class NetworkManagerLink implements ManagerLink {
         Heartbeat.newBuilder()
             .setStopping(stopping)
             .setAcceptsReplicas(!listener.isDiskNearlyFull());
+    if (incarnationSynced) {
+      heartbeat.setCounterSequence(logStore.getSyncedCounter().sequence());
+    }
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
     for (PrimaryProposal proposal : proposalsByPartition.values()) {
       if (!sentProposals.get(proposal.getPartition())) {
@@ -209,7 +218,7 @@ public final class NetworkManagerLink implements ManagerLink {
       }
     }
     long nowNanos = loop.getNanos();
-    if (loadSampler.isSampleDue(nowNanos)) {
+    if (incarnationSynced && loadSampler.isSampleDue(nowNanos)) {
       heartbeat.setLoad(loadSampler.takeSample(nowNanos, self, map, listener));
     }
     sendRequest(LinkMessage.newBuilder().setHeartbeat(heartbeat));
@@ -221,6 +230,7 @@ public final class NetworkManagerLink implements ManagerLink {
         AttachRequest.newBuilder()
             .setProcess(process)
             .setBaseIncarnation(baseIncarnation)
+            .setCounter(ManagerMessages.toJournalCounter(logStore.getSyncedCounter()))
             .setMapVersion(mapVersion)
             .setHighestMapVersion(Math.max(mapVersion, savedMapVersion));
     if (self != null) {
@@ -271,11 +281,17 @@ public final class NetworkManagerLink implements ManagerLink {
     attachTimeout.reset();
     if (self == null) {
       self = member;
-      Objects.requireNonNull(listener).onRegistered(member, map);
+      logStore.startIncarnation(member.incarnation(), () -> completeRegistration(member));
     }
     sentProposals.clear();
     deferHeartbeat();
     adminForwarder.sendRequests(connector);
+  }
+
+  private void completeRegistration(Member member) {
+    incarnationSynced = true;
+    Objects.requireNonNull(listener).onRegistered(member, Objects.requireNonNull(map));
+    deferHeartbeat();
   }
 
   private void applyMapUpdate(MapUpdate update) {
@@ -302,7 +318,9 @@ public final class NetworkManagerLink implements ManagerLink {
             ? new NodeRejectedException(error)
             : new IllegalStateException(error);
       }
-      Objects.requireNonNull(listener).onMapUpdated(update);
+      if (incarnationSynced) {
+        Objects.requireNonNull(listener).onMapUpdated(update);
+      }
     }
   }
 
@@ -370,7 +388,7 @@ public final class NetworkManagerLink implements ManagerLink {
       PositionReports.Builder reports = PositionReports.newBuilder();
       for (int partition : request.getPartitionsList()) {
         PartitionConfig config = map.findConfig(partition);
-        LogPosition position = listener.getLastPosition(partition);
+        LogPosition position = incarnationSynced ? listener.getLastPosition(partition) : null;
         if (config != null && position != null) {
           reports.addReports(
               PositionReport.newBuilder()

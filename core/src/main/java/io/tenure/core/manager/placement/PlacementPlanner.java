@@ -182,7 +182,10 @@ public final class PlacementPlanner {
               && history.getUnchangedNanos(nodeId, nowNanos)
                   >= slowdown * settings.rebuildDelay.toNanos();
       leavingNodeIds.set(
-          nodeId, expired || state.getNode(nodeId).getLifecycle() != NodeLifecycle.ACTIVE);
+          nodeId,
+          expired
+              || state.isLostForGood(nodeId)
+              || state.getNode(nodeId).getLifecycle() != NodeLifecycle.ACTIVE);
     }
     ReplicaMoves moves =
         new ReplicaMoves(

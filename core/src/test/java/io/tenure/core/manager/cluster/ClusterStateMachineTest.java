@@ -201,7 +201,7 @@ final class ClusterStateMachineTest {
   }
 
   @Test
-  void ignoresReportOfWipedNodeEvenAfterFurtherRestart() {
+  void countsWipedNodeAsNotIntactEvenAfterFurtherRestart() {
     restartAllMembers();
     cluster.restartWipedNode(0);
     cluster.restartNode(0);
@@ -376,6 +376,7 @@ final class ClusterStateMachineTest {
                 .setRestartPromotion(
                     RestartPromotion.newBuilder()
                         .setBaseEpoch(getConfig().epoch())
+                        .setTimeout(RestartPromotion.Timeout.EXPIRED)
                         .addAllReports(List.of(reports))))
         .isEmpty();
   }

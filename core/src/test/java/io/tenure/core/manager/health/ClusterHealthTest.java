@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.manager.ClusterFixture;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.ManagerStatus;
 import java.util.List;
@@ -31,10 +32,28 @@ final class ClusterHealthTest {
         .contains("node-1 is down", "a second replica must join");
     cluster.restartNode(2);
     assertThat(createHealth().computePartitionHealth(0).reason())
-        .contains("node-2 restarted", "once two in-sync replicas run");
+        .contains("node-2 restarted", "waiting for node-1", "tenure node declare-lost");
     cluster.restartWipedNode(1);
     assertThat(createHealth().computePartitionHealth(0).reason())
-        .contains("node-1 lost its data", "fewer than two");
+        .contains("node-1 lost its data", "is being promoted");
+    cluster.restartWipedNode(2);
+    assertThat(createHealth().computePartitionHealth(0).reason())
+        .contains("its own data directory", "tenure partition recover");
+  }
+
+  @Test
+  void namesNodesThatRestartedMembersWaitFor() {
+    cluster.unlinkedNodeIds.addAll(List.of(0, 1, 2));
+    IntStream.range(0, 3).forEach(nodeId -> cluster.setLiveness(2 - nodeId, Liveness.DOWN));
+    assertThat(createHealth().computePartitionHealth(0).reason())
+        .contains("start node-0 and node-1 and node-2");
+    cluster.restartNode(0);
+    cluster.restartNode(1);
+    assertThat(createHealth().computePartitionHealth(0).reason())
+        .contains("when node-2 returns, or after recovery_timeout");
+    cluster.declareLost(2);
+    assertThat(createHealth().computePartitionHealth(0).reason())
+        .contains("node-2 is lost for good", "is being promoted");
   }
 
   @Test
@@ -63,9 +82,7 @@ final class ClusterHealthTest {
   private ClusterHealth createHealth() {
     ClusterState state = cluster.state;
     ManagerStatus.Builder status = ManagerStatus.newBuilder().setSettings(state.getSettings());
-    IntStream.range(0, state.getNodeCount())
-        .forEach(
-            nodeId -> status.addStoreIncarnations(state.getNode(nodeId).getStoreIncarnation()));
+    ManagerMessages.addLosses(state, status);
     return new ClusterHealth(state.getMap(), status.build(), Set.of());
   }
 }

@@ -1,7 +1,6 @@
 package io.tenure.verification.simulator.campaign;
 
 import io.tenure.core.Counters;
-import io.tenure.core.manager.cluster.PromotionRules;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -41,6 +40,7 @@ final class LivenessPhase {
   private final Workload workload;
   private final FaultInjector faults;
   private final List<Integer> partitions;
+  private final List<SimulatedNode> declaredNodes = new ArrayList<>();
   private boolean recoveredByForce;
   private long startNanos;
 
@@ -100,6 +100,7 @@ final class LivenessPhase {
       partitions.stream()
           .filter(this::hasOnlyDamagedPrimary)
           .forEach(this::recoverFromDamagedPrimary);
+      declareDestroyedNodesLost();
       partitions.stream().filter(this::needsOperator).forEach(this::recoverPartition);
     }
   }
@@ -116,13 +117,13 @@ final class LivenessPhase {
   }
 
   /**
-   * Returns whether R7 leaves the partition down: no in-sync process is left, and only one member
-   * has kept its store.
+   * Returns whether R7 leaves the partition down: no in-sync process is left, and no member has
+   * kept its data.
    */
   private boolean needsOperator(int partition) {
     List<Member> members = cluster.getConfig(partition).inSync();
     return members.stream().noneMatch(cluster::isRunning)
-        && members.stream().filter(this::isIntact).count() < PromotionRules.MIN_REPORT_COUNT;
+        && members.stream().noneMatch(this::isIntact);
   }
 
   /**
@@ -160,9 +161,34 @@ final class LivenessPhase {
     others.forEach(SimulatedNode::resume);
   }
 
+  /** Ends R7's wait for each destroyed node that leaves a partition with one intact member. */
+  private void declareDestroyedNodesLost() {
+    for (int partition : partitions) {
+      List<Member> members = cluster.getConfig(partition).inSync();
+      if (members.stream().noneMatch(cluster::isRunning)
+          && members.stream().filter(this::isIntact).count() == 1) {
+        members.stream()
+            .map(member -> cluster.getNode(member.nodeId()))
+            .filter(node -> faults.isDestroyed(node) && !declaredNodes.contains(node))
+            .forEach(this::declareLost);
+      }
+    }
+  }
+
+  private void declareLost(SimulatedNode node) {
+    if (cluster.awaitResult(
+        cluster
+            .getOperator()
+            .declareLost(node)
+            .handle((reply, failure) -> failure == null && reply.hasLossDeclared()))) {
+      declaredNodes.add(node);
+      cluster.getCoverage().increment("operator.nodes_declared_lost");
+    }
+  }
+
   private boolean isIntact(Member member) {
     SimulatedNode node = cluster.getNode(member.nodeId());
-    return member.incarnation() > node.getStoreLossIncarnation() && !faults.isDestroyed(node);
+    return !node.hasLostData(member) && !faults.isDestroyed(node);
   }
 
   /**

@@ -73,6 +73,6 @@ final class CommitsAreDurable extends Invariant {
   }
 
   private boolean hasLostData(Member member) {
-    return member.incarnation() <= cluster.getNode(member.nodeId()).getDataLossIncarnation();
+    return cluster.getNode(member.nodeId()).hasLostData(member);
   }
 }

@@ -10,6 +10,7 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedServer;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -110,7 +111,7 @@ class RestartRulesTest extends ScriptedPartition {
   }
 
   @Test
-  void countsNoReportFromWipedMemberThatHasRecordsAgain() {
+  void countsWipedMemberThatHasRecordsAgainAsNotIntact() {
     long index = commitWrite();
     holdProposals();
     stopNodes(nodeB, nodeC);
@@ -144,13 +145,13 @@ class RestartRulesTest extends ScriptedPartition {
 
     restartNode(nodeA);
 
-    assertThat(getConfig().inSync()).isEqualTo(base.inSync());
-    assertIgnored(createRestartPromotion(nodeA, nodeB));
-    assertNoPromotion();
+    assertThat(getConfig().inSync()).contains(base.findInSync(nodeB.getNodeId()));
+    assertThat(isIntact(nodeB)).isFalse();
+    assertRecovery();
   }
 
   @Test
-  void needsForcedRecoveryWithOneRestartedMember() {
+  void allowsForcedRecoveryWithOneRestartedMember() {
     FrameRules.Rule appendsToC = evictNodeC();
     long index = commitWrite();
     stopNodes(nodeA, nodeB);
@@ -193,6 +194,7 @@ class RestartRulesTest extends ScriptedPartition {
     evictNodeC();
     SimulatedServer.Backup backup = nodeA.takeBackup();
     long index = commitWrite();
+    cluster.runFor(Duration.ofMillis(200));
     stopNodes(nodeA, nodeB);
     markNodesDown(nodeA, nodeB);
     backup.restoreDisk();
@@ -207,12 +209,13 @@ class RestartRulesTest extends ScriptedPartition {
 
   private void rollBackNodeBWhileNodeAIsDown() {
     evictNodeC();
-    SimulatedServer.Backup backup = nodeB.takeBackup();
+    SimulatedServer.Backup backup = takeRecentCopy(nodeB);
     long index = commitWrite();
     stopNodes(nodeA, nodeB);
     markNodesDown(nodeA, nodeB);
     backup.restoreDisk();
     startNodes(nodeB);
     assertThat(nodeB.getLog(0).getLastIndex()).isLessThan(index);
+    assertThat(isIntact(nodeB)).isTrue();
   }
 }

@@ -7,6 +7,8 @@ import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.link.LinkFrame;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.Assignment;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.LinkMessage;
@@ -17,6 +19,7 @@ import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.manager.proto.Promotion;
 import io.tenure.core.manager.proto.RestartPromotion;
+import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
@@ -29,6 +32,7 @@ import io.tenure.simulation.SimulatedFrame;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -196,7 +200,10 @@ abstract class ScriptedPartition {
         .build();
   }
 
-  /** Returns a promotion under R7 from the reports that {@code reporters} would send now. */
+  /**
+   * Returns a promotion under R7 from the reports that {@code reporters} would send now, after the
+   * timeout.
+   */
   Change createRestartPromotion(SimulatedNode... reporters) {
     return createRestartPromotion(Arrays.stream(reporters).map(this::createReport).toList());
   }
@@ -204,7 +211,10 @@ abstract class ScriptedPartition {
   Change createRestartPromotion(List<PositionReport> reports) {
     return Change.newBuilder()
         .setRestartPromotion(
-            RestartPromotion.newBuilder().setBaseEpoch(getConfig().epoch()).addAllReports(reports))
+            RestartPromotion.newBuilder()
+                .setBaseEpoch(getConfig().epoch())
+                .setTimeout(RestartPromotion.Timeout.EXPIRED)
+                .addAllReports(reports))
         .build();
   }
 
@@ -254,6 +264,29 @@ abstract class ScriptedPartition {
     cluster.runFor(Duration.ofSeconds(1));
   }
 
+  /**
+   * Copies the disk of {@code node} just after a heartbeat. The managers cannot detect this copy if
+   * the node stops before its next heartbeat (R19).
+   */
+  SimulatedServer.Backup takeRecentCopy(SimulatedNode node) {
+    awaitFrame(
+        frame ->
+            frame.type() == FrameTypes.MANAGER_LINK && frame.source().equals(node.getMachine()));
+    return node.takeBackup();
+  }
+
+  /** Returns whether the manager leader regards the listed member on {@code node} as intact. */
+  boolean isIntact(SimulatedNode node) {
+    AdminRequest request =
+        AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build();
+    AdminReply reply = cluster.awaitResult(cluster.getOperator().sendRequest(request));
+    assertThat(reply.hasStatus()).as("%s is a status", reply).isTrue();
+    return !reply
+        .getStatus()
+        .getLostMembersList()
+        .contains(ManagerMessages.toMemberId(getConfig().findInSync(node.getNodeId())));
+  }
+
   /** Starts each node, and waits until it has registered. */
   void startNodes(SimulatedNode... nodes) {
     for (SimulatedNode node : nodes) {
@@ -283,7 +316,7 @@ abstract class ScriptedPartition {
   }
 
   void assertNoPromotion() {
-    cluster.runFor(Duration.ofSeconds(5));
+    cluster.runFor(cluster.getSpec().managerSettings.recoveryTimeout.plusSeconds(5));
     assertThat(getConfig().primaryEpoch()).as("primary epoch").isOne();
   }
 

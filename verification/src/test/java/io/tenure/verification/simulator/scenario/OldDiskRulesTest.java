@@ -1,0 +1,282 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.manager.link.LinkFrame;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedManager;
+import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.SimulatedServer.Backup;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R19, and how long R7 waits: old copies, empty directories and nodes that never return. */
+class OldDiskRulesTest extends ScriptedPartition {
+  private static final Duration TWO_HEARTBEATS = Duration.ofMillis(200);
+
+  /** Covers the interval at which the managers commit counters. */
+  private static final Duration COUNTER_STORE_DELAY = Duration.ofSeconds(3);
+
+  private final Duration recoveryTimeout = cluster.getSpec().managerSettings.recoveryTimeout;
+
+  @Test
+  void waitsForPausedPrimaryAfterBothSecondariesReturnOnOldCopies() {
+    List<Backup> copies = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    commitWrite();
+    cluster.runFor(TWO_HEARTBEATS);
+    nodeA.pause();
+    stopNodes(nodeB, nodeC);
+    copies.forEach(Backup::restoreDisk);
+    startNodes(nodeB, nodeC);
+    assertNoPromotion();
+    nodeA.resume();
+    assertRecovery();
+  }
+
+  @Test
+  void detectsOldCopiesAfterManagersLostPowerToo() {
+    List<Backup> copies = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    commitWrite();
+    cluster.runFor(COUNTER_STORE_DELAY);
+    cluster.getManagers().forEach(SimulatedManager::losePower);
+    stopNodes(nodeA, nodeB, nodeC);
+    copies.forEach(Backup::restoreDisk);
+    cluster.getManagers().forEach(SimulatedManager::start);
+    startNodes(nodeB, nodeC);
+    assertNoPromotion();
+    assertRecovery();
+  }
+
+  /**
+   * The write's own syncs are never reported, so only the idle nodes' counters reveal the copies.
+   */
+  @Test
+  void detectsCopiesThatWereTakenWhileNodesWereIdle() {
+    cluster.runFor(COUNTER_STORE_DELAY);
+    List<Backup> copies = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    cluster.runFor(COUNTER_STORE_DELAY);
+    FrameRules.Rule heartbeats = dropHeartbeats();
+    commitWrite();
+    stopAllNodes();
+    heartbeats.remove();
+    copies.forEach(Backup::restoreDisk);
+    startNodes(nodeB, nodeC);
+    assertNoPromotion();
+    assertRecovery();
+  }
+
+  /** By the second start the journal has a counter of the new incarnation, which is higher. */
+  @Test
+  void keepsOldCopyNotIntactAfterFurtherRestart() {
+    List<Backup> copies = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    commitWrite();
+    cluster.runFor(TWO_HEARTBEATS);
+    stopAllNodes();
+    copies.forEach(Backup::restoreDisk);
+    startNodes(nodeB, nodeC);
+    restartNode(nodeB);
+    restartNode(nodeC);
+    assertNoPromotion();
+    assertRecovery();
+  }
+
+  @Test
+  void waitsForThirdReportAfterTwoRecentCopies() {
+    stopAllNodesAndRollBack(nodeB, nodeC);
+    startNodes(nodeB, nodeC);
+    assertThat(List.of(nodeB, nodeC)).allMatch(this::isIntact);
+    cluster.runFor(recoveryTimeout.minusSeconds(1));
+    assertThat(getConfig().primaryEpoch()).isOne();
+    assertRecovery();
+  }
+
+  @Test
+  void promotesAfterTimeoutFromTwoIntactReports() {
+    commitWrite();
+    stopAllNodes();
+    startNodes(nodeB, nodeC);
+    cluster.runUntil(() -> getConfig().primaryEpoch() > 1, recoveryTimeout.plusSeconds(1));
+    assertRecovery();
+  }
+
+  @Test
+  void promotesOldCopyThatHasNewerLogThanRecentCopy() {
+    evictNodeC();
+    cluster.runFor(COUNTER_STORE_DELAY);
+    Backup recentCopy = takeRecentCopy(nodeA);
+    commitWrite();
+    Backup oldCopy = nodeB.takeBackup();
+    nodeA.losePower();
+    cluster.runFor(COUNTER_STORE_DELAY);
+    stopNodes(nodeB);
+    recentCopy.restoreDisk();
+    oldCopy.restoreDisk();
+    markNodesDown(nodeA, nodeB);
+    startNodes(nodeB);
+    stopNodes(nodeB);
+    startNodes(nodeA);
+    assertThat(List.of(isIntact(nodeA), isIntact(nodeB))).containsExactly(true, false);
+    assertNoPromotion();
+    startNodes(nodeB);
+    assertRecovery();
+  }
+
+  @Test
+  void promotesSoleSurvivorOnceWipedMembersHaveReported() {
+    commitWrite();
+    stopAllNodes();
+    nodeA.wipeDisk();
+    nodeB.wipeDisk();
+    startNodes(nodeA, nodeB, nodeC);
+    cluster.runUntil(() -> cluster.isServing(0), Duration.ofSeconds(3));
+    assertRecovery();
+  }
+
+  @Test
+  void promotesSoleSurvivorOnlyAfterBothOthersAreDeclaredLost() {
+    commitWrite();
+    stopAllNodes();
+    startNodes(nodeC);
+    assertThat(declareLost(nodeC).getError().getMessage()).contains("is running");
+    assertThat(declareLost(nodeA).getLossDeclared().getPartitionsList()).containsExactly(0);
+    assertNoPromotion();
+    declareLost(nodeB);
+    cluster.runUntil(() -> getConfig().primary().equals(nodeC.getMember()), Duration.ofSeconds(1));
+    nodeA.wipeDisk();
+    nodeB.wipeDisk();
+    assertRecovery();
+  }
+
+  @Test
+  void waitsAgainForDeclaredNodeThatReturned() {
+    evictNodeC();
+    stopNodes(nodeB);
+    declareLost(nodeB);
+    startNodes(nodeB);
+    commitWrite();
+    cluster.runFor(COUNTER_STORE_DELAY);
+    stopAllNodesAndRollBack(nodeA);
+    long primaryEpoch = getConfig().primaryEpoch();
+    startNodes(nodeA);
+    cluster.runFor(recoveryTimeout.plusSeconds(5));
+    assertThat(getConfig().primaryEpoch()).isEqualTo(primaryEpoch);
+    assertRecovery();
+  }
+
+  @Test
+  void recognizesAllVolumesAfterStartOnEmptyDirectories() {
+    commitWrite();
+    stopAllNodes();
+    List<Backup> volumes = cluster.getNodes().stream().map(SimulatedNode::unmountVolume).toList();
+    startNodes(nodeA, nodeB, nodeC);
+    assertNoPromotion();
+    stopAllNodes();
+    volumes.forEach(Backup::restoreDisk);
+    assertRecovery();
+  }
+
+  @Test
+  void countsReturningVolumeAsNotIntactAfterEmptyDirectoryHasJoined() {
+    stopNodes(nodeB, nodeC);
+    List<Backup> volumes = List.of(nodeB.unmountVolume(), nodeC.unmountVolume());
+    assertRecovery();
+    PartitionConfig config = getConfig();
+    stopAllNodes();
+    volumes.forEach(Backup::restoreDisk);
+    startNodes(nodeB, nodeC);
+    cluster.runFor(recoveryTimeout.plusSeconds(5));
+    assertThat(getConfig().primaryEpoch()).isEqualTo(config.primaryEpoch());
+    assertRecovery();
+  }
+
+  @Test
+  void detectsOldCopiesOfVolumesThatReturn() {
+    List<Backup> copies = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    commitWrite();
+    cluster.runFor(TWO_HEARTBEATS);
+    stopAllNodes();
+    nodeB.wipeDisk();
+    nodeC.wipeDisk();
+    startNodes(nodeB, nodeC);
+    stopNodes(nodeB, nodeC);
+    copies.forEach(Backup::restoreDisk);
+    startNodes(nodeB, nodeC);
+    assertNoPromotion();
+    assertRecovery();
+  }
+
+  /** A counter that is stored but not synced would make the disk look old after a power loss. */
+  @Test
+  void keepsDiskIntactThatLostPowerDuringSlowSync() {
+    commitWrite();
+    nodeA.losePower();
+    nodeB.losePower();
+    nodeC.getDisk().setSyncStuck(true);
+    cluster.runFor(COUNTER_STORE_DELAY);
+    stopNodes(nodeC);
+    nodeC.getDisk().setSyncStuck(false);
+    startNodes(nodeC);
+    assertThat(isIntact(nodeC)).isTrue();
+  }
+
+  /**
+   * The old copy has every record, so it could join without a sync and then be judged old again.
+   */
+  @Test
+  void joinsOnlyAfterSyncOfNewIncarnation() {
+    evictNodeC();
+    commitWrite();
+    cluster.runFor(COUNTER_STORE_DELAY);
+    stopNodes(nodeB);
+    nodeB.start();
+    cluster.runUntil(() -> nodeB.getMember().incarnation() == 2);
+    nodeB.getDisk().setSyncStuck(true);
+    cluster.runFor(COUNTER_STORE_DELAY);
+    assertThat(getConfig().inSync()).doesNotContain(nodeB.getMember());
+    nodeB.getDisk().setSyncStuck(false);
+    assertRecovery();
+  }
+
+  @Test
+  void replaysLogOverRolledBackStateStoreOfSoleSurvivor() {
+    Backup oldState = nodeC.takeStateBackup();
+    commitWrite();
+    cluster.runFor(cluster.getSpec().nodeSettings.checkpointInterval.multipliedBy(2));
+    stopAllNodes();
+    nodeA.wipeDisk();
+    nodeB.wipeDisk();
+    oldState.restoreDisk();
+    assertRecovery();
+  }
+
+  private void stopAllNodes() {
+    stopNodes(nodeA, nodeB, nodeC);
+    markNodesDown(nodeA, nodeB, nodeC);
+  }
+
+  /** Commits a write, stops every node, and returns {@code nodes} to recent copies without it. */
+  private void stopAllNodesAndRollBack(SimulatedNode... nodes) {
+    FrameRules.Rule heartbeats = dropHeartbeats();
+    List<Backup> copies = Arrays.stream(nodes).map(SimulatedNode::takeBackup).toList();
+    commitWrite();
+    stopAllNodes();
+    heartbeats.remove();
+    copies.forEach(Backup::restoreDisk);
+  }
+
+  private FrameRules.Rule dropHeartbeats() {
+    return rules.dropFrames(
+        frame ->
+            frame.type() == FrameTypes.MANAGER_LINK
+                && LinkFrame.decodeMessage(frame.body()).hasHeartbeat());
+  }
+
+  private AdminReply declareLost(SimulatedNode node) {
+    return cluster.awaitResult(cluster.getOperator().declareLost(node));
+  }
+}
