@@ -28,5 +28,10 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
       <version>1.18.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -6,8 +6,7 @@ An HTTP caller retries through any node and keeps its own holds, so the gateway 
 
 Netty's HTTP codec on one thread, a virtual thread per request, and one Java client per principal. Netty adds one jar,
 shares the reloading TLS contexts, and reports a disconnection during a lock wait. No other server was built. The port is
-bound while the node starts on another thread; the client and Micrometer start at the first request; without
-connections there is no timer. Start-up time and idle CPU were not measured.
+bound while the node starts on another thread; the client and Micrometer start at the first request. Start-up time and idle CPU were not measured.
 
 ## Idempotency keys
 
@@ -23,8 +22,18 @@ was not enough:
   same grant. So the client's `LockAcquisition` was not reused: with a key or an existing lease, the gateway only leaves the
   queue (`CancelWait.keepGrant`).
 
-An HTTP request has no deadline on the receiver's clock. A paused node drops requests whose connection was closed meanwhile,
-but a copy that a proxy delays for over 90 s counts as new. The simulator does not send keyed requests.
+## The age of a request
+
+An HTTP request has no deadline on the receiver's clock, so the node must bound its age. Release 0.1.0 dated it by the last run of a
+timer, and dropped it if its connection was closed. A node that was paused for 105 s then applied a write a second time, after its
+record had been discarded:
+
+- The timer ran only while there were connections, and ran first thing after the pause, before the accepted socket was read.
+- The close of a request of 500 KB waited behind its unsent body, and a caller need not close at all.
+
+Now each socket, the listening one too, has the time at which it was last seen empty (`ArrivalBound`), and a request gets that time
+at its first byte. The kernel's `tcpi_last_data_recv` was rejected, because it dates the last byte. The limit fell from 28 to 20 s, to
+leave room for network delay. The tests had missed the fault because no pause outlasted the 90 s of a record.
 
 ## Feed
 

@@ -13,6 +13,7 @@ import io.tenure.http.monitor.StatusApi;
 import io.tenure.http.server.HttpServer;
 import io.tenure.http.server.Route;
 import io.tenure.runtime.Address;
+import io.tenure.server.process.BootClock;
 import io.tenure.server.process.ManagerConfig;
 import io.tenure.server.process.ManagerProcess;
 import io.tenure.server.process.NodeConfig;
@@ -51,7 +52,8 @@ public final class HttpService {
             process.findSecurity(),
             listHosts(http, config.advertisedAddress()),
             () -> NODE_HEADER_BYTES + HEADER_BYTES_PER_PARTITION * monitor.getMaxPartitionCount(),
-            monitor)
+            monitor,
+            BootClock::getNanos)
         .listen(http.listenAddress());
   }
 
@@ -63,7 +65,8 @@ public final class HttpService {
             process.findSecurity(),
             listHosts(http, config.listenAddress()),
             () -> MANAGER_HEADER_BYTES,
-            monitor)
+            monitor,
+            BootClock::getNanos)
         .listen(http.listenAddress());
   }
 

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
 
-  /** With the caller's 60 s of retries, this stays below the 90 s for which a result is kept. */
-  private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(28);
+  /**
+   * Counts from before the request's first byte. A result is kept for 90 s, which covers the
+   * caller's 60 s of retries, this delay and a network delay of 10 s.
+   */
+  private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(20);
 
   private final long writeDeadlineNanos;
   private final HttpConnection connection;
@@ -40,13 +43,14 @@ public final class Exchange {
       Route route,
       RequestTarget target,
       HttpHeaders headers,
-      Principal principal) {
+      Principal principal,
+      long startNanos) {
     this.connection = connection;
     this.route = route;
     this.target = target;
     this.headers = headers;
     this.principal = principal;
-    this.writeDeadlineNanos = connection.getLastCheckNanos() + MAX_WRITE_DELAY.toNanos();
+    this.writeDeadlineNanos = startNanos + MAX_WRITE_DELAY.toNanos();
   }
 
   public Principal getPrincipal() {
@@ -103,7 +107,8 @@ public final class Exchange {
                 .add(route.method())
                 .add(target.path())
                 .add(target.query())));
-    return IdempotencyKey.fromHash(digest.digest(body), writeDeadlineNanos);
+    return IdempotencyKey.fromHash(
+        digest.digest(body), System.nanoTime() + (writeDeadlineNanos - connection.getNanos()));
   }
 
   /** Returns a future that completes if the connection closes before the response is complete. */

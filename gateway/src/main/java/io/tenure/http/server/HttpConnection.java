@@ -2,7 +2,9 @@ package io.tenure.http.server;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -58,6 +60,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final HttpServer server;
   private final Channel channel;
+  private final ArrivalBound arrivalBound;
+
+  /** When the socket was last seen empty before the first byte of an incomplete request. */
+  private @Nullable Long requestStartNanos;
+
   private State state = State.AWAITING_HEADERS;
   private volatile long deadlineNanos;
   private boolean keepAlive;
@@ -65,10 +72,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Supplier<Principal> credential;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
-  HttpConnection(HttpServer server, Channel channel) {
+  HttpConnection(HttpServer server, Channel channel, ArrivalBound arrivalBound) {
+    this.arrivalBound = arrivalBound;
     this.server = server;
     this.channel = channel;
     setTimeout(server.findSecurity() == null ? IDLE_TIMEOUT : AUTHENTICATION_TIMEOUT);
+  }
+
+  /** Returns a handler, to precede the HTTP codec, that dates a request at its first byte. */
+  ChannelHandler createFirstByteHandler() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (requestStartNanos == null) {
+          requestStartNanos = arrivalBound.getEmptyNanos();
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
   }
 
   @Override
@@ -123,6 +144,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    * longer valid.
    */
   void checkLimits(long nowNanos) {
+    arrivalBound.recordCheck(nowNanos, /* polling= */ true);
     try {
       if (nowNanos - deadlineNanos > 0) {
         channel.close();
@@ -152,8 +174,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     setTimeout(NO_TIMEOUT);
   }
 
-  long getLastCheckNanos() {
-    return server.getLastCheckNanos();
+  long getNanos() {
+    return server.getNanos();
   }
 
   private void readHeaders(HttpRequest request) {
@@ -187,7 +209,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     checkBodyHeaders(request);
     server.checkHandlerCount();
-    exchange = new Exchange(this, route, target, request.headers(), principal);
+    exchange =
+        new Exchange(
+            this,
+            route,
+            target,
+            request.headers(),
+            principal,
+            Objects.requireNonNull(requestStartNanos));
     state = State.READING_BODY;
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
@@ -234,6 +263,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (content instanceof LastHttpContent) {
       state = State.HANDLING;
+      requestStartNanos = null;
       setTimeout(NO_TIMEOUT);
       // Deferred until the socket is read to its end: after a pause of this process, a request
       // whose caller has given up is dropped.
@@ -281,6 +311,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void setTimeout(Duration timeout) {
-    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    deadlineNanos = server.getNanos() + timeout.toNanos();
   }
 }

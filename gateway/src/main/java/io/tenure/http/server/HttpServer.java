@@ -3,8 +3,10 @@ package io.tenure.http.server;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -20,12 +22,12 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP/1.1 listener with one I/O thread of its own, and the limits that its connections share.
- * Without connections it has no timer.
  */
 public final class HttpServer {
   private static final int MAX_CONNECTIONS = 16_384;
@@ -56,15 +58,19 @@ public final class HttpServer {
   private final IntSupplier maxHeaderBytes;
   private final Listener listener;
   private @Nullable Channel serverChannel;
-  private boolean checkScheduled;
-  private long lastCheckNanos;
+  private final LongSupplier clock;
+  private final ArrivalBound acceptQueue;
 
+  /** Creates a server. {@code clock} returns nanoseconds, and counts the time suspended. */
   public HttpServer(
       List<Route> routes,
       @Nullable ServerSecurity security,
       Collection<String> allowedHosts,
       IntSupplier maxHeaderBytes,
-      Listener listener) {
+      Listener listener,
+      LongSupplier clock) {
+    this.clock = clock;
+    this.acceptQueue = new ArrivalBound(clock.getAsLong());
     this.routes = List.copyOf(routes);
     this.security = security;
     this.guard = new BrowserGuard(allowedHosts, security != null);
@@ -78,6 +84,10 @@ public final class HttpServer {
         new ServerBootstrap()
             .group(group)
             .channel(EpollServerSocketChannel.class)
+            // Each poll empties the accept queue.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_CONNECTIONS))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -87,6 +97,7 @@ public final class HttpServer {
                 })
             .bind(address.host(), address.port())
             .syncUninterruptibly();
+    var _ = group.scheduleWithFixedDelay(this::checkConnections, 0, 1, TimeUnit.SECONDS);
   }
 
   @Nullable ServerSecurity findSecurity() {
@@ -164,12 +175,8 @@ public final class HttpServer {
         });
   }
 
-  /**
-   * Returns a recent time that precedes the current poll of the sockets, so that a pause of this
-   * process after the poll counts towards a request's age.
-   */
-  long getLastCheckNanos() {
-    return lastCheckNanos;
+  long getNanos() {
+    return clock.getAsLong();
   }
 
   void markAuthenticated(HttpConnection connection) {
@@ -185,7 +192,12 @@ public final class HttpServer {
   }
 
   private void addConnection(Channel channel) {
-    HttpConnection connection = new HttpConnection(this, channel);
+    // On TLS, a request follows this server's part of the handshake.
+    HttpConnection connection =
+        new HttpConnection(
+            this,
+            channel,
+            new ArrivalBound(security != null ? getNanos() : acceptQueue.getEmptyNanos()));
     if (security != null) {
       channel
           .pipeline()
@@ -196,6 +208,7 @@ public final class HttpServer {
     channel
         .pipeline()
         .addLast(
+            connection.createFirstByteHandler(),
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(headerBytes)
@@ -204,30 +217,24 @@ public final class HttpServer {
     serverChannel = channel.parent();
     connections.add(connection);
     updateAccepting();
-    scheduleCheck();
   }
 
   /** At a limit, new connections wait in the kernel's backlog. */
   private void updateAccepting() {
-    Objects.requireNonNull(serverChannel)
-        .config()
-        .setAutoRead(
-            connections.size() < MAX_CONNECTIONS
-                && unauthenticatedConnections.size() < MAX_UNAUTHENTICATED_CONNECTIONS);
-  }
-
-  private void scheduleCheck() {
-    if (!checkScheduled && !connections.isEmpty()) {
-      checkScheduled = true;
-      lastCheckNanos = System.nanoTime();
-      var _ = group.schedule(this::checkConnections, 1, TimeUnit.SECONDS);
+    Objects.requireNonNull(serverChannel).config().setAutoRead(isAccepting());
+    if (!isAccepting()) {
+      acceptQueue.interruptPolling();
     }
   }
 
+  private boolean isAccepting() {
+    return connections.size() < MAX_CONNECTIONS
+        && unauthenticatedConnections.size() < MAX_UNAUTHENTICATED_CONNECTIONS;
+  }
+
   private void checkConnections() {
-    checkScheduled = false;
-    scheduleCheck();
-    long nowNanos = System.nanoTime();
+    long nowNanos = getNanos();
+    acceptQueue.recordCheck(nowNanos, isAccepting());
     List.copyOf(connections).forEach(connection -> connection.checkLimits(nowNanos));
   }
 }

@@ -45,6 +45,12 @@ final class RawConnection implements ConnectionHandler {
   }
 
   RawConnection(SimulatedCluster cluster, Address address, Role role, Member sender) {
+    this(cluster, address, new Hello(Hello.ANY_CLUSTER, role, sender));
+    cluster.runUntil(() -> !getBodies(FrameTypes.WELCOME).isEmpty());
+  }
+
+  /** Sends {@code hello}, and waits for its answer. */
+  RawConnection(SimulatedCluster cluster, Address address, Message hello) {
     this.cluster = cluster;
     process = cluster.getSimulation().addMachine("raw-" + cluster.getNanos()).startProcess("raw");
     process
@@ -52,9 +58,9 @@ final class RawConnection implements ConnectionHandler {
         .execute(
             () -> {
               connection = process.getNetwork().connect(address, this);
-              connection.send(new Hello(Hello.ANY_CLUSTER, role, sender));
+              connection.send(hello);
             });
-    cluster.runUntil(() -> !getBodies(FrameTypes.WELCOME).isEmpty());
+    cluster.runUntil(() -> !bodiesByType.isEmpty());
   }
 
   /** Sends {@code frames} in one write, and lets 200 ms pass. */
