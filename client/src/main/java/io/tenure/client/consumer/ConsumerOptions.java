@@ -2,8 +2,8 @@ package io.tenure.client.consumer;
 
 import io.tenure.client.FeedOptions;
 import io.tenure.client.LeaseOptions;
+import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.Limits;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -13,9 +13,15 @@ public final class ConsumerOptions {
   final String label;
   final LeaseOptions lease;
   final Duration processingTimeout;
+  final int maxBatchChanges;
 
   private ConsumerOptions(
-      FeedOptions feed, String label, LeaseOptions lease, Duration processingTimeout) {
+      FeedOptions feed,
+      String label,
+      LeaseOptions lease,
+      Duration processingTimeout,
+      int maxBatchChanges) {
+    this.maxBatchChanges = maxBatchChanges;
     this.feed = feed;
     this.label = label;
     this.lease = lease;
@@ -31,17 +37,18 @@ public final class ConsumerOptions {
         feed,
         "pid " + ProcessHandle.current().pid(),
         LeaseOptions.defaults(),
-        Duration.ofMinutes(5));
+        Duration.ofMinutes(5),
+        500);
   }
 
   /** Sets the label that identifies this instance to operators. */
   public ConsumerOptions label(String label) {
     Limits.checkRange(
         "label length in bytes",
-        label.getBytes(StandardCharsets.UTF_8).length,
+        Operations.encodeText("label", label).length,
         0,
         Limits.MAX_HOLDER_BYTES);
-    return new ConsumerOptions(feed, label, lease, processingTimeout);
+    return new ConsumerOptions(feed, label, lease, processingTimeout, maxBatchChanges);
   }
 
   /**
@@ -49,7 +56,8 @@ public final class ConsumerOptions {
    * s.
    */
   public ConsumerOptions ttl(Duration ttl) {
-    return new ConsumerOptions(feed, label, LeaseOptions.ttl(ttl), processingTimeout);
+    return new ConsumerOptions(
+        feed, label, LeaseOptions.ttl(ttl), processingTimeout, maxBatchChanges);
   }
 
   /**
@@ -62,6 +70,15 @@ public final class ConsumerOptions {
         TimeUnit.MILLISECONDS.convert(timeout),
         1,
         TimeUnit.DAYS.toMillis(1));
-    return new ConsumerOptions(feed, label, lease, timeout);
+    return new ConsumerOptions(feed, label, lease, timeout, maxBatchChanges);
+  }
+
+  /**
+   * Sets the most changes that a poll returns, unless one transaction has more. Default: 500. A
+   * poll returns fewer if that many would take over a quarter of {@link #processingTimeout}.
+   */
+  public ConsumerOptions maxBatchChanges(int changeCount) {
+    Limits.checkRange("maxBatchChanges", changeCount, 1, Integer.MAX_VALUE);
+    return new ConsumerOptions(feed, label, lease, processingTimeout, changeCount);
   }
 }

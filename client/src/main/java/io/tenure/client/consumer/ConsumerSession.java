@@ -1,6 +1,7 @@
 package io.tenure.client.consumer;
 
-import io.tenure.client.FeedBatch;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Lease;
@@ -10,7 +11,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
-import io.tenure.client.internal.support.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,13 +20,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An instance's membership under one lease: the shards that it owns, and a reader of their
- * partitions.
+ * partitions. One asynchronous method runs at a time.
  */
 final class ConsumerSession {
   private final TenureClient client;
@@ -33,11 +34,16 @@ final class ConsumerSession {
   private final ConsumerDefinition definition;
   private final List<List<Integer>> partitionsByShard;
   private final Lease lease;
-  private final NavigableMap<Integer, OwnedShard> ownedShards = new TreeMap<>();
+  private final NavigableMap<Integer, OwnedShard> ownedShards = new ConcurrentSkipListMap<>();
   private @Nullable FeedReader reader;
 
-  /** Builds the cursor of the last acknowledgement, unless that is committed. */
-  private @Nullable Supplier<FeedCursor> uncommittedCursor;
+  /** The reader's last batch. All earlier ones are acknowledged. */
+  private @Nullable PendingBatch batch;
+
+  /** Counts the changes that were acknowledged in earlier batches. */
+  private long earlierChangeCount;
+
+  private long committedChangeCount;
 
   private record OwnedShard(Lock lock, FeedCursor committedCursor) {}
 
@@ -54,6 +60,11 @@ final class ConsumerSession {
     return lease;
   }
 
+  boolean hasShards() {
+    return !ownedShards.isEmpty();
+  }
+
+  /** Thread-safe. */
   List<Integer> getPartitions() {
     return ownedShards.keySet().stream()
         .flatMap(shard -> partitionsByShard.get(shard).stream())
@@ -61,16 +72,42 @@ final class ConsumerSession {
         .toList();
   }
 
-  /** Returns null if no shard is owned. A new reader starts at the committed cursors. */
-  @Nullable FeedReader getOrOpenReader() {
-    if (reader == null && !ownedShards.isEmpty()) {
-      reader =
-          client.openFeed(
-              definition.createFeedOptions(
-                  FeedCursor.merge(
-                      ownedShards.values().stream().map(OwnedShard::committedCursor).toList())));
+  /** Returns the batch with the next unacknowledged change. A shard must be owned. */
+  CompletableFuture<Optional<PendingBatch>> readBatch(Duration timeout) {
+    if (batch != null && !batch.isAcknowledged()) {
+      return completedFuture(Optional.of(batch));
     }
-    return reader;
+    return (reader != null ? completedFuture(reader) : openReader())
+        .thenCompose(current -> current.pollAsync(timeout))
+        .thenApply(
+            received -> {
+              received.map(PendingBatch::new).ifPresent(this::replaceBatch);
+              return Optional.ofNullable(batch).filter(pending -> !pending.isAcknowledged());
+            });
+  }
+
+  /**
+   * Opens at the committed cursors. One of format version 1 may have a start to resolve and save.
+   */
+  private CompletableFuture<FeedReader> openReader() {
+    FeedCursor start =
+        FeedCursor.merge(ownedShards.values().stream().map(OwnedShard::committedCursor).toList());
+    return client
+        .openFeedAsync(definition.createFeedOptions(start))
+        .thenCompose(
+            opened -> {
+              reader = opened;
+              return saveCursor(opened.cursor()).thenApply(saved -> opened);
+            });
+  }
+
+  private void replaceBatch(@Nullable PendingBatch next) {
+    earlierChangeCount = countAcknowledgedChanges();
+    batch = next;
+  }
+
+  private long countAcknowledgedChanges() {
+    return earlierChangeCount + (batch == null ? 0 : batch.getAcknowledgedCount());
   }
 
   void closeReader() {
@@ -78,17 +115,23 @@ final class ConsumerSession {
       reader.close();
       reader = null;
     }
+    replaceBatch(null);
   }
 
-  void acknowledgeChanges(FeedBatch batch, int changeCount) {
-    uncommittedCursor = () -> batch.cursorAfter(changeCount);
+  boolean hasUncommittedChanges() {
+    return countAcknowledgedChanges() > committedChangeCount;
   }
 
-  void commitCursors() {
-    if (uncommittedCursor == null) {
-      return;
+  CompletableFuture<?> commitCursors() {
+    if (batch == null) {
+      return completedFuture(true);
     }
-    FeedCursor cursor = uncommittedCursor.get();
+    int acknowledgedCount = batch.getAcknowledgedCount();
+    return saveCursor(batch.getCursorAfter(acknowledgedCount))
+        .thenRun(() -> committedChangeCount = earlierChangeCount + acknowledgedCount);
+  }
+
+  private CompletableFuture<?> saveCursor(FeedCursor cursor) {
     Map<Integer, OwnedShard> advancedShards = new TreeMap<>();
     ownedShards.forEach(
         (shard, owned) -> {
@@ -97,21 +140,24 @@ final class ConsumerSession {
             advancedShards.put(shard, new OwnedShard(owned.lock, shardCursor));
           }
         });
-    store.saveCursors(
-        definition,
-        advancedShards.values().stream()
-            .map(owned -> Map.entry(owned.lock, owned.committedCursor))
-            .toList());
-    ownedShards.putAll(advancedShards);
-    uncommittedCursor = null;
+    return store
+        .saveCursors(
+            definition,
+            advancedShards.values().stream()
+                .map(owned -> Map.entry(owned.lock, owned.committedCursor))
+                .toList())
+        .thenRun(() -> ownedShards.putAll(advancedShards));
   }
 
   /**
    * Releases the shards above this instance's equal share, or acquires free ones up to it. The
    * oldest instances take the remainder.
    */
-  void rebalanceShards() {
-    Map<String, LockInfo> locks = store.listLocks();
+  CompletableFuture<?> rebalanceShards() {
+    return store.listLocks().thenCompose(this::moveShards);
+  }
+
+  private CompletableFuture<?> moveShards(Map<String, LockInfo> locks) {
     List<Long> leaseIds = store.selectInstances(locks).stream().map(LockInfo::leaseId).toList();
     int rank = leaseIds.indexOf(lease.id());
     if (locks.values().stream().filter(lock -> lock.leaseId() == lease.id()).count()
@@ -123,46 +169,54 @@ final class ConsumerSession {
     int shardCount = partitionsByShard.size();
     int targetCount = shardCount / leaseIds.size() + (rank < shardCount % leaseIds.size() ? 1 : 0);
     List<Integer> freeShards =
-        IntStream.range(0, shardCount)
-            .filter(shard -> !locks.containsKey(store.getShardKey(shard)))
-            .boxed()
-            .toList();
-    if (ownedShards.size() == targetCount
-        || (ownedShards.size() < targetCount && freeShards.isEmpty())) {
-      return;
+        new ArrayList<>(
+            IntStream.range(0, shardCount)
+                .filter(shard -> !locks.containsKey(store.getShardKey(shard)))
+                .boxed()
+                .toList());
+    int acquiredCount = Math.min(freeShards.size(), targetCount - ownedShards.size());
+    if (acquiredCount == 0) {
+      return completedFuture(true);
     }
-    commitCursors();
-    closeReader();
-    if (ownedShards.size() > targetCount) {
-      Transaction transaction = client.transaction();
-      while (ownedShards.size() > targetCount) {
-        transaction.release(ownedShards.pollLastEntry().getValue().lock);
-      }
-      transaction.commit();
-    } else {
-      // Instances start at different offsets, so that they rarely contend for a shard.
-      List<Integer> candidates = new ArrayList<>(freeShards);
-      Collections.rotate(candidates, -rank * freeShards.size() / leaseIds.size());
-      acquireShards(
-          candidates.subList(0, Math.min(candidates.size(), targetCount - ownedShards.size())));
-    }
+    // Instances start at different offsets, so that they rarely contend for a shard.
+    Collections.rotate(freeShards, -rank * freeShards.size() / leaseIds.size());
+    return commitCursors()
+        .thenRun(this::closeReader)
+        .thenCompose(
+            closed ->
+                acquiredCount > 0
+                    ? acquireShards(freeShards.subList(0, acquiredCount))
+                    : releaseShards(targetCount));
   }
 
-  private void acquireShards(List<Integer> shards) {
+  private CompletableFuture<Void> releaseShards(int keptCount) {
+    Transaction transaction = client.transaction();
+    while (ownedShards.size() > keptCount) {
+      transaction.release(ownedShards.pollLastEntry().getValue().lock);
+    }
+    return transaction.commitAsync().thenRun(() -> {});
+  }
+
+  private CompletableFuture<Void> acquireShards(List<Integer> shards) {
     List<CompletableFuture<Optional<Lock>>> attempts =
         shards.stream()
             .map(
                 shard ->
                     client.tryAcquireLockAsync(store.getShardKey(shard), LockOptions.lease(lease)))
             .toList();
-    List<Optional<Lock>> grants = attempts.stream().map(Futures::await).toList();
-    // Read after the grants, which fence the previous owners' commits.
-    List<FeedCursor> cursors = store.loadCursors(definition);
-    for (int i = 0; i < shards.size(); i++) {
-      int shard = shards.get(i);
-      grants
-          .get(i)
-          .ifPresent(lock -> ownedShards.put(shard, new OwnedShard(lock, cursors.get(shard))));
-    }
+    // The cursors are read after the grants, which fence the previous owners' commits.
+    return CompletableFuture.allOf(attempts.toArray(CompletableFuture[]::new))
+        .thenCompose(granted -> store.loadCursors(definition))
+        .thenAccept(
+            cursors -> {
+              for (int i = 0; i < shards.size(); i++) {
+                int shard = shards.get(i);
+                attempts
+                    .get(i)
+                    .join()
+                    .ifPresent(
+                        lock -> ownedShards.put(shard, new OwnedShard(lock, cursors.get(shard))));
+              }
+            });
   }
 }

@@ -5,15 +5,20 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
+import io.tenure.client.Scan;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
+import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.keys.InternalWrites;
+import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.Keys;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,7 +38,8 @@ final class ConsumerStore {
   private static final int SHARDS_PER_TRANSACTION = 13;
 
   final String name;
-  private final TenureClient client;
+  final TenureClient client;
+  final ClientEngine engine;
   private final String keyPrefix;
 
   ConsumerStore(TenureClient client, String name) {
@@ -43,6 +49,7 @@ final class ConsumerStore {
               .formatted(Keys.formatKey(name.getBytes(StandardCharsets.UTF_8))));
     }
     this.client = client;
+    this.engine = InternalWrites.getEngine(client);
     this.name = name;
     this.keyPrefix = Keys.getConsumerPrefix(name) + "{" + name + "}";
   }
@@ -70,26 +77,44 @@ final class ConsumerStore {
     return keyPrefix + "/shard/" + shard;
   }
 
-  Optional<ConsumerDefinition> findDefinition() {
-    return client.get(getDefinitionKey()).map(ConsumerDefinition::decode);
+  CompletableFuture<Optional<ConsumerDefinition>> findDefinition() {
+    return client
+        .getAsync(getDefinitionKey())
+        .thenApply(entry -> entry.map(ConsumerDefinition::decode));
+  }
+
+  /** Fails unless {@code definition} is still the stored one. */
+  CompletableFuture<?> checkDefinition(ConsumerDefinition definition) {
+    return findDefinition()
+        .thenAccept(
+            stored -> {
+              if (stored.isEmpty() || stored.get().version() != definition.version()) {
+                throw new ConditionFailedException(
+                    "consumer %s was deleted, or lost in a forced recovery, after this instance opened"
+                        .formatted(name));
+              }
+            });
   }
 
   /** Stores a definition unless one exists. */
-  void createDefinition(String encodedDefinition) {
+  CompletableFuture<?> createDefinition(String encodedDefinition) {
     Transaction transaction = client.transaction().ifAbsent(getDefinitionKey());
     InternalWrites.addPut(
         transaction, getDefinitionKey(), encodedDefinition.getBytes(StandardCharsets.UTF_8));
-    try {
-      transaction.commit();
-    } catch (ConditionFailedException exception) {
-      // Another instance has created the consumer.
-    }
+    return transaction
+        .commitAsync()
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof ConditionFailedException
+                    ? CompletableFuture.completedFuture(0L) // Another instance has created it.
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the held instance locks and shard locks by name. */
-  Map<String, LockInfo> listLocks() {
-    return client.listLocks(keyPrefix).stream()
-        .collect(Collectors.toMap(LockInfo::name, lock -> lock));
+  CompletableFuture<Map<String, LockInfo>> listLocks() {
+    return client
+        .listLocksAsync(keyPrefix)
+        .thenApply(locks -> locks.stream().collect(Collectors.toMap(LockInfo::name, lock -> lock)));
   }
 
   /** Returns the instance locks among {@code locks}, oldest first. */
@@ -101,10 +126,25 @@ final class ConsumerStore {
   }
 
   /** Returns the committed cursor of each shard. */
-  List<FeedCursor> loadCursors(ConsumerDefinition definition) {
-    Map<String, byte[]> valuesByKey =
-        client.scan(keyPrefix + "/shard/").stream()
-            .collect(Collectors.toMap(KeyValue::key, KeyValue::value));
+  CompletableFuture<List<FeedCursor>> loadCursors(ConsumerDefinition definition) {
+    return readValues(client.scan(keyPrefix + "/shard/"), new HashMap<>())
+        .thenApply(valuesByKey -> decodeCursors(definition, valuesByKey));
+  }
+
+  private static CompletableFuture<Map<String, byte[]>> readValues(
+      Scan scan, Map<String, byte[]> valuesByKey) {
+    return scan.nextPageAsync()
+        .thenCompose(
+            page -> {
+              page.forEach(entry -> valuesByKey.put(entry.key(), entry.value()));
+              return page.isEmpty()
+                  ? CompletableFuture.completedFuture(valuesByKey)
+                  : readValues(scan, valuesByKey);
+            });
+  }
+
+  private List<FeedCursor> decodeCursors(
+      ConsumerDefinition definition, Map<String, byte[]> valuesByKey) {
     List<List<Integer>> shards = definition.computeShards();
     return IntStream.range(0, shards.size())
         .mapToObj(
@@ -118,11 +158,12 @@ final class ConsumerStore {
   }
 
   /**
-   * Stores each cursor on condition that the lock of its shard is still held.
-   *
-   * @throws ConditionFailedException if the consumer was deleted
+   * Stores each cursor on condition that the lock of its shard is still held, and the consumer was
+   * not deleted.
    */
-  void saveCursors(ConsumerDefinition definition, List<Map.Entry<Lock, FeedCursor>> cursors) {
+  CompletableFuture<?> saveCursors(
+      ConsumerDefinition definition, List<Map.Entry<Lock, FeedCursor>> cursors) {
+    CompletableFuture<Long> saved = CompletableFuture.completedFuture(0L);
     for (int offset = 0; offset < cursors.size(); offset += SHARDS_PER_TRANSACTION) {
       Transaction transaction =
           client.transaction().ifVersion(getDefinitionKey(), definition.version());
@@ -135,8 +176,9 @@ final class ConsumerStore {
                       transaction.fencedBy(entry.getKey()),
                       entry.getKey().name(),
                       entry.getValue().toBytes()));
-      transaction.commit();
+      saved = saved.thenCompose(version -> transaction.commitAsync());
     }
+    return saved;
   }
 
   void deleteKeys(ConsumerDefinition definition) {

@@ -3,13 +3,13 @@ package io.tenure.client.consumer;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
-import io.tenure.client.FeedReader;
 import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -43,14 +44,33 @@ public final class Consumers {
    * @throws IllegalArgumentException if the consumer exists with another filter
    */
   public FeedConsumer openInstance(String name, ConsumerOptions options) {
+    return Futures.await(openInstanceAsync(name, options));
+  }
+
+  public CompletableFuture<FeedConsumer> openInstanceAsync(String name, ConsumerOptions options) {
     ConsumerStore store = new ConsumerStore(client, name);
+    return findOrCreateDefinition(store, options.feed)
+        .thenCompose(definition -> createInstance(store, definition, options));
+  }
+
+  private CompletableFuture<ConsumerDefinition> findOrCreateDefinition(
+      ConsumerStore store, FeedOptions feed) {
+    return store
+        .findDefinition()
+        .thenCompose(
+            stored ->
+                stored.isPresent()
+                    ? CompletableFuture.completedFuture(stored.get())
+                    : resolveStart(feed)
+                        .thenCompose(
+                            start -> store.createDefinition(ConsumerDefinition.encode(start, feed)))
+                        .thenCompose(created -> findOrCreateDefinition(store, feed)));
+  }
+
+  private CompletableFuture<FeedConsumer> createInstance(
+      ConsumerStore store, ConsumerDefinition definition, ConsumerOptions options) {
+    String name = store.name;
     FeedOptions feed = options.feed;
-    Optional<ConsumerDefinition> stored = store.findDefinition();
-    while (stored.isEmpty()) {
-      store.createDefinition(ConsumerDefinition.encode(resolveStart(feed), feed));
-      stored = store.findDefinition();
-    }
-    ConsumerDefinition definition = stored.get();
     if (isFromAnotherCluster(definition)) {
       throw new RefusedException(
           TenureException.Code.WRONG_CLUSTER,
@@ -67,14 +87,17 @@ public final class Consumers {
     checkFilter(name, "kinds", feed.getKinds(), definition.kinds());
     checkFilter(name, "partition count", partitions.size(), definition.start().partitions().size());
     checkFilter(name, "partitions", partitions, definition.start().partitions());
-    return new FeedConsumer(
-        client,
-        store,
-        definition,
-        options,
+    CompletableFuture<Optional<FeedCursor>> target =
         feed.isUntilCaughtUp()
             ? resolveStart(FeedOptions.fromLatest().prefix(feed.getPrefix()).partitions(partitions))
-            : null);
+                .thenApply(Optional::of)
+            : CompletableFuture.completedFuture(Optional.empty());
+    return target.thenApply(
+        cursor ->
+            new FeedConsumer(
+                store.engine,
+                new ConsumerInstance(store, definition, options, cursor.orElse(null)),
+                new BatchLimit(options)));
   }
 
   /** Returns every consumer in order of name. It scans all partitions, so all must be available. */
@@ -114,9 +137,11 @@ public final class Consumers {
    */
   public boolean deleteConsumer(String name) {
     ConsumerStore store = new ConsumerStore(client, name);
-    Optional<ConsumerDefinition> definition = store.findDefinition();
+    Optional<ConsumerDefinition> definition = Futures.await(store.findDefinition());
     List<String> labels =
-        store.selectInstances(store.listLocks()).stream().map(LockInfo::holder).toList();
+        store.selectInstances(Futures.await(store.listLocks())).stream()
+            .map(LockInfo::holder)
+            .toList();
     if (!labels.isEmpty()) {
       throw new LockHeldException(
           "consumer %s has the running instances %s; stop them first".formatted(name, labels));
@@ -132,8 +157,7 @@ public final class Consumers {
   public Map<String, String> exportDefinitions() {
     Map<String, String> definitionsByName = new TreeMap<>();
     for (String name : ConsumerStore.listNames(client)) {
-      new ConsumerStore(client, name)
-          .findDefinition()
+      Futures.await(new ConsumerStore(client, name).findDefinition())
           .ifPresent(
               definition -> {
                 FeedCursor start =
@@ -153,17 +177,23 @@ public final class Consumers {
    */
   public void importDefinitions(Map<String, String> definitionsByName) {
     definitionsByName.forEach(
-        (name, definition) -> new ConsumerStore(client, name).createDefinition(definition));
+        (name, definition) ->
+            Futures.await(new ConsumerStore(client, name).createDefinition(definition)));
   }
 
   private boolean isFromAnotherCluster(ConsumerDefinition definition) {
     return !PositionCursor.of(definition.start()).getClusterId().equals(client.getClusterId());
   }
 
-  private FeedCursor resolveStart(FeedOptions options) {
-    try (FeedReader reader = client.openFeed(options)) {
-      return reader.cursor();
-    }
+  private CompletableFuture<FeedCursor> resolveStart(FeedOptions options) {
+    return client
+        .openFeedAsync(options)
+        .thenApply(
+            reader -> {
+              try (reader) {
+                return reader.cursor();
+              }
+            });
   }
 
   /**
@@ -182,13 +212,14 @@ public final class Consumers {
     List<StoredConsumer> consumers = new ArrayList<>();
     for (String name : names) {
       ConsumerStore store = new ConsumerStore(client, name);
-      store
-          .findDefinition()
+      Futures.await(store.findDefinition())
           .ifPresent(
               definition ->
                   consumers.add(
                       new StoredConsumer(
-                          store, definition, FeedCursor.merge(store.loadCursors(definition)))));
+                          store,
+                          definition,
+                          FeedCursor.merge(Futures.await(store.loadCursors(definition))))));
     }
     return consumers;
   }
@@ -223,7 +254,7 @@ public final class Consumers {
 
   private static List<ConsumerStatus.Instance> loadInstances(
       ConsumerStore store, ConsumerDefinition definition) {
-    Map<String, LockInfo> locks = store.listLocks();
+    Map<String, LockInfo> locks = Futures.await(store.listLocks());
     List<List<Integer>> shards = definition.computeShards();
     Map<Long, Set<Integer>> partitionsByLeaseId = new HashMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {

@@ -1,66 +1,35 @@
 package io.tenure.client.consumer;
 
 import io.tenure.client.Change;
-import io.tenure.client.FeedBatch;
-import io.tenure.client.FeedCursor;
-import io.tenure.client.FeedReader;
-import io.tenure.client.Lease;
-import io.tenure.client.LeaseNotFoundException;
-import io.tenure.client.LockOptions;
-import io.tenure.client.OutcomeUnknownException;
-import io.tenure.client.OverloadedException;
-import io.tenure.client.StaleTokenException;
-import io.tenure.client.TenureClient;
-import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One instance of a named consumer. It delivers the changes of its share of the partitions at least
- * once, and in commit order. Not thread-safe.
+ * once, and in commit order. One thread uses it at a time.
  *
  * <p>Partitions move and cursors are committed inside {@link #poll}, so a change is repeated only
  * if it was not acknowledged, or its instance failed before the commit.
  */
 public final class FeedConsumer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(FeedConsumer.class);
-  private static final long COORDINATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private final ClientEngine engine;
+  private final ConsumerInstance instance;
+  private final BatchLimit batchLimit;
+  private @Nullable Poll lastPoll;
 
-  /**
-   * Applies to a cursor that has passed no change. Each commit is a record that advances the cursor
-   * again.
-   */
-  private static final long IDLE_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  private final TenureClient client;
-  private final ConsumerStore store;
-  private final ConsumerDefinition definition;
-  private final ConsumerOptions options;
-  private final @Nullable FeedCursor target;
-  private @Nullable ConsumerSession session;
-  private @Nullable FeedBatch unacknowledgedBatch;
-  private long nextCoordinationNanos = System.nanoTime();
-  private long nextCommitNanos = System.nanoTime();
-  private volatile long lastPollNanos = System.nanoTime();
-  private boolean finished;
-
-  FeedConsumer(
-      TenureClient client,
-      ConsumerStore store,
-      ConsumerDefinition definition,
-      ConsumerOptions options,
-      @Nullable FeedCursor target) {
-    this.client = client;
-    this.store = store;
-    this.definition = definition;
-    this.options = options;
-    this.target = target;
+  FeedConsumer(ClientEngine engine, ConsumerInstance instance, BatchLimit batchLimit) {
+    this.engine = engine;
+    this.instance = instance;
+    this.batchLimit = batchLimit;
   }
 
   /**
@@ -69,56 +38,48 @@ public final class FeedConsumer implements AutoCloseable {
    * lease joins again. While the consumer's own partition is unavailable, this may exceed {@code
    * timeout} by the client's call timeout.
    *
-   * @throws RefusedException if the consumer cannot continue, such as {@code CURSOR_EXPIRED}
+   * @throws RefusedException if the consumer cannot continue, such as {@code CURSOR_EXPIRED}. The
+   *     instance has then released its partitions
    */
   public List<Change> poll(Duration timeout) {
-    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
-    Limits.checkRange("timeout in ns", timeoutNanos, 0, Long.MAX_VALUE);
-    long startNanos = System.nanoTime();
-    while (!finished && !Thread.currentThread().isInterrupted()) {
-      lastPollNanos = System.nanoTime();
-      if (unacknowledgedBatch != null || lastPollNanos - nextCoordinationNanos >= 0) {
-        coordinateInstance();
-        nextCoordinationNanos = System.nanoTime() + COORDINATION_INTERVAL_NANOS;
-      }
-      long nowNanos = System.nanoTime();
-      List<Change> changes =
-          finished
-              ? List.of()
-              : readChanges(
-                  Math.max(
-                      0,
-                      Math.min(
-                          timeoutNanos - (nowNanos - startNanos),
-                          nextCoordinationNanos - nowNanos)));
-      lastPollNanos = System.nanoTime();
-      if (!changes.isEmpty() || lastPollNanos - startNanos >= timeoutNanos) {
-        return changes;
-      }
+    Poll poll = createPoll(timeout, Runnable::run);
+    if (Thread.currentThread().isInterrupted()) {
+      poll.result.complete(List.of());
+    } else {
+      poll.pollBatch();
     }
-    return List.of();
+    try {
+      return poll.result.get();
+    } catch (InterruptedException exception) {
+      poll.result.complete(List.of());
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException exception) {
+      // Thrown below, with the caller's stack trace.
+    }
+    return Futures.await(poll.result);
+  }
+
+  /** Like {@link #poll}. At most one poll may be pending. A cancelled poll returns no change. */
+  public CompletableFuture<List<Change>> pollAsync(Duration timeout) {
+    Poll poll = createPoll(timeout, engine::runCallback);
+    poll.pollBatch();
+    return poll.result;
   }
 
   /**
    * Marks the changes of the last poll as processed. A later poll or {@link #close} commits that.
    */
   public void acknowledge() {
-    acknowledge(unacknowledgedBatch == null ? 0 : unacknowledgedBatch.changes().size());
+    PendingBatch.Slice slice = findReturnedSlice();
+    acknowledge(slice == null ? 0 : slice.changes().size());
   }
 
   /** Marks the first {@code changeCount} changes of the last poll as processed. */
   public void acknowledge(int changeCount) {
-    FeedBatch batch = unacknowledgedBatch;
-    Limits.checkRange("changeCount", changeCount, 0, batch == null ? 0 : batch.changes().size());
-    if (batch == null || session == null) {
-      return;
-    }
-    session.acknowledgeChanges(batch, changeCount);
-    if (changeCount > 0) {
-      nextCommitNanos = System.nanoTime();
-    }
-    if (changeCount == batch.changes().size()) {
-      unacknowledgedBatch = null;
+    PendingBatch.Slice slice = findReturnedSlice();
+    Limits.checkRange("changeCount", changeCount, 0, slice == null ? 0 : slice.changes().size());
+    if (slice != null) {
+      slice.acknowledgeChanges(changeCount);
     }
   }
 
@@ -128,10 +89,11 @@ public final class FeedConsumer implements AutoCloseable {
    * @throws StaleTokenException if this instance has lost its partitions
    */
   public void commit() {
-    if (session != null) {
-      session.commitCursors();
-    }
-    nextCommitNanos = System.nanoTime() + IDLE_COMMIT_INTERVAL_NANOS;
+    Futures.await(commitAsync());
+  }
+
+  public CompletableFuture<Void> commitAsync() {
+    return instance.commitCursors().thenRun(() -> {});
   }
 
   /**
@@ -139,7 +101,7 @@ public final class FeedConsumer implements AutoCloseable {
    * process pause.
    */
   public List<Integer> getPartitions() {
-    return session != null && session.getLease().isHeld() ? session.getPartitions() : List.of();
+    return instance.getPartitions();
   }
 
   /**
@@ -147,114 +109,87 @@ public final class FeedConsumer implements AutoCloseable {
    * FeedOptions#untilCaughtUp}.
    */
   public boolean isFinished() {
-    return finished;
+    return instance.isFinished();
   }
 
   /**
-   * Commits the acknowledged position and releases this instance's partitions.
+   * Commits the acknowledged position and releases this instance's partitions. An interrupt is how
+   * another thread stops the poll loop, so it does not end the wait for that commit.
    *
    * @throws TenureException if the commit fails, so that changes may be delivered again
    */
   @Override
   public void close() {
-    finished = true;
-    // An interrupt is how another thread stops the poll loop; it must not cancel the last commit.
-    boolean interrupted = Thread.interrupted();
-    try {
-      commit();
-    } finally {
-      ConsumerSession closedSession = detachSession();
-      if (closedSession != null) {
-        closedSession.getLease().close();
-      }
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
-    }
+    CompletableFuture<Void> closed = closeAsync();
+    closed.handle((value, failure) -> true).join();
+    Futures.await(closed);
   }
 
-  private List<Change> readChanges(long timeoutNanos) {
-    FeedReader reader =
-        session != null && session.getLease().isHeld() ? session.getOrOpenReader() : null;
-    if (session == null || reader == null) {
-      LockSupport.parkNanos(timeoutNanos);
-      return List.of();
-    }
-    FeedBatch batch = reader.poll(Duration.ofNanos(timeoutNanos)).orElse(null);
-    if (batch == null || !session.getLease().isHeld()) {
-      return List.of();
-    }
-    unacknowledgedBatch = batch;
-    if (batch.changes().isEmpty()) {
-      acknowledge();
-    }
-    return batch.changes();
+  public CompletableFuture<Void> closeAsync() {
+    return instance.closeInstance().thenRun(() -> {});
   }
 
-  /**
-   * Commits and rebalances. After a failure the owned locks are unknown, so the lease is released
-   * with all of them.
-   */
-  private void coordinateInstance() {
-    try {
-      ConsumerSession current =
-          session != null && session.getLease().isHeld() ? session : startSession();
-      if (unacknowledgedBatch != null
-          || target != null
-          || System.nanoTime() - nextCommitNanos >= 0) {
-        commit();
+  private Poll createPoll(Duration timeout, Executor executor) {
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    Limits.checkRange("timeout in ns", timeoutNanos, 0, Long.MAX_VALUE);
+    if (lastPoll != null && !lastPoll.result.isDone()) {
+      throw new IllegalStateException("another poll of this consumer instance is pending");
+    }
+    Poll poll = new Poll(timeoutNanos, executor);
+    PendingBatch.Slice slice = findReturnedSlice();
+    if (lastPoll != null && slice != null) {
+      int acknowledgedCount = slice.getAcknowledgedCount();
+      batchLimit.recordProcessing(
+          acknowledgedCount > 0 ? acknowledgedCount : slice.changes().size(),
+          poll.startNanos - lastPoll.endNanos);
+    }
+    lastPoll = poll;
+    return poll;
+  }
+
+  /** Returns null unless the last poll gave changes to the caller. */
+  private PendingBatch.@Nullable Slice findReturnedSlice() {
+    return lastPoll == null
+            || lastPoll.result.isCompletedExceptionally()
+            || lastPoll.result.getNow(List.of()).isEmpty()
+        ? null
+        : lastPoll.slice;
+  }
+
+  /** One call of a poll. Its slice counts as delivered only if its result completes with it. */
+  private final class Poll {
+    final CompletableFuture<List<Change>> result = new CompletableFuture<>();
+    final long startNanos = engine.getLoop().getNanos();
+    PendingBatch.@Nullable Slice slice;
+    long endNanos;
+    private final long timeoutNanos;
+    private final Executor executor;
+
+    Poll(long timeoutNanos, Executor executor) {
+      this.timeoutNanos = timeoutNanos;
+      this.executor = executor;
+    }
+
+    void pollBatch() {
+      Futures.addCallbacks(
+          instance.pollBatch(timeoutNanos - (engine.getLoop().getNanos() - startNanos)),
+          this::handleBatch,
+          failure ->
+              executor.execute(() -> result.completeExceptionally(Futures.unwrapFailure(failure))));
+    }
+
+    private void handleBatch(Optional<PendingBatch> batch) {
+      endNanos = engine.getLoop().getNanos();
+      if (result.isDone()) {
+        return;
       }
-      if (unacknowledgedBatch != null) {
-        current.closeReader();
-        unacknowledgedBatch = null;
+      if (batch.isEmpty() && !instance.isFinished() && endNanos - startNanos < timeoutNanos) {
+        pollBatch();
+        return;
       }
-      current.rebalanceShards();
-      finished =
-          target != null && FeedCursor.merge(store.loadCursors(definition)).hasReached(target);
-    } catch (UnavailableException
-        | OverloadedException
-        | OutcomeUnknownException
-        | StaleTokenException
-        | LeaseNotFoundException exception) {
-      if (!Thread.currentThread().isInterrupted()) {
-        LOG.warn("An instance of consumer {} joins again: {}", store.name, exception.getMessage());
-        abortSession();
-      }
+      slice = batch.map(pending -> pending.createSlice(batchLimit.getChangeCount())).orElse(null);
+      List<Change> changes = slice == null ? List.of() : slice.changes();
+      executor.execute(() -> result.complete(changes));
     }
-  }
-
-  private ConsumerSession startSession() {
-    abortSession();
-    Lease lease = client.grantLease(store.getDefinitionKey(), options.lease);
-    lease.onRenewed(
-        deadlineNanos -> {
-          if (System.nanoTime() - lastPollNanos
-              > options.processingTimeout.toNanos() + COORDINATION_INTERVAL_NANOS) {
-            lease.abandon();
-          }
-        });
-    ConsumerSession started = new ConsumerSession(client, store, definition, lease);
-    session = started;
-    client.acquireLock(
-        store.getInstanceLockName(lease.id()), LockOptions.lease(lease).holder(options.label));
-    return started;
-  }
-
-  private void abortSession() {
-    ConsumerSession aborted = detachSession();
-    if (aborted != null) {
-      // If the release fails, the lease expires.
-      var unused = aborted.getLease().releaseAsync();
-    }
-  }
-
-  private @Nullable ConsumerSession detachSession() {
-    ConsumerSession detached = session;
-    session = null;
-    unacknowledgedBatch = null;
-    if (detached != null) {
-      detached.closeReader();
-    }
-    return detached;
   }
 }

@@ -1,6 +1,8 @@
 package io.tenure.client.internal.keys;
 
+import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
+import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
@@ -11,6 +13,11 @@ import io.tenure.protocol.request.Mutation;
  */
 public final class InternalWrites {
   private InternalWrites() {}
+
+  /** Returns the engine of {@code client}, which may be an application's delegating wrapper. */
+  public static ClientEngine getEngine(TenureClient client) {
+    return ((TransactionBuilder) client.transaction()).getEngine();
+  }
 
   public static void addPut(Transaction transaction, String key, byte[] value) {
     ((TransactionBuilder) transaction)

@@ -31,6 +31,10 @@ public final class TransactionBuilder implements Transaction {
     this.writes = writes;
   }
 
+  ClientEngine getEngine() {
+    return engine;
+  }
+
   @Override
   public Transaction ifVersion(String key, long version) {
     Limits.checkRange("expected version", version, 0, Long.MAX_VALUE);

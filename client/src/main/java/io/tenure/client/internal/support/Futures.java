@@ -4,6 +4,7 @@ import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.request.Result;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,12 @@ public final class Futures {
           ? failure
           : new IllegalStateException(exception);
     }
+  }
+
+  /** Returns the cause that a dependent stage has wrapped, or else {@code failure}. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
   /** Calls one of the callbacks on the thread that completes {@code future}. */

@@ -1,0 +1,263 @@
+package io.tenure.client.consumer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tenure.client.FeedCursor;
+import io.tenure.client.Lease;
+import io.tenure.client.LeaseNotFoundException;
+import io.tenure.client.LockOptions;
+import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.OverloadedException;
+import io.tenure.client.StaleTokenException;
+import io.tenure.client.TenureClient;
+import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins, commits, rebalances and reads for a {@link FeedConsumer}, in steps that run one at a time.
+ * A step always runs to its end: an interrupt or a cancellation only stops the caller's wait.
+ */
+final class ConsumerInstance {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedConsumer.class);
+  private static final long COORDINATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * Applies to a cursor that has passed no change. Each commit is a record that advances the cursor
+   * again.
+   */
+  private static final long IDLE_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final TenureClient client;
+  private final ClientEngine engine;
+  private final ConsumerStore store;
+  private final ConsumerDefinition definition;
+  private final ConsumerOptions options;
+  private final @Nullable FeedCursor target;
+  private final AtomicReference<CompletableFuture<Boolean>> lastStep =
+      new AtomicReference<>(completedFuture(true));
+  private volatile @Nullable ConsumerSession session;
+  private volatile long lastPollNanos;
+  private volatile boolean finished;
+  private long nextCoordinationNanos;
+  private long nextIdleCommitNanos;
+
+  ConsumerInstance(
+      ConsumerStore store,
+      ConsumerDefinition definition,
+      ConsumerOptions options,
+      @Nullable FeedCursor target) {
+    this.client = store.client;
+    this.engine = store.engine;
+    this.store = store;
+    this.definition = definition;
+    this.options = options;
+    this.target = target;
+    nextCoordinationNanos = getNanos();
+    nextIdleCommitNanos = getNanos();
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  List<Integer> getPartitions() {
+    ConsumerSession current = findLiveSession();
+    return current == null ? List.of() : current.getPartitions();
+  }
+
+  /**
+   * Coordinates if that is due, and then waits for unacknowledged changes until the next
+   * coordination, or for {@code timeoutNanos}.
+   */
+  CompletableFuture<Optional<PendingBatch>> pollBatch(long timeoutNanos) {
+    long startNanos = getNanos();
+    return runStep(
+        () -> {
+          lastPollNanos = getNanos();
+          return coordinateIfDue()
+              .thenCompose(coordinated -> readBatch(timeoutNanos - (getNanos() - startNanos)))
+              .whenComplete((batch, failure) -> lastPollNanos = getNanos())
+              .exceptionallyCompose(this::leaveAfterFailure);
+        });
+  }
+
+  CompletableFuture<?> commitCursors() {
+    return runStep(this::commitSession);
+  }
+
+  /** Commits and releases the lease, which expires if that fails. */
+  CompletableFuture<?> closeInstance() {
+    finished = true;
+    return runStep(() -> runThenLeave(commitSession()));
+  }
+
+  private <T> CompletableFuture<T> runStep(Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    return lastStep
+        .getAndSet(ended)
+        .thenCompose(previous -> step.get())
+        .whenComplete((value, failure) -> ended.complete(true))
+        .copy();
+  }
+
+  private long getNanos() {
+    return engine.getLoop().getNanos();
+  }
+
+  private @Nullable ConsumerSession findLiveSession() {
+    ConsumerSession current = session;
+    return current != null && current.getLease().isHeld() ? current : null;
+  }
+
+  private CompletableFuture<Optional<PendingBatch>> readBatch(long timeoutNanos) {
+    if (finished) {
+      return completedFuture(Optional.empty());
+    }
+    long waitNanos = Math.max(0, Math.min(timeoutNanos, nextCoordinationNanos - getNanos()));
+    ConsumerSession current = findLiveSession();
+    if (current == null || !current.hasShards()) {
+      CompletableFuture<Optional<PendingBatch>> elapsed = new CompletableFuture<>();
+      engine
+          .getLoop()
+          .execute(
+              () -> engine.getLoop().schedule(waitNanos, () -> elapsed.complete(Optional.empty())));
+      return engine.publish(elapsed);
+    }
+    return current
+        .readBatch(Duration.ofNanos(waitNanos))
+        .thenApply(batch -> batch.filter(pending -> current.getLease().isHeld()))
+        // What was acknowledged before the reader ended must not be delivered again.
+        .exceptionallyCompose(
+            failure ->
+                commitSession().thenCompose(committed -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<?> coordinateIfDue() {
+    if (finished || getNanos() - nextCoordinationNanos < 0) {
+      return completedFuture(true);
+    }
+    ConsumerSession live = findLiveSession();
+    return (live != null ? completedFuture(live) : startSession())
+        .thenCompose(
+            current -> commitIfDue(current).thenCompose(committed -> current.rebalanceShards()))
+        .thenCompose(rebalanced -> checkTarget())
+        .whenComplete((value, failure) -> delayCoordination());
+  }
+
+  private void delayCoordination() {
+    nextCoordinationNanos = getNanos() + COORDINATION_INTERVAL_NANOS;
+  }
+
+  private CompletableFuture<?> commitIfDue(ConsumerSession current) {
+    return current.hasUncommittedChanges()
+            || target != null
+            || getNanos() - nextIdleCommitNanos >= 0
+        ? commitSession()
+        : completedFuture(true);
+  }
+
+  private CompletableFuture<Boolean> commitSession() {
+    nextIdleCommitNanos = getNanos() + IDLE_COMMIT_INTERVAL_NANOS;
+    return completedFuture(Optional.ofNullable(session))
+        .thenCompose(
+            current ->
+                current.isEmpty()
+                    ? completedFuture(true)
+                    : current.get().commitCursors().thenApply(committed -> true));
+  }
+
+  private CompletableFuture<?> checkTarget() {
+    FeedCursor expected = target;
+    return expected == null
+        ? completedFuture(true)
+        : store
+            .loadCursors(definition)
+            .thenAccept(
+                cursors -> {
+                  if (FeedCursor.merge(cursors).hasReached(expected)) {
+                    finished = true;
+                  }
+                });
+  }
+
+  private CompletableFuture<ConsumerSession> startSession() {
+    var unused = leaveSession();
+    return store
+        .checkDefinition(definition)
+        .thenCompose(checked -> client.grantLeaseAsync(store.getDefinitionKey(), options.lease))
+        .thenCompose(
+            lease -> {
+              lease.onRenewed(deadlineNanos -> enforceProcessingTimeout(lease));
+              ConsumerSession started = new ConsumerSession(client, store, definition, lease);
+              session = started;
+              return client
+                  .acquireLockAsync(
+                      store.getInstanceLockName(lease.id()),
+                      LockOptions.lease(lease).holder(options.label))
+                  .thenApply(lock -> started);
+            });
+  }
+
+  private void enforceProcessingTimeout(Lease lease) {
+    if (getNanos() - lastPollNanos
+        > options.processingTimeout.toNanos() + COORDINATION_INTERVAL_NANOS) {
+      LOG.warn(
+          "An instance of consumer {} has not polled within its processingTimeout of {} ms; it"
+              + " loses its partitions, and its uncommitted changes will be delivered again",
+          store.name,
+          options.processingTimeout.toMillis());
+      lease.abandon();
+    }
+  }
+
+  /**
+   * After a failure the owned locks are unknown, or the reader has ended, so the lease is released
+   * with all of them. The next coordination joins again.
+   */
+  private CompletableFuture<Optional<PendingBatch>> leaveAfterFailure(Throwable failure) {
+    Throwable cause = Futures.unwrapFailure(failure);
+    if (cause instanceof UnavailableException
+        || cause instanceof OverloadedException
+        || cause instanceof OutcomeUnknownException
+        || cause instanceof StaleTokenException
+        || cause instanceof LeaseNotFoundException) {
+      LOG.warn("An instance of consumer {} joins again: {}", store.name, cause.getMessage());
+      var unused = leaveSession();
+      delayCoordination();
+      return completedFuture(Optional.empty());
+    }
+    nextCoordinationNanos = getNanos();
+    return runThenLeave(CompletableFuture.failedFuture(cause));
+  }
+
+  /** Returns the outcome of {@code action} once the session has been left after it. */
+  private <T> CompletableFuture<T> runThenLeave(CompletableFuture<T> action) {
+    return action
+        .handle((value, failure) -> leaveSession())
+        .thenCompose(Function.identity())
+        .thenCompose(left -> action);
+  }
+
+  /** The result never fails: a lease that cannot be released expires. */
+  private CompletableFuture<Boolean> leaveSession() {
+    ConsumerSession left = session;
+    session = null;
+    if (left == null) {
+      return completedFuture(true);
+    }
+    left.closeReader();
+    return left.getLease().releaseAsync().handle((released, failure) -> true);
+  }
+}
