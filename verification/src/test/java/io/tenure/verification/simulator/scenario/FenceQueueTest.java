@@ -101,7 +101,13 @@ class FenceQueueTest extends RemoteFence {
   void delaysWriteThatWouldSatisfyConditionOfQueuedWrite() {
     FrameRules.Rule answer =
         queueWrite(
-            () -> holder.transaction().fencedBy(lock).ifAbsent(key).put(otherKey, "late").commitAsync());
+            () ->
+                holder
+                    .transaction()
+                    .fencedBy(lock)
+                    .ifAbsent(key)
+                    .put(otherKey, "late")
+                    .commitAsync());
     moveLock();
 
     awaitSuccess(raceWithWrite(successor.deleteAsync(key), answer));
@@ -188,7 +194,8 @@ class FenceQueueTest extends RemoteFence {
         rules.countFrames(FrameRules.selectFrames(holderHost, keyPrimary, FrameTypes.REQUEST));
     List<CompletableFuture<Long>> puts = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
-      puts.add(holder.putAsync(prefix + index, "a", index % 3 == 0 ? fenced : PutOptions.defaults()));
+      puts.add(
+          holder.putAsync(prefix + index, "a", index % 3 == 0 ? fenced : PutOptions.defaults()));
     }
 
     assertThat(puts.stream().map(this::awaitSuccess).toList()).isSorted();
@@ -228,7 +235,8 @@ class FenceQueueTest extends RemoteFence {
     FrameRules.Rule appends =
         rules.holdFrames(
             frame ->
-                frame.type() == FrameTypes.APPEND && frame.source().equals(keyPrimary.getMachine()));
+                frame.type() == FrameTypes.APPEND
+                    && frame.source().equals(keyPrimary.getMachine()));
     long index = keyPrimary.getLog(keyPartition).getLastIndex();
     var _ = holder.putAsync(key, "late", fenced);
     cluster.runUntil(() -> keyPrimary.getLog(keyPartition).getLastIndex() > index);

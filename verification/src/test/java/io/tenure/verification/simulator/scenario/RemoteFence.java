@@ -1,6 +1,5 @@
 package io.tenure.verification.simulator.scenario;
 
-import java.util.function.Supplier;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -86,9 +86,7 @@ abstract class RemoteFence {
 
   /** Queues a put of "late" whose check says "current", and then moves the lock. */
   FrameRules.Rule queuePutAndMoveLock() {
-    FrameRules.Rule answer =
-        queueWrite(
-            () -> holder.putAsync(key, "late", fenced));
+    FrameRules.Rule answer = queueWrite(() -> holder.putAsync(key, "late", fenced));
     moveLock();
     return answer;
   }

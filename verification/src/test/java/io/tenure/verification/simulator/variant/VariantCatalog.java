@@ -14,6 +14,7 @@ final class VariantCatalog {
             HoldVariants.listVariants(),
             JoinVariants.listVariants(),
             FencingVariants.listVariants(),
+            FencedWriteVariants.listVariants(),
             RestartVariants.listVariants())
         .flatMap(List::stream)
         .toList();

@@ -1,0 +1,136 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects in the clauses of R18. */
+final class FencedWriteVariants {
+  private static final String QUEUE = "core.state.serving.FenceQueue";
+  private static final String CONFLICTS = "core.state.serving.FenceConflicts";
+  private static final String READER = "core.state.serving.KeyReader";
+  private static final String CHECKS = "core.node.GrantChecks";
+
+  private FencedWriteVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "A get overtakes a queued fenced write", "FenceQueueTest.losesNoUpdateOfNextHolder")
+            .replaceSource(CONFLICTS, "isUsed(get.key())", "false"),
+        new BrokenVariant("A scan overtakes a queued fenced write", "FenceQueueTest.delaysScan")
+            .replaceSource(
+                CONFLICTS,
+                "Keys.hasPrefix(name.bytes, 0, name.bytes.length, scan.prefix())",
+                "false"),
+        new BrokenVariant(
+                "A plain put overtakes a queued fenced write", "FenceQueueTest.delaysPlainPut")
+            .replaceSource(CONFLICTS, "isUsed(put.key())", "false"),
+        new BrokenVariant(
+                "A plain delete overtakes a queued fenced write",
+                "FenceQueueTest.delaysPlainDelete")
+            .replaceSource(CONFLICTS, "isUsed(delete.key())", "false"),
+        new BrokenVariant(
+                "A condition overtakes a queued fenced write", "FenceQueueTest.delaysCondition")
+            .replaceSource(CONFLICTS, "isUsed(condition.key())", "false"),
+        new BrokenVariant(
+                "A write overtakes the condition of a queued fenced write",
+                "FenceQueueTest.delaysWriteThatWouldSatisfyConditionOfQueuedWrite")
+            .replaceSource(
+                CONFLICTS,
+                "access.readKeys().forEach(key -> addCount(useCountsByName, key, delta));",
+                ""),
+        new BrokenVariant(
+                "A release removes a key ahead of a queued fenced write",
+                "FenceQueueTest.delaysReleaseThatRemovesKey")
+            .replaceSource(CONFLICTS, "|| canRemoveKeys(release)", ""),
+        new BrokenVariant(
+                "A lease ends ahead of a queued fenced write",
+                "FenceQueueTest.delaysEndOfLeaseThatRemovesKey")
+            .replaceSource(
+                CONFLICTS, "Operation.CancelWait _ -> true;", "Operation.CancelWait _ -> false;"),
+        new BrokenVariant(
+                "A get overtakes a queued fenced release",
+                "FenceQueueTest.delaysGetOfKeyThatQueuedReleaseRemoves")
+            .replaceSource(CONFLICTS, "lockChangeCount += delta;", ""),
+        new BrokenVariant(
+                "A client's write overtakes its queued fenced write",
+                "FenceQueueTest.keepsOrderOfPipelinedWritesWithoutRetries")
+            .replaceSource(
+                CONFLICTS, "writeCountsByClient.containsKey(request.clientId())", "false"),
+        new BrokenVariant(
+                "Fenced writes are evaluated in the order of their answers",
+                "FenceQueueTest.evaluatesFencedWritesInArrivalOrder")
+            .replaceSource(
+                QUEUE,
+                "queued.openCheckCount--;",
+                "if (--queued.openCheckCount == 0 && queued.fenced && calls.contains(queued))"
+                    + " calls.addFirst(queued);"),
+        new BrokenVariant(
+                "A get misses an uncommitted fenced write", "FenceQueueTest.delaysGetUntilCommit")
+            .replaceSource(READER, "&& entry.hasUncommittedRow()", "&& false"),
+        new BrokenVariant(
+                "A scan misses an uncommitted fenced write", "FenceQueueTest.delaysScanUntilCommit")
+            .replaceSource(READER, "if (state.hasUncommittedFencedWrite())", "if (false)"),
+        new BrokenVariant(
+                "A check answers for a write that was queued after it was sent",
+                "GrantCheckTest.usesNoAnswerForWriteThatWasQueuedAfterItsCheck")
+            .replaceSource(
+                QUEUE,
+                "private boolean advancing;",
+                "private boolean advancing; private final Set<Fence> sentFences = new HashSet<>();")
+            .replaceSource(
+                QUEUE,
+                "checkedFences = new HashSet<>();",
+                "checkedFences = sentFences; if (calls.size() == 1) sentFences.clear();"),
+        new BrokenVariant(
+                "A check is answered under a read lease",
+                "GrantCheckTest.takesNoAnswerFromFrozenLockPrimaryThatWasDeposed")
+            .replaceSource(
+                "core.node.PrimaryReader",
+                "NO_DEADLINE_MILLIS, read.operation",
+                "NO_DEADLINE_MILLIS, read.operation, 0, io.tenure.protocol.request.CallOrigin.NONE,"
+                    + " new io.tenure.protocol.request.ClockRange(Long.MIN_VALUE, Long.MIN_VALUE)"),
+        new BrokenVariant(
+                "A check waits behind queued writes",
+                "GrantCheckTest.answersCheckWhileLockPartitionHasQueuedWrites")
+            .replaceSource(CONFLICTS, "operation instanceof Operation.CheckToken ||", ""),
+        new BrokenVariant(
+                "A stale fence is refused before deduplication",
+                "GrantCheckTest.returnsOriginalResultAfterGrantHasEnded")
+            .replaceSource(
+                QUEUE,
+                "evaluator.evaluateCall(first.call,",
+                "if (first.refusal != null) admission.sendResultWithoutRecord(first.call,"
+                    + " first.refusal); else evaluator.evaluateCall(first.call,"),
+        new BrokenVariant(
+                "A failed check skips deduplication",
+                "GrantCheckTest.returnsOriginalResultWhileLockPartitionIsSilent")
+            .replaceSource(QUEUE, "if (!admission.answerDuplicate(queued.call))", "if (true)"),
+        new BrokenVariant(
+                "The refusal of a stale fence spares earlier attempts",
+                "GrantCheckTest.refusesEarlierAttemptBehindRefusedOne")
+            .replaceSource(
+                QUEUE,
+                "evaluator.evaluateCall(first.call,",
+                "if (first.refusal != null) first.call.sendResult(first.refusal); else"
+                    + " evaluator.evaluateCall(first.call,"),
+        new BrokenVariant(
+                "A write is evaluated when its check times out",
+                "GrantCheckTest.voidsAnswerThatArrivesAfterTimeout")
+            .replaceSource(QUEUE, "!(answer instanceof Result.LockGranted)", "false"),
+        new BrokenVariant(
+                "A write stays queued after its primary is deposed",
+                "GrantCheckTest.voidsAnswerThatArrivesAfterHandover")
+            .replaceSource(QUEUE, "calls.clear();", ""),
+        new BrokenVariant(
+                "A check has no timeout", "GrantCheckTest.voidsAnswerThatArrivesAfterTimeout")
+            .replaceSource(CHECKS, "if (awaitedChecks.isEmpty())", "if (true)"),
+        new BrokenVariant(
+                "Writes queue for a silent lock partition",
+                "GrantCheckTest.queuesNoWriteUntilLockPartitionAnswersAgain")
+            .replaceSource(CHECKS, "silentPartitions.set(check.partition);", ""),
+        new BrokenVariant(
+                "The timeout of a check ignores the round trip",
+                "GrantCheckTest.extendsTimeoutForDistantLockPrimary")
+            .replaceSource(CHECKS, "TIMEOUT_FACTOR = 3;", "TIMEOUT_FACTOR = 0;"));
+  }
+}
