@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,6 +26,9 @@ final class CallChecks {
   /** By key, the deletes and acquisitions that may have had an effect without reporting it. */
   private final Map<String, Integer> uncertainCallCounts = new HashMap<>();
 
+  /** By lock and token, the time at which an acquisition returned that grant. */
+  private final Map<String, NavigableMap<Long, Long>> grantNanosByLock = new HashMap<>();
+
   CallChecks(RecordedRun run, Findings findings) {
     this.run = run;
     this.findings = findings;
@@ -33,6 +38,11 @@ final class CallChecks {
     for (FeedEntry change : run.finalFeed) {
       if (change.kind().equals("put")) {
         putsByValue.computeIfAbsent(change.value(), _ -> new ArrayList<>()).add(change);
+      }
+    }
+    for (Call call : run.listEvents(Call.class)) {
+      if (call.request().type == Request.CallType.ACQUIRE && call.reply().isOk()) {
+        getGrantNanos(call.request().key).merge(call.reply().version(), call.endNanos(), Math::min);
       }
     }
     run.listEvents(Call.class).forEach(this::checkCall);
@@ -194,6 +204,19 @@ final class CallChecks {
     Request request = call.request();
     Register lock = run.getRegister(request.fenceLock);
     addObservation(call, request.fenceLock, Claim.VERSION_IS, request.token);
+    Map.Entry<Long, Long> nextGrant = getGrantNanos(request.fenceLock).higherEntry(request.token);
+    if (nextGrant != null) {
+      // No call that starts after the next grant may miss the write, as if it had ended by then.
+      Register key = run.getRegister(put.key());
+      key.observations.add(
+          new Register.Observation(
+              Claim.CREATED_STATE,
+              key.findStateOfVersion(put.index()),
+              call.startNanos(),
+              nextGrant.getValue(),
+              Check.FENCED_WRITES,
+              call));
+    }
     if (lock.isLock() && lock.changes.getFirst().partition() == put.partition()) {
       findings.expect(
           Check.FENCED_WRITES,
@@ -201,6 +224,10 @@ final class CallChecks {
           "the write in the log while its grant is current",
           call);
     }
+  }
+
+  private NavigableMap<Long, Long> getGrantNanos(String lock) {
+    return grantNanosByLock.computeIfAbsent(lock, _ -> new TreeMap<>());
   }
 
   private void checkCondition(Call call, long index) {

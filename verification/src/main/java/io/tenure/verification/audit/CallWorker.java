@@ -97,6 +97,7 @@ final class CallWorker {
     }
     long startNanos = System.nanoTime();
     long deadlineNanos = grant.deadlineNanos();
+    recordCall(Request.create(CallType.GET, getOutputKey(lockIndex)));
     for (int i = random.nextInt(10) == 0 ? 20 : 1; i > 0; i--) {
       recordCall(createFencedWrite(acquire.key, grant, lockIndex));
       Thread.sleep(random.nextInt(100));
@@ -176,11 +177,15 @@ final class CallWorker {
         switch (random.nextInt(3)) {
           case 0 -> Request.create(CallType.CHECK_TOKEN, lock);
           case 1 -> createWrite(CallType.PUT, lock + "-state");
-          default -> createWrite(CallType.PUT, prefix + "{output-%d}".formatted(lockIndex));
+          default -> createWrite(CallType.PUT, getOutputKey(lockIndex));
         };
     request.fenceLock = request.isRead() ? "" : lock;
     request.token = grant.version();
     return request;
+  }
+
+  private String getOutputKey(int lockIndex) {
+    return prefix + "{output-%d}".formatted(lockIndex);
   }
 
   private Request createRelease(String lock, Reply grant) {

@@ -83,8 +83,12 @@ final class Register {
         latest = latest == null || ended.state() > latest.state() ? ended : latest;
       }
       int state = findEarliestState(observation, latest == null ? 0 : latest.state());
+      boolean missesFencedWrite =
+          state == NO_STATE
+              && latest != null
+              && latest.observation().check() == Check.FENCED_WRITES;
       findings.expect(
-          observation.check(),
+          missesFencedWrite ? Check.FENCED_WRITES : observation.check(),
           state != NO_STATE,
           "a state that agrees with the result and is not older than an earlier call's",
           changes.isEmpty() ? "" : changes.getFirst().key(),

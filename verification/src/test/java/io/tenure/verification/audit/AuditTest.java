@@ -73,6 +73,42 @@ class AuditTest {
     assertThat(RecordedRun.checkEvents(falsified).getViolatedChecks()).contains(check);
   }
 
+  /** No call of the output keys ever ends, so only the next grant orders a fenced put. */
+  @Test
+  void failsOnGetThatMissesFencedPutOfEarlierGrant() {
+    String key =
+        findCall(
+                call ->
+                    call.request().type == CallType.PUT && call.request().key.contains("{output-"))
+            .request()
+            .key;
+    events =
+        events.stream()
+            .map(
+                event ->
+                    event instanceof Call call && call.request().key.equals(key)
+                        ? new Call(
+                            call.api(),
+                            call.request(),
+                            call.reply(),
+                            call.startNanos(),
+                            Event.NEVER)
+                        : event)
+            .toList();
+    assertThat(RecordedRun.checkEvents(events).getViolatedChecks()).isEmpty();
+
+    Call get =
+        new Call(
+            "java",
+            Request.create(CallType.GET, key),
+            Reply.ofVersion(0),
+            Event.NEVER - 2,
+            Event.NEVER - 1);
+
+    assertThat(RecordedRun.checkEvents(addEvent(get)).getViolatedChecks())
+        .containsExactly(Check.FENCED_WRITES);
+  }
+
   private List<Event> falsifyEvents(Check check) {
     Call put =
         findCall(

@@ -539,6 +539,51 @@ class HistoryChecksTest {
   }
 
   @Test
+  void detectsRemoteFencedWriteThatLaterCallMissed() {
+    for (KeyCall.Type type : List.of(KeyCall.Type.GET, KeyCall.Type.PUT)) {
+      assertDetects(
+          "fenced writes",
+          (history, faulty) -> {
+            history.addAcquire(0, 5);
+            history.addAcquire(11_000, 9);
+            if (type == KeyCall.Type.GET) {
+              history.addPut("remote", 10, 11, 40);
+            }
+            history.addFencedPut("remote", 9_000, 12_000, Outcome.OK, 50, 5);
+            history.addCall(
+                type,
+                "remote",
+                faulty ? 11_100 : 10_900,
+                11_200,
+                Outcome.OK,
+                40,
+                40,
+                HistoryEvent.ANY_VERSION);
+          });
+    }
+  }
+
+  @Test
+  void detectsRemoteFencedWriteAfterLaterGetOfAbsentKey() {
+    assertDetects(
+        "fenced writes",
+        (history, faulty) -> {
+          history.addAcquire(0, 5);
+          history.addAcquire(11_000, 9);
+          history.addFencedPut("remote", 9_000, 12_000, Outcome.OK, 50, 5);
+          history.addCall(
+              KeyCall.Type.GET,
+              "remote",
+              faulty ? 11_100 : 10_900,
+              11_200,
+              Outcome.OK,
+              0,
+              0,
+              HistoryEvent.ANY_VERSION);
+        });
+  }
+
+  @Test
   void detectsRemoteFencedWriteStartedAfterRelease() {
     assertDetects(
         "fenced writes",
