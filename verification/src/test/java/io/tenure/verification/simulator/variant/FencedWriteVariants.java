@@ -87,8 +87,10 @@ final class FencedWriteVariants {
             .replaceSource(
                 "core.node.PrimaryReader",
                 "NO_DEADLINE_MILLIS, read.operation",
-                "NO_DEADLINE_MILLIS, read.operation, 0, io.tenure.protocol.request.CallOrigin.NONE,"
-                    + " new io.tenure.protocol.request.ClockRange(Long.MIN_VALUE, Long.MIN_VALUE)"),
+                "NO_DEADLINE_MILLIS, read.operation,"
+                    + " io.tenure.protocol.request.WriteOrder.UNORDERED, 0,"
+                    + " io.tenure.protocol.request.CallOrigin.NONE, new"
+                    + " io.tenure.protocol.request.ClockRange(Long.MIN_VALUE, Long.MIN_VALUE)"),
         new BrokenVariant(
                 "A check waits behind queued writes",
                 "GrantCheckTest.answersCheckWhileLockPartitionHasQueuedWrites")
