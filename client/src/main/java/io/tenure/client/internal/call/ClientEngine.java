@@ -46,6 +46,7 @@ public final class ClientEngine {
   private final long callTimeoutNanos;
   private final List<Address> endpoints;
   private final ClientCounters counters = new ClientCounters();
+  private final BatchQueue batches = new BatchQueue();
   private final NodeLinks links;
   private final Set<Runnable> closeListeners = new LinkedHashSet<>();
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
@@ -175,6 +176,10 @@ public final class ClientEngine {
     return counters;
   }
 
+  public BatchQueue getBatches() {
+    return batches;
+  }
+
   public long getCallTimeoutNanos() {
     return callTimeoutNanos;
   }
@@ -192,6 +197,14 @@ public final class ClientEngine {
 
   /** Starts {@code call}. Its listener never runs during this method. */
   public void startCall(Call call) {
+    if (call.ordered) {
+      batches.startPartition(call.partition);
+    }
+    startCallInTurn(call);
+  }
+
+  /** Starts {@code call}, which no unstarted call of a queued batch precedes. */
+  public void startCallInTurn(Call call) {
     if (stopped) {
       loop.execute(
           () ->
@@ -199,7 +212,7 @@ public final class ClientEngine {
                   new Result.Failure(ErrorCode.UNAVAILABLE, "the client is closed"), 0));
     } else {
       if (call.idempotencyKey != null) {
-        call.ordered = false;
+
         call.deadlineNanos = call.idempotencyKey.deadlineNanos() - runtime.nanoTimeOffset();
       }
       getDispatcher().startCall(call);

@@ -118,7 +118,7 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public CompletableFuture<Map<String, Long>> putAllAsync(Map<String, byte[]> values) {
-    return engine.publish(createPutBatch(values).submit());
+    return engine.publish(createPutBatch(values).submitPipelined());
   }
 
   @Override
@@ -128,7 +128,7 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public CompletableFuture<Map<String, DeleteResult>> deleteAllAsync(Collection<String> keys) {
-    return engine.publish(createDeleteBatch(keys).submit());
+    return engine.publish(createDeleteBatch(keys).submitPipelined());
   }
 
   @Override

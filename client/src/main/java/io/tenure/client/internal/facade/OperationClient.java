@@ -37,6 +37,11 @@ public final class OperationClient {
     return ((DefaultClient) client).createOperationClient();
   }
 
+  /** See {@link ClientEngine#requireConfirmedReads}. */
+  public void requireConfirmedReads() {
+    engine.requireConfirmedReads();
+  }
+
   /** Runs {@code operation} in the partition of its keys, locks or lease. */
   public CompletableFuture<Result> submitOperation(
       Operation operation, @Nullable IdempotencyKey key) {
@@ -56,6 +61,7 @@ public final class OperationClient {
             selectPriority(operation),
             engine.getCallTimeoutNanos(),
             (result, firstSendNanos) -> future.complete(result));
+    call.ordered = false; // The gateway's callers must not wait for each other.
     call.idempotencyKey = operation.isWrite() ? key : null;
     engine.getLoop().execute(() -> engine.startCall(call));
     return future;

@@ -2,6 +2,7 @@ package io.tenure.client.internal.keys;
 
 import io.tenure.client.BatchException;
 import io.tenure.client.TenureException;
+import io.tenure.client.internal.call.BatchQueue;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.link.Call;
@@ -20,16 +21,29 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one call for each of many keys, a window at a time. It starts no further call after a
  * failure.
  */
-public final class Batch<T> {
+public final class Batch<T> implements BatchQueue.QueuedBatch {
   private static final int MAX_WINDOW_CALLS = 1024;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
 
-  private record Element(String key, int partition, Operation operation) {
+  private static final class Element {
+    final String key;
+    final int partition;
+    final Operation operation;
+    boolean started;
+
+    Element(String key, int partition, Operation operation) {
+      this.key = key;
+      this.partition = partition;
+      this.operation = operation;
+    }
+
     int getByteCount() {
       return operation instanceof Mutation.Put put ? put.value().length : 0;
     }
@@ -42,9 +56,11 @@ public final class Batch<T> {
   private final Map<String, T> values = new HashMap<>();
   private final Map<String, TenureException> failures = new LinkedHashMap<>();
   private final CompletableFuture<Map<String, T>> future = new CompletableFuture<>();
+  private @Nullable Map<Integer, List<Element>> remainingByPartition;
+  private boolean pipelined;
   private int nextIndex;
   private int windowCalls;
-  private int windowBytes;
+  private long windowBytes;
 
   /**
    * Validates every operation, on any thread. {@code decoder} returns an empty value to omit a key
@@ -67,28 +83,72 @@ public final class Batch<T> {
 
   /** Returns a future that completes on the event loop. */
   public CompletableFuture<Map<String, T>> submit() {
-    long totalBytes = elements.stream().mapToLong(Element::getByteCount).sum();
-    return invoker.submitTask(
-        (int) Math.min(totalBytes, Limits.MAX_TRANSACTION_BYTES), future, this::fillWindow);
+    return submitTask(this::fillWindow);
   }
 
-  private void fillWindow() {
-    while (nextIndex < elements.size()
-        && failures.isEmpty()
-        && !future.isDone()
-        && windowCalls < MAX_WINDOW_CALLS
-        && windowBytes < MAX_WINDOW_BYTES) {
-      Element element = elements.get(nextIndex++);
-      windowCalls++;
-      windowBytes += element.getByteCount();
-      engine.startCall(
-          element.partition(),
-          element.operation(),
-          Call.Priority.WINDOWED,
-          result -> handleResult(element, result));
+  /** Like {@link #submit}, for writes that the caller's next writes must follow (R22). */
+  public CompletableFuture<Map<String, T>> submitPipelined() {
+    pipelined = true;
+    return submitTask(() -> engine.getBatches().addBatch(this));
+  }
+
+  @Override
+  public boolean fillWindow() {
+    while (canStartCalls() && windowCalls < MAX_WINDOW_CALLS && windowBytes < MAX_WINDOW_BYTES) {
+      startElement(elements.get(nextIndex++));
     }
-    if (windowCalls == 0) {
+    if (windowCalls == 0 && !future.isDone()) {
       completeBatch();
+    }
+    return canStartCalls();
+  }
+
+  @Override
+  public void startPartition(int partition) {
+    if (!canStartCalls()) {
+      return;
+    }
+    if (remainingByPartition == null) {
+      remainingByPartition =
+          elements.subList(nextIndex, elements.size()).stream()
+              .collect(
+                  Collectors.groupingBy(
+                      element -> element.partition, HashMap::new, Collectors.toList()));
+    }
+    List<Element> remaining = remainingByPartition.remove(partition);
+    if (remaining != null) {
+      remaining.forEach(this::startElement);
+    }
+  }
+
+  private CompletableFuture<Map<String, T>> submitTask(Runnable starter) {
+    long totalBytes = elements.stream().mapToLong(Element::getByteCount).sum();
+    return invoker.submitTask(
+        (int) Math.min(totalBytes, Limits.MAX_TRANSACTION_BYTES), future, starter);
+  }
+
+  private boolean canStartCalls() {
+    return nextIndex < elements.size() && failures.isEmpty() && !future.isDone();
+  }
+
+  private void startElement(Element element) {
+    if (element.started) {
+      return;
+    }
+    element.started = true;
+    windowCalls++;
+    windowBytes += element.getByteCount();
+    Call call =
+        new Call(
+            element.partition,
+            element.operation,
+            Call.Priority.WINDOWED,
+            engine.getCallTimeoutNanos(),
+            (result, firstSendNanos) -> handleResult(element, result));
+    if (pipelined) {
+      engine.startCallInTurn(call);
+    } else {
+      engine.startCall(call);
     }
   }
 
@@ -96,19 +156,24 @@ public final class Batch<T> {
     windowCalls--;
     windowBytes -= element.getByteCount();
     try {
-      decoder.apply(element.key(), result).ifPresent(value -> values.put(element.key(), value));
+      decoder.apply(element.key, result).ifPresent(value -> values.put(element.key, value));
     } catch (TenureException failure) {
-      failures.put(element.key(), failure);
+      failures.put(element.key, failure);
     }
-    fillWindow();
+    if (!pipelined || !canStartCalls()) {
+      fillWindow();
+    }
+    if (pipelined) {
+      engine.getBatches().advanceQueue();
+    }
   }
 
   private void completeBatch() {
     Map<String, T> orderedValues = new LinkedHashMap<>();
     for (Element element : elements) {
-      T value = values.get(element.key());
+      T value = values.get(element.key);
       if (value != null) {
-        orderedValues.put(element.key(), value);
+        orderedValues.put(element.key, value);
       }
     }
     if (failures.isEmpty()) {
@@ -116,7 +181,7 @@ public final class Batch<T> {
     } else {
       TenureException firstFailure = failures.values().iterator().next();
       future.completeExceptionally(
-          elements.get(0).operation().isWrite()
+          elements.get(0).operation.isWrite()
               ? new BatchException(firstFailure, orderedValues.keySet(), failures)
               : firstFailure);
     }

@@ -13,6 +13,7 @@ final class VariantCatalog {
             CommitVariants.listVariants(),
             HoldVariants.listVariants(),
             JoinVariants.listVariants(),
+            OrderVariants.listVariants(),
             FencingVariants.listVariants(),
             FencedWriteVariants.listVariants(),
             RestartVariants.listVariants())
