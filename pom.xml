@@ -14,6 +14,7 @@
     <module>runtime</module>
     <module>protocol</module>
     <module>transport</module>
+    <module>yaml</module>
     <module>storage</module>
     <module>core</module>
     <module>client</module>
@@ -65,6 +66,11 @@
       <dependency>
         <groupId>io.tenure</groupId>
         <artifactId>tenure-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tenure</groupId>
+        <artifactId>tenure-yaml</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

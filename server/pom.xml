@@ -61,8 +61,8 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-yaml</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tenure</groupId>

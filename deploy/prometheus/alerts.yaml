@@ -87,6 +87,16 @@ groups:
         expr: tenure_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
+      - alert: TenureSecurityFileInvalid
+        expr: tenure_security_files_valid == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot load a security file, so a revoked credential may still work."}
+      - alert: TenureAccessFilesDiffer
+        expr: max by (job) (tenure_access_file_hash) != min by (job) (tenure_access_file_hash)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The servers enforce different access files, so a revoked credential may still work."}
       - alert: TenureHeapNearlyFull
         expr: jvm_gc_live_data_size_bytes / jvm_gc_max_data_size_bytes > 0.85
         for: 15m

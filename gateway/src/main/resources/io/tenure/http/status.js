@@ -91,7 +91,8 @@ function renderPartitions(status) {
     cell.title = `Partition ${index}: ${partition.health}, primary ${partition.primary || 'none'}`;
   });
   setContent('problems', ...status.problems.slice(0, MAX_ROWS).map(problem =>
-    createElement('p', '', createBadge(problem.health, `${problem.partitions.length} ${problem.health}`), ` ${problem.reason}`)));
+    createElement('p', '', createBadge(problem.health, `${problem.partitions.length} ${problem.health}`), ` ${problem.reason}`)),
+    ...status.warnings.map(warning => createElement('p', '', createBadge('degraded', 'warning'), ` ${warning}`)));
   const busiest = status.partition_details
     .map((partition, index) => ({...partition, index}))
     .filter(partition => partition.requests_per_second > 0)

@@ -93,6 +93,11 @@ public final class TlsContexts {
     files.reloadFiles();
   }
 
+  /** Returns why the contexts are from an earlier version of the files, or an empty string. */
+  public String getReloadError() {
+    return files.getError();
+  }
+
   SslContext getClientContext() {
     return files.getValue().client;
   }

@@ -1,6 +1,7 @@
 package io.tenure.cli.admin;
 
 import io.tenure.cli.common.ClientArguments;
+import io.tenure.client.Credentials;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.TlsCredentials;
@@ -62,17 +63,18 @@ public final class AdminClient implements AutoCloseable {
 
   /** Connects to the endpoint with the newest map, because an isolated node's map is outdated. */
   public static AdminClient connect(ClientArguments arguments) throws InterruptedException {
-    List<Address> endpoints = Address.parseList(arguments.getEndpoints());
-    Limits.checkRange(
-        "--timeout in ms", arguments.getTimeout().toMillis(), 1, Limits.MAX_CALL_TIMEOUT_MILLIS);
+    return connect(arguments.getEndpoints(), arguments.getTimeout(), arguments.loadCredentials());
+  }
+
+  public static AdminClient connect(
+      String endpointList, Duration timeout, @Nullable Credentials credentials)
+      throws InterruptedException {
+    List<Address> endpoints = Address.parseList(endpointList);
+    Limits.checkRange("--timeout in ms", timeout.toMillis(), 1, Limits.MAX_CALL_TIMEOUT_MILLIS);
     NettyEventLoop loop = NettyEventLoop.start("tenure-admin");
     try {
-      Network network = TlsCredentials.createNetwork(loop, arguments.loadCredentials());
-      return new AdminClient(
-          loop,
-          network,
-          arguments.getTimeout(),
-          selectNode(loop, network, endpoints, arguments.getTimeout()));
+      Network network = TlsCredentials.createNetwork(loop, credentials);
+      return new AdminClient(loop, network, timeout, selectNode(loop, network, endpoints, timeout));
     } catch (InterruptedException | RuntimeException e) {
       loop.close();
       throw e;

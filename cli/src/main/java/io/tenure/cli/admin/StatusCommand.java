@@ -40,13 +40,14 @@ public final class StatusCommand extends AdminCommand {
     ClusterHealth health = client.fetchHealth();
     if (arguments.isJson()) {
       ObjectNode json = StatusJson.toJson(client.getClusterId(), health);
-      fetchConsumerWarnings(health).forEach(json.putArray("warnings")::add);
+      fetchConsumerWarnings(health).forEach(json.withArrayProperty("warnings")::add);
       out.println(json);
     } else {
       printSummary(out, client.getClusterId(), health);
       printNodes(out, health);
       printProblems(out, health);
       printFailovers(out, health);
+      StatusJson.listWarnings(health).forEach(warning -> out.printf("%nwarning: %s%n", warning));
       // Last, because measuring many consumers takes seconds.
       fetchConsumerWarnings(health).forEach(warning -> out.printf("%nwarning: %s%n", warning));
     }

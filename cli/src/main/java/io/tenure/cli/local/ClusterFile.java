@@ -1,13 +1,13 @@
 package io.tenure.cli.local;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import io.tenure.bench.workload.StrictYaml;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.server.settings.SettingsBinder;
+import io.tenure.yaml.StrictYaml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * Not modified after it is read.
  */
 public final class ClusterFile {
-  private static final long MAX_FILE_BYTES = 1 << 20;
   private static final int MAX_NODES_PER_HOST = 100;
   private static final int MAX_PORT = 65_535;
 
@@ -72,11 +71,9 @@ public final class ClusterFile {
     if (!Files.isRegularFile(path)) {
       throw new IllegalArgumentException(source + " does not exist or is not a regular file");
     }
-    Limits.checkRange("the size of " + source, Files.size(path), 0, MAX_FILE_BYTES);
     ClusterFile file =
         Objects.requireNonNullElseGet(
-            StrictYaml.parseYaml(source, Files.readAllBytes(path), ClusterFile.class),
-            ClusterFile::new);
+            StrictYaml.readFile(source, path, ClusterFile.class), ClusterFile::new);
     try {
       file.validate();
     } catch (IllegalArgumentException exception) {

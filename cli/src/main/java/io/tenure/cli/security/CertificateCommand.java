@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,8 +45,10 @@ final class CertificateCommand extends IssuingCommand {
       description = "A new file. Default: NAME.pem in the security directory.")
   @Nullable Path outputFile;
 
+  @Mixin ServerComparison comparison;
+
   @Override
-  String runCommand(SecurityDirectory directory) throws IOException {
+  String runCommand(SecurityDirectory directory) throws IOException, InterruptedException {
     boolean client = kind == CertificateKind.CLIENT;
     if (client != hosts.isEmpty() || (!client && !roles.isEmpty())) {
       throw new IllegalArgumentException(
@@ -60,6 +63,6 @@ final class CertificateCommand extends IssuingCommand {
             : directory.issueServerCertificate(kind, name, hosts, expiry, file);
     return "created %s with serial number %s; it expires at %s"
             .formatted(file, serialNumber, expiry)
-        + (client ? "\n" + describeUpdate(directory) : "");
+        + (client ? "\n" + reportUpdate(directory, comparison) : "");
   }
 }

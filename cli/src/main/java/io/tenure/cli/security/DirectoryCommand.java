@@ -1,8 +1,11 @@
 package io.tenure.cli.security;
 
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.server.security.AccessFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,15 +25,27 @@ abstract class DirectoryCommand implements Callable<Integer> {
   Path path;
 
   @Override
-  public final Integer call() throws IOException {
+  public final Integer call() throws IOException, InterruptedException {
     spec.commandLine().getOut().println(runCommand(new SecurityDirectory(path)));
     return ExitCodes.SUCCESS;
   }
 
   /** Returns the command's output. */
-  abstract String runCommand(SecurityDirectory directory) throws IOException;
+  abstract String runCommand(SecurityDirectory directory) throws IOException, InterruptedException;
 
-  static String describeUpdate(SecurityDirectory directory) {
-    return "updated %s; copy it to every node and manager".formatted(directory.getAccessFile());
+  /** Describes a change of the access file, and warns of servers that do not enforce it. */
+  String reportUpdate(SecurityDirectory directory, ServerComparison comparison)
+      throws IOException, InterruptedException {
+    String hash = AccessFile.computeHash(Files.readAllBytes(directory.getAccessFile()));
+    String result = "updated %s, which now has hash %s".formatted(directory.getAccessFile(), hash);
+    if (comparison.isRequested()) {
+      List<String> differences = comparison.listDifferences(directory, hash);
+      if (differences.isEmpty()) {
+        return result + "; every node and manager enforces it";
+      }
+      differences.forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
+    }
+    return result
+        + "; copy it to every node and manager, then run 'tenure security check --endpoints ...'";
   }
 }

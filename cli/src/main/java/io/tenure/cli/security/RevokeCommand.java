@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "revoke", description = "Revoke a principal, a certificate or an access token.")
@@ -36,10 +37,12 @@ final class RevokeCommand extends DirectoryCommand {
   @ArgGroup(multiplicity = "1")
   Target target = new Target();
 
+  @Mixin ServerComparison comparison;
+
   @Override
-  String runCommand(SecurityDirectory directory) throws IOException {
+  String runCommand(SecurityDirectory directory) throws IOException, InterruptedException {
     directory.updateAccess(this::revokeTarget);
-    return describeUpdate(directory);
+    return reportUpdate(directory, comparison);
   }
 
   private void revokeTarget(AccessFile access) {

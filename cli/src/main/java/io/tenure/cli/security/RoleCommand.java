@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,8 +53,10 @@ final class RoleCommand extends DirectoryCommand {
   @Option(names = "--admin", description = "Everything, including operating the cluster.")
   boolean admin;
 
+  @Mixin ServerComparison comparison;
+
   @Override
-  String runCommand(SecurityDirectory directory) throws IOException {
+  String runCommand(SecurityDirectory directory) throws IOException, InterruptedException {
     AccessFile.RoleEntry role = new AccessFile.RoleEntry();
     role.admin = admin;
     role.metrics = metrics;
@@ -71,6 +74,6 @@ final class RoleCommand extends DirectoryCommand {
               .formatted(name));
     }
     directory.updateAccess(access -> access.roles.put(name, role));
-    return describeUpdate(directory);
+    return reportUpdate(directory, comparison);
   }
 }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       RoleCommand.class,
       TokenCommand.class,
       CertificateCommand.class,
-      RevokeCommand.class
+      RevokeCommand.class,
+      SecurityCheckCommand.class
     })
 public final class SecurityCommand {}

@@ -7,6 +7,7 @@ import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.transport.PemFile;
+import io.tenure.transport.ReloadingFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -15,14 +16,18 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -34,6 +39,7 @@ public record SecurityDirectory(Path path) {
   public static final String ADMIN = "admin";
 
   private static final String AUTHORITY_KEY_FILE = "ca-key.pem";
+  private static final int REVOCATION_RESERVE_BYTES = 1 << 20;
   private static final String PRIVATE_MODE = "rw-------";
   private static final String PUBLIC_MODE = "rw-r--r--";
   private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1", "::1");
@@ -131,18 +137,60 @@ public record SecurityDirectory(Path path) {
     return token;
   }
 
-  /** Applies {@code change} to the access file atomically, unless the result is invalid. */
+  /** Returns the hash of the access file, or throws if a server would not load it. */
+  public String validateAccess() throws IOException {
+    byte[] content = ReloadingFiles.readFile(getAccessFile());
+    var _ = AccessPolicy.parse(getAccessFile(), content);
+    return AccessFile.computeHash(content);
+  }
+
+  /**
+   * Applies {@code change} to the access file atomically and removes its expired tokens, unless a
+   * server would not load the result.
+   */
   public void updateAccess(Consumer<AccessFile> change) throws IOException {
     Path file = getAccessFile().toRealPath();
-    try (FileChannel lockChannel =
-            FileChannel.open(
-                path.resolve(".access.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (FileChannel lockChannel = openLockFile(file);
         var _ = lockChannel.lock()) {
-      AccessFile access = AccessFile.parse(file, Files.readAllBytes(file));
+      byte[] oldContent = ReloadingFiles.readFile(file);
+      AccessFile access = AccessFile.parse(file, oldContent);
+      long oldGrantCount = countGrants(access);
       change.accept(access);
+      boolean granting = countGrants(access) > oldGrantCount;
       var _ = new AccessPolicy(access);
-      FileOperations.replaceFile(file, ".access.tmp", access.toBytes());
+      access.removeExpiredTokens(Instant.now());
+      byte[] content = access.toBytes();
+      int maxBytes = ReloadingFiles.MAX_FILE_BYTES - (granting ? REVOCATION_RESERVE_BYTES : 0);
+      if (content.length > maxBytes) {
+        throw new IllegalArgumentException(
+            "%s would have %d bytes; the limit is %d. Revoke unused principals and tokens first"
+                .formatted(file, content.length, maxBytes));
+      }
+      FileOperations.replaceSharedFile(file, ".access.tmp", content);
     }
+  }
+
+  private static long countGrants(AccessFile access) {
+    return access.roles.size()
+        + access.principals.values().stream()
+            .mapToLong(principal -> principal.tokens.size() + principal.issuedCertificates.size())
+            .sum();
+  }
+
+  /** Whoever creates the lock file, everyone who may write {@code accessFile} can open it. */
+  private static FileChannel openLockFile(Path accessFile) throws IOException {
+    Path lockFile = accessFile.resolveSibling(".access.lock");
+    try {
+      Files.createFile(lockFile);
+      PosixFileAttributes attributes = Files.readAttributes(accessFile, PosixFileAttributes.class);
+      Set<PosixFilePermission> mode = new HashSet<>(attributes.permissions());
+      mode.add(PosixFilePermission.OWNER_WRITE);
+      Files.setPosixFilePermissions(lockFile, mode);
+      FileOperations.trySetOwnership(lockFile, attributes);
+    } catch (FileAlreadyExistsException _) {
+      // An earlier or concurrent command has created it.
+    }
+    return FileChannel.open(lockFile, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
   }
 
   /** A new credential never changes the roles of a principal's earlier credentials. */
@@ -205,16 +253,23 @@ public record SecurityDirectory(Path path) {
   /**
    * One file holds the certificate and its key, so that a reload never sees one without the other.
    */
-  private static void createKeyFile(Path file, CertifiedKey key) throws IOException {
+  private void createKeyFile(Path file, CertifiedKey key) throws IOException {
     createFile(
         file,
         (key.encodeCertificate() + key.encodePrivateKey()).getBytes(StandardCharsets.UTF_8),
         PRIVATE_MODE);
   }
 
-  private static void createFile(Path file, byte[] content, String mode) throws IOException {
+  /**
+   * A file in this directory gets the directory's owner, so that a command run by root leaves
+   * nothing that the servers' user cannot read.
+   */
+  private void createFile(Path file, byte[] content, String mode) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
     Files.write(file, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    if (Files.isSameFile(Objects.requireNonNull(file.toAbsolutePath().getParent()), path)) {
+      FileOperations.trySetOwnership(file, Files.readAttributes(path, PosixFileAttributes.class));
+    }
   }
 }

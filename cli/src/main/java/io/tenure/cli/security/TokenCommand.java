@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -20,15 +21,17 @@ final class TokenCommand extends IssuingCommand {
       description = "A role of a new principal. Repeatable.")
   List<String> roles = new ArrayList<>();
 
+  @Mixin ServerComparison comparison;
+
   @Override
-  String runCommand(SecurityDirectory directory) throws IOException {
+  String runCommand(SecurityDirectory directory) throws IOException, InterruptedException {
     Instant expiry = computeExpiry();
     String token = directory.createToken(name, roles, expiry);
     spec.commandLine()
         .getErr()
         .printf(
             "the token with hash %.12s expires at %s%n%s%n",
-            AccessTokens.hashToken(token), expiry, describeUpdate(directory));
+            AccessTokens.hashToken(token), expiry, reportUpdate(directory, comparison));
     return token;
   }
 }

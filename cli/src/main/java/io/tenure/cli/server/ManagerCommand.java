@@ -7,5 +7,9 @@ import picocli.CommandLine.Command;
     name = "manager",
     description = "Run and administer managers.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {ManagerRunCommand.class, ManagerReplaceCommand.class})
+    subcommands = {
+      ManagerRunCommand.class,
+      ManagerReplaceCommand.class,
+      ManagerRecoverCommand.class
+    })
 public final class ManagerCommand {}

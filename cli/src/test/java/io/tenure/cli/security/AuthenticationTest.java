@@ -187,7 +187,7 @@ class AuthenticationTest {
       Files.write(nodeFile, Arrays.copyOf(certificate, certificate.length - 40));
       Files.writeString(cluster.security.getAccessFile(), "rolez: {}\n");
       for (LocalProcess node : cluster.processes.getNodes()) {
-        waitUntil(() -> Files.readString(node.getLogFile()).contains("unknown key 'rolez'"));
+        waitUntil(() -> Files.readString(node.getLogFile()).contains("unknown key rolez"));
         waitUntil(() -> Files.readString(node.getLogFile()).contains("node.pem has no PEM block"));
         assertThat(tryHandshake(node.getAddress(), loadCertificate("admin"), Role.CLIENT))
             .isEqualTo("welcome");

@@ -103,7 +103,7 @@ class SecurityCommandTest {
       textBlock =
           """
           "" | access.yaml is invalid
-          roles: {a: {raed: [x]}} | unknown key 'raed'
+          roles: {a: {raed: [x]}} | unknown key roles.a.raed
           roles: {a: {read: [x]}, a: {}} | Duplicate field 'a'
           roles:%n  a:%n    read:%n    - | line 4
           roles:%n  a:%n    read: | line 3

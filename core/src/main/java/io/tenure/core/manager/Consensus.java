@@ -1,7 +1,9 @@
 package io.tenure.core.manager;
 
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.runtime.Address;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A manager's view of its Raft group. Used on the manager's event loop only. */
@@ -11,6 +13,9 @@ public interface Consensus {
 
   /** Returns the addresses of the group's current members. */
   List<Address> getMemberAddresses();
+
+  /** Returns what this manager and those that it hears from report about their security files. */
+  Map<Address, SecurityStatus> getSecurityStatuses();
 
   /**
    * Commits {@code command}. {@code onApplied} runs after the local state machine applied it. After

@@ -1,6 +1,7 @@
 package io.tenure.core.manager;
 
 import io.tenure.core.manager.leader.ManagerService;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.runtime.Address;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -77,6 +79,11 @@ final class ModelManagerGroup {
     @Override
     public List<Address> getMemberAddresses() {
       return getAddresses();
+    }
+
+    @Override
+    public Map<Address, SecurityStatus> getSecurityStatuses() {
+      return Map.of();
     }
 
     @Override

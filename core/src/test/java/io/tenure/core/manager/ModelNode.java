@@ -35,6 +35,7 @@ final class ModelNode implements ManagerLink.Listener {
   LogPosition lastPosition = new LogPosition(1, 1);
   long savedMapVersion;
   StoreCounter counter = StoreCounter.ZERO;
+  long savedLeaderId;
   SimulatedProcess process;
   NetworkManagerLink link;
   Member self;
@@ -56,7 +57,13 @@ final class ModelNode implements ManagerLink.Listener {
                 new Class<?>[] {LogStore.class},
                 (_, method, arguments) -> {
                   switch (method.getName()) {
-                    case "saveMapVersion" -> savedMapVersion = (long) arguments[0];
+                    case "saveMapVersion" -> {
+                      savedMapVersion = (long) arguments[0];
+                      savedLeaderId = (long) arguments[1];
+                    }
+                    case "getMapLeaderId" -> {
+                      return savedLeaderId;
+                    }
                     case "startIncarnation" -> {
                       counter = counter.advance((long) arguments[0]);
                       process.getEventLoop().execute((Runnable) arguments[1]);

@@ -146,6 +146,11 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
         security == null
             ? Double.POSITIVE_INFINITY
             : (double) security.getTlsContexts().getCertificateExpiry().getEpochSecond());
+    metrics.addFlag(
+        "security_files_valid", security == null || security.getStatus().getError().isEmpty());
+    metrics.addGauge(
+        "access_file_hash",
+        security == null ? 0 : Long.parseLong(security.getStatus().getAccessFileHash(), 16));
     addMetrics(metrics);
     return metrics.toSnapshots();
   }

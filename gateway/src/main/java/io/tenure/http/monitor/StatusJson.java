@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.core.manager.health.NodeHealth;
+import io.tenure.core.manager.health.SecurityWarnings;
 import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.http.server.Json;
@@ -73,7 +74,16 @@ public final class StatusJson {
             .put("age_ms", failover.hasAgeMillis() ? failover.getAgeMillis() : null);
       }
     }
+    listWarnings(health).forEach(json.putArray("warnings")::add);
     return json;
+  }
+
+  /** Returns the problems of the servers' security files. */
+  public static List<String> listWarnings(ClusterHealth health) {
+    ManagerStatus status = health.findManagerStatus();
+    return status == null
+        ? List.of()
+        : new SecurityWarnings(status.getSecurityByServerMap()).listWarnings();
   }
 
   /** Orders by length first, so that node-9 precedes node-10. */

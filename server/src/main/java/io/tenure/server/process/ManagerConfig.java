@@ -6,7 +6,7 @@ import java.nio.file.Path;
 
 /** What a {@link ManagerProcess} is started with. */
 public record ManagerConfig(Path dataDirectory, Address listenAddress, ManagerSettings settings) {
-  static final String RAFT_DIRECTORY = "raft";
+  public static final String RAFT_DIRECTORY = "raft";
 
   public ManagerConfig {
     settings.validate();

@@ -69,6 +69,7 @@ public final class ManagerProcess extends ServerProcess {
         loop.submit(
             () -> {
               RaftManager raft = new RaftManager(loop, network, directory, config.settings());
+              raft.setSecurityStatus(this::getSecurityStatus);
               resources.add(raft);
               ManagerService service = new ManagerService(loop, network, raft, config.settings());
               raft.start(config.listenAddress(), service, service);

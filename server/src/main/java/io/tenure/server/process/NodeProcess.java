@@ -84,6 +84,7 @@ public final class NodeProcess extends ServerProcess {
     CompletableFuture<NodeAssembly> assembly =
         loop.submit(() -> NodeAssembly.startNode(context, config, directory, resources));
     runtime.awaitAny(assembly);
+    loop.execute(() -> assembly.join().managerLink().setSecurityStatus(this::getSecurityStatus));
     parts = new Parts(loop, context, assembly.join());
     LOG.info(
         "{} of cluster {} is listening on {} with data in {}",

@@ -1,5 +1,6 @@
 package io.tenure.server.process;
 
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.server.security.ServerSecurity;
 import java.io.Closeable;
 import java.io.IOException;
@@ -52,6 +53,10 @@ public abstract class ServerProcess implements AutoCloseable {
   public final void abort() {
     aborted = true;
     stopRequest.complete(null);
+  }
+
+  final SecurityStatus getSecurityStatus() {
+    return security == null ? SecurityStatus.getDefaultInstance() : security.getStatus();
   }
 
   final boolean isAborted() {

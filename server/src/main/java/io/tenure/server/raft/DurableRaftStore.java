@@ -134,6 +134,15 @@ final class DurableRaftStore implements RaftStore {
     return committedPosition;
   }
 
+  List<RaftProto.Chunk> getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns the entries after the snapshot. */
+  List<RaftProto.Entry> getEntries() {
+    return List.copyOf(entriesByIndex.values());
+  }
+
   RaftProto.Position getLastPosition() {
     if (!entriesByIndex.isEmpty()) {
       return entriesByIndex.lastEntry().getValue().getPosition();

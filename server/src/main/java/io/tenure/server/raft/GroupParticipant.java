@@ -1,6 +1,7 @@
 package io.tenure.server.raft;
 
 import io.tenure.core.manager.ConsensusStateMachine;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Directory;
@@ -14,13 +15,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +56,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private final ConsensusStateMachine stateMachine;
   private final int snapshotInterval;
   private final Duration recoveryTimeout;
+  private final Supplier<SecurityStatus> securityStatus;
   private final Consumer<UUID> clusterListener;
   private final FailureLatch failureLatch = new FailureLatch();
   private final ManagerLinks links;
@@ -80,12 +85,14 @@ final class GroupParticipant implements RaftReplica.Listener {
       ConsensusStateMachine stateMachine,
       int snapshotInterval,
       Duration recoveryTimeout,
+      Supplier<SecurityStatus> securityStatus,
       Consumer<UUID> clusterListener) {
     this.loop = loop;
     this.file = new RaftLogFile(directory);
     this.stateMachine = stateMachine;
     this.snapshotInterval = snapshotInterval;
     this.recoveryTimeout = recoveryTimeout;
+    this.securityStatus = securityStatus;
     this.clusterListener = clusterListener;
     this.peers = new PeerReports(loop.getRandom().nextLong());
     this.links = new ManagerLinks(network, this::handleEnvelope, this::onConnectionRefused);
@@ -130,6 +137,23 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   List<Address> getManagerAddresses() {
     return replicatedState == null ? List.of() : replicatedState.getManagerAddresses();
+  }
+
+  /** Returns the status of this manager and of those that report to it. */
+  Map<Address, SecurityStatus> getSecurityStatuses() {
+    Map<Address, SecurityStatus> statuses = new HashMap<>();
+    for (MemberReport entry : peers.getReports()) {
+      statuses.put(
+          entry.member().address(),
+          SecurityStatus.newBuilder()
+              .setAccessFileHash(entry.report().getAccessFileHash())
+              .setError(entry.report().getSecurityError())
+              .build());
+    }
+    if (localMember != null) {
+      statuses.put(localMember.address(), securityStatus.get());
+    }
+    return statuses;
   }
 
   RaftProto.@Nullable Identity getIdentity() {
@@ -456,6 +480,8 @@ final class GroupParticipant implements RaftReplica.Listener {
     var report =
         RaftProto.Report.newBuilder()
             .setPhase(getPhase())
+            .setAccessFileHash(securityStatus.get().getAccessFileHash())
+            .setSecurityError(securityStatus.get().getError())
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm());
     if (store != null && !closed) {
       store.flush();

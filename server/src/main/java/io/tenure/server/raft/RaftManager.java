@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.manager.Consensus;
 import io.tenure.core.manager.ConsensusStateMachine;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
@@ -15,6 +16,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ public final class RaftManager implements Consensus, Closeable {
   private final Directory directory;
   private final Duration recoveryTimeout;
   private final int snapshotInterval;
+  private Supplier<SecurityStatus> securityStatus = SecurityStatus::getDefaultInstance;
   private @Nullable GroupParticipant participant;
   private @Nullable Closeable listener;
 
@@ -55,6 +59,11 @@ public final class RaftManager implements Consensus, Closeable {
     this.snapshotInterval = snapshotInterval;
   }
 
+  /** Sets the source of what this manager reports about its security files, before the start. */
+  public void setSecurityStatus(Supplier<SecurityStatus> securityStatus) {
+    this.securityStatus = securityStatus;
+  }
+
   /**
    * Listens on {@code listenAddress} and reads the directory.
    *
@@ -73,6 +82,7 @@ public final class RaftManager implements Consensus, Closeable {
             stateMachine,
             snapshotInterval,
             recoveryTimeout,
+            securityStatus,
             clusterId -> {
               acceptor.setClusterId(clusterId);
               acceptor.addService(Role.NODE, nodeService);
@@ -100,6 +110,11 @@ public final class RaftManager implements Consensus, Closeable {
   @Override
   public List<Address> getMemberAddresses() {
     return participant == null ? List.of() : participant.getManagerAddresses();
+  }
+
+  @Override
+  public Map<Address, SecurityStatus> getSecurityStatuses() {
+    return participant == null ? Map.of() : participant.getSecurityStatuses();
   }
 
   @Override

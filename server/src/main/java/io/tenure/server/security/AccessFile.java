@@ -1,20 +1,14 @@
 package io.tenure.server.security;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import io.tenure.runtime.Sha256;
+import io.tenure.yaml.StrictYaml;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +20,6 @@ public final class AccessFile {
   private static final String HEADER =
       "# Roles and principals. The 'tenure security' commands rewrite this file without"
           + " comments.\n";
-
-  private static final YAMLMapper MAPPER =
-      YAMLMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(YAMLParser.Feature.EMPTY_STRING_AS_NULL)
-          .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
-          .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
-          .build();
 
   /**
    * Hexadecimal serial numbers. They come first, so that a truncated file grants no more than the
@@ -76,38 +60,39 @@ public final class AccessFile {
 
   /** Parses the {@code content} of {@code file}, or throws {@link IllegalArgumentException}. */
   public static AccessFile parse(Path file, byte[] content) {
-    String reason;
+    String source = file + " is invalid";
     try {
-      AccessFile access = MAPPER.readValue(content, AccessFile.class);
-      if (access != null) {
-        return access;
+      AccessFile access = StrictYaml.parseYaml(source, content, AccessFile.class);
+      if (access == null) {
+        throw new IllegalArgumentException(source + ": it is empty");
       }
-      reason = "it is empty";
-    } catch (UnrecognizedPropertyException exception) {
-      reason =
-          "unknown key '%s'; expected one of %s"
-              .formatted(exception.getPropertyName(), exception.getKnownPropertyIds());
-    } catch (JsonProcessingException exception) {
-      reason =
-          (exception.getLocation() == null
-                  ? ""
-                  : "line " + exception.getLocation().getLineNr() + ": ")
-              + exception.getOriginalMessage();
-    } catch (IOException exception) {
-      reason = String.valueOf(exception.getMessage());
+      return access;
+    } catch (IllegalArgumentException exception) {
+      throw redactTokens(exception);
     }
-    // The parser quotes its input, into which a token may have been pasted by mistake.
-    throw new IllegalArgumentException(
-        "%s is invalid: %s"
-            .formatted(
-                file,
-                reason
-                    .replaceAll("\n .*", "")
-                    .replace('\n', ' ')
-                    .replaceAll(AccessTokens.PREFIX + "[\\w-]{20,}", "<token>")));
+  }
+
+  /** Returns the hash by which servers report {@code content}: 12 digits of its SHA-256. */
+  public static String computeHash(byte[] content) {
+    return HexFormat.of().formatHex(Sha256.createDigest().digest(content), 0, 6);
+  }
+
+  /** An error quotes the file, into which a token may have been pasted by mistake. */
+  static IllegalArgumentException redactTokens(IllegalArgumentException exception) {
+    return new IllegalArgumentException(
+        String.valueOf(exception.getMessage())
+            .replace('\n', ' ')
+            .replaceAll(AccessTokens.PREFIX + "[\\w-]{20,}", "<token>"));
+  }
+
+  /** Removes the tokens that expired before {@code now}. Their expiries must be valid. */
+  public void removeExpiredTokens(Instant now) {
+    for (PrincipalEntry principal : principals.values()) {
+      principal.tokens.removeIf(token -> now.isAfter(Instant.parse(token.expires())));
+    }
   }
 
   public byte[] toBytes() throws IOException {
-    return (HEADER + MAPPER.writeValueAsString(this)).getBytes(StandardCharsets.UTF_8);
+    return (HEADER + StrictYaml.formatYaml(this)).getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.EnumMap;
@@ -49,10 +50,27 @@ public final class AccessPolicy {
 
   /** Creates the policy of {@code access}, or throws {@link IllegalArgumentException}. */
   public AccessPolicy(AccessFile access) {
-    access.roles.forEach(AccessPolicy::checkRole);
-    access.revokedCertificates.forEach(
-        serial -> revokedSerialNumbers.add(parseSerialNumber(serial)));
-    access.principals.forEach((name, entry) -> addClient(name, entry, access.roles));
+    try {
+      access.roles.forEach(AccessPolicy::checkRole);
+      access.revokedCertificates.forEach(
+          serial -> revokedSerialNumbers.add(parseSerialNumber(serial)));
+      access.principals.forEach((name, entry) -> addClient(name, entry, access.roles));
+    } catch (IllegalArgumentException exception) {
+      throw AccessFile.redactTokens(exception);
+    }
+  }
+
+  /**
+   * Returns the policy of {@code file}, or throws an {@link IllegalArgumentException} naming it.
+   */
+  public static AccessPolicy parse(Path file, byte[] content) {
+    AccessFile access = AccessFile.parse(file, content);
+    try {
+      return new AccessPolicy(access);
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          file + " is invalid: " + exception.getMessage(), exception);
+    }
   }
 
   /**

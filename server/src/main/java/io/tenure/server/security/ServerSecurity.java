@@ -1,5 +1,6 @@
 package io.tenure.server.security;
 
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.access.Principal;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.Worker;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +25,13 @@ public final class ServerSecurity {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSecurity.class);
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
+  private static final int MAX_ERROR_LENGTH = 1000;
+
+  private record LoadedPolicy(AccessPolicy policy, String fileHash) {}
+
   private final TlsContexts contexts;
-  private final ReloadingFiles<AccessPolicy> policy;
+  private final ReloadingFiles<LoadedPolicy> access;
+  private volatile SecurityStatus status;
   private volatile Instant nextWarningTime = Instant.MIN;
 
   /**
@@ -45,10 +53,19 @@ public final class ServerSecurity {
               }
             });
     Path accessFile = directory.resolve(ACCESS_FILE);
-    policy =
+    access =
         new ReloadingFiles<>(
             List.of(accessFile),
-            contents -> new AccessPolicy(AccessFile.parse(accessFile, contents.getFirst())));
+            contents ->
+                new LoadedPolicy(
+                    AccessPolicy.parse(accessFile, contents.getFirst()),
+                    AccessFile.computeHash(contents.getFirst())));
+    status = createStatus();
+  }
+
+  /** Returns which access file is in force, and why a newer security file is not. */
+  public SecurityStatus getStatus() {
+    return status;
   }
 
   public TlsContexts getTlsContexts() {
@@ -62,7 +79,7 @@ public final class ServerSecurity {
       throw new AuthenticationException(
           "the issuer of %s is not in the server's %s".formatted(certificate, CA_FILE));
     }
-    return policy.getValue().authenticate(credential, Instant.now());
+    return access.getValue().policy().authenticate(credential, Instant.now());
   }
 
   /**
@@ -77,7 +94,8 @@ public final class ServerSecurity {
 
   void reloadFiles() {
     contexts.reloadFiles();
-    policy.reloadFiles();
+    access.reloadFiles();
+    status = createStatus();
     Instant now = Instant.now();
     if (now.isAfter(nextWarningTime)
         && now.plus(EXPIRY_WARNING_PERIOD).isAfter(contexts.getCertificateExpiry())) {
@@ -86,5 +104,16 @@ public final class ServerSecurity {
           "This process's certificate expires at {}; renew it with 'tenure security certificate'",
           contexts.getCertificateExpiry());
     }
+  }
+
+  private SecurityStatus createStatus() {
+    String error =
+        Stream.of(access.getError(), contexts.getReloadError())
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining("; "));
+    return SecurityStatus.newBuilder()
+        .setAccessFileHash(access.getValue().fileHash())
+        .setError(error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH)))
+        .build();
   }
 }

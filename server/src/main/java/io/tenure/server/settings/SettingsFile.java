@@ -1,61 +1,50 @@
 package io.tenure.server.settings;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
-import io.tenure.protocol.Limits;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import io.tenure.yaml.StrictYaml;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Reads a YAML file of {@code key: value} lines. */
 public final class SettingsFile {
-  private static final long MAX_FILE_BYTES = 1 << 20;
+  @JsonDeserialize(using = ContentDeserializer.class)
+  private record Content(Map<String, String> valuesByKey) {}
 
   private SettingsFile() {}
 
   /** Returns the values as they are written, by normalized key. */
   public static Map<String, String> readValues(Path file) throws IOException {
-    if (Files.isDirectory(file)) {
-      throw createError(file, "it is a directory");
-    }
-    Limits.checkRange("the size of " + file, Files.size(file), 0, MAX_FILE_BYTES);
-    Map<String, String> valuesByKey = new LinkedHashMap<>();
-    try (JsonParser parser = new YAMLFactory().createParser(Files.readString(file))) {
-      while (parser.nextToken() != null) {
-        if (parser.isExpectedStartObjectToken()) {
-          readMapping(file, parser, valuesByKey);
-        } else if (!parser.getText().isEmpty()) {
-          throw createError(
-              file, "expected 'key: value' lines, found '%s'".formatted(parser.getText()));
+    Content content = StrictYaml.readFile("configuration file " + file, file, Content.class);
+    return content == null ? Map.of() : content.valuesByKey();
+  }
+
+  private static final class ContentDeserializer extends JsonDeserializer<Content> {
+    @Override
+    public Content deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!parser.isExpectedStartObjectToken()) {
+        throw new JsonParseException(
+            parser, "expected 'key: value' lines, found '%s'".formatted(parser.getText()));
+      }
+      Map<String, String> valuesByKey = new LinkedHashMap<>();
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        String key = SettingsBinder.normalizeKey(parser.currentName());
+        if (!parser.nextToken().isScalarValue()) {
+          throw new JsonParseException(
+              parser, "setting %s must have a single value".formatted(key));
+        }
+        if (valuesByKey.put(key, parser.getText()) != null) {
+          throw new JsonParseException(parser, "setting %s appears twice".formatted(key));
         }
       }
-    } catch (CharacterCodingException exception) {
-      throw createError(file, "it is not UTF-8 text");
-    } catch (JsonProcessingException exception) {
-      throw createError(file, exception.getOriginalMessage());
+      return new Content(valuesByKey);
     }
-    return valuesByKey;
-  }
-
-  private static void readMapping(Path file, JsonParser parser, Map<String, String> valuesByKey)
-      throws IOException {
-    while (parser.nextToken() == JsonToken.FIELD_NAME) {
-      String key = SettingsBinder.normalizeKey(parser.currentName());
-      if (!parser.nextToken().isScalarValue()) {
-        throw createError(file, "setting %s must have a single value".formatted(key));
-      }
-      if (valuesByKey.put(key, parser.getText()) != null) {
-        throw createError(file, "setting %s appears twice".formatted(key));
-      }
-    }
-  }
-
-  private static IllegalArgumentException createError(Path file, String reason) {
-    return new IllegalArgumentException("configuration file %s: %s".formatted(file, reason));
   }
 }

@@ -133,6 +133,20 @@ final class StartupRecoveryTest {
   }
 
   @Test
+  void keepsAReplacedVoterUntilItsSuccessorVotes() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 512);
+    Manager leader = group.awaitLeader();
+    Manager replaced = group.getFollowers().getFirst();
+    Manager successor = group.startEmptyManager();
+    group.network.partition(List.of(leader.machine), List.of(successor.machine));
+    var replacement = group.startReplacement(replaced.getAddress(), successor.getAddress());
+    group.simulation.runFor(ofSeconds(5));
+    assertThat(leader.raft.getReplica().getCommittedVoters()).hasSize(3);
+    group.network.heal();
+    assertThat(group.awaitResult(replacement)).doesNotContain(replaced.getAddress());
+  }
+
+  @Test
   void waitsForTheFifthReportAfterTwoRollbacks() {
     SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
     Manager intact = group.awaitLeader();

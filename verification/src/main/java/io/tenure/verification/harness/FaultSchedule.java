@@ -1,7 +1,7 @@
 package io.tenure.verification.harness;
 
-import io.tenure.bench.workload.StrictYaml;
 import io.tenure.bench.workload.WorkloadParser;
+import io.tenure.yaml.StrictYaml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +37,7 @@ final class FaultSchedule {
     }
     FaultSchedule schedule =
         Objects.requireNonNullElseGet(
-            StrictYaml.parseYaml("schedule " + file, Files.readAllBytes(file), FaultSchedule.class),
-            FaultSchedule::new);
+            StrictYaml.readFile("schedule " + file, file, FaultSchedule.class), FaultSchedule::new);
     if (Files.isRegularFile(file.resolveSibling(schedule.workload))) {
       schedule.workload = file.resolveSibling(schedule.workload).toString();
     }

@@ -120,6 +120,8 @@ class HttpSecurityTest {
     waitUntil(() -> scraper.getStatusCode("/metrics") == 200);
     scraper.expectError(403, "not_authorized", "GET", "/v1/status", "");
     scraper.expectError(403, "not_authorized", "GET", "/v1/keys/jobs/1", "");
+    assertThat(scraper.getMetric("tenure_security_files_valid")).isEqualTo(1);
+    assertThat(scraper.getMetric("tenure_access_file_hash")).isPositive();
     assertThat(scraper.getMetric("tenure_certificate_expiry_timestamp_seconds"))
         .isEqualTo(
             (double)

@@ -33,6 +33,7 @@ public final class ClusterState {
   private final int[] primaryCounts = new int[ClusterSettings.MAX_NODES];
   private final Map<Integer, BitSet> partitionsByNodeId = new HashMap<>();
   private final List<FailoverRecord> failovers = new ArrayList<>();
+  private final LeaderHistory leaderHistory = new LeaderHistory();
 
   /** The state as of the last complete command. */
   private final ClusterMap map;
@@ -51,6 +52,7 @@ public final class ClusterState {
     MapUpdate update = StoredMap.decodeMap(snapshot.getMap());
     state.nodes.addAll(snapshot.getNodesList());
     state.failovers.addAll(snapshot.getFailoversList());
+    state.leaderHistory.restoreRecords(snapshot.getLeadersList());
     update.configs().forEach(state::putConfig);
     state.changedPartitions.clear();
     new StoreRules(state).addMissingStores();
@@ -62,6 +64,7 @@ public final class ClusterState {
 
     return StateSnapshot.newBuilder()
         .setBootstrap(settings)
+        .addAllLeaders(leaderHistory.getRecords())
         .addAllNodes(nodes)
         .setMap(StoredMap.encodeMap(map.createUpdate(0)))
         .addAllFailovers(failovers)
@@ -79,6 +82,15 @@ public final class ClusterState {
 
   public long getVersion() {
     return map.getVersion();
+  }
+
+  public LeaderHistory getLeaderHistory() {
+    return leaderHistory;
+  }
+
+  /** Returns whether this state has passed through the version that {@code leaderId} wrote. */
+  public boolean hasMapVersion(long version, long leaderId) {
+    return version <= getVersion() && leaderHistory.isWrittenBy(version, leaderId);
   }
 
   public int getPartitionCount() {

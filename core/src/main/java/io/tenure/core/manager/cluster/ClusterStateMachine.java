@@ -2,6 +2,7 @@ package io.tenure.core.manager.cluster;
 
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
+import io.tenure.core.manager.proto.LostHistory;
 import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.runtime.Invariants;
 import java.util.BitSet;
@@ -46,6 +47,7 @@ public final class ClusterStateMachine {
             promotionRules.applyRestartPromotion(change.getRestartPromotion());
         case FORCED_RECOVERY -> promotionRules.applyForcedRecovery(change.getForcedRecovery());
         case BOOTSTRAP -> {}
+        case LOST_HISTORY -> haltOnLostHistory(change.getLostHistory(), state.getVersion());
         case KIND_NOT_SET ->
             throw new IllegalStateException(
                 "the manager log has a change of unknown kind after map version "
@@ -55,7 +57,24 @@ public final class ClusterStateMachine {
 
     promotionRules.failOverChangedNodes();
 
-    return state.publishChanges();
+    MapChange mapChange = state.publishChanges();
+    if (!mapChange.isEmpty()) {
+      state.getLeaderHistory().recordVersion(state.getVersion(), command.getLeaderId());
+    }
+    return mapChange;
+  }
+
+  private static void haltOnLostHistory(LostHistory evidence, long mapVersion) {
+    Invariants.checkInvariant(
+        false,
+        "the managers have lost committed entries (R17): node '%s' has seen map version %d of"
+            + " leader id %x, which their history up to version %d lacks. Restart no node, keep"
+            + " every manager's data directory, and follow 'Managers lost committed entries' in"
+            + " docs/runbook.md",
+        evidence.getNodeName(),
+        evidence.getMapVersion(),
+        evidence.getLeaderId(),
+        mapVersion);
   }
 
   public byte[] takeSnapshot() {

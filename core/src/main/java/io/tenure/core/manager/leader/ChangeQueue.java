@@ -23,6 +23,7 @@ final class ChangeQueue {
   private final CounterRecorder counters;
   private final List<Change> changes = new ArrayList<>();
   private final List<Callback> callbacks = new ArrayList<>();
+  private final long leaderId;
   private boolean stopped;
 
   ChangeQueue(EventLoop loop, Consensus consensus, NodeLinks links, CounterRecorder counters) {
@@ -30,6 +31,7 @@ final class ChangeQueue {
     this.consensus = consensus;
     this.links = links;
     this.counters = counters;
+    this.leaderId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   void submitChange(Change.Builder change, Callback callback) {
@@ -56,6 +58,7 @@ final class ChangeQueue {
   private void writeEntry() {
     Command command =
         Command.newBuilder()
+            .setLeaderId(leaderId)
             .addAllChanges(changes)
             .addAllCounters(counters.takeCountersForEntry(loop.getNanos()))
             .addAllUnlinkedNodeIds(links.getUnlinkedNodeIds())

@@ -5,6 +5,7 @@ import io.tenure.core.manager.ManagerSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.MapChange;
+import io.tenure.core.manager.health.SecurityWarnings;
 import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.placement.NodeHistory;
 import io.tenure.core.manager.placement.PlacementPlanner;
@@ -16,6 +17,7 @@ import io.tenure.core.manager.proto.HeartbeatReply;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.PrimaryProposal;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.Member;
@@ -28,6 +30,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -165,7 +168,8 @@ public final class Leader {
         ManagerStatus.newBuilder()
             .setLeaderAddress(Objects.toString(consensus.getLeaderAddress(), ""))
             .setMapVersion(state.getVersion())
-            .setSettings(state.getSettings());
+            .setSettings(state.getSettings())
+            .putAllSecurityByServer(collectSecurityStatuses());
     consensus
         .getMemberAddresses()
         .forEach(address -> status.addMemberAddresses(address.toString()));
@@ -188,6 +192,23 @@ public final class Leader {
       status.addFailovers(failover);
     }
     return status.build();
+  }
+
+  private Map<String, SecurityStatus> collectSecurityStatuses() {
+    Map<String, SecurityStatus> statuses = new TreeMap<>();
+    consensus
+        .getSecurityStatuses()
+        .forEach(
+            (address, status) ->
+                statuses.put(SecurityWarnings.formatManagerName(address.toString()), status));
+    for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
+      NodeSession session = links.findLinkedSession(nodeId);
+      if (session != null) {
+        statuses.put(state.getNodeName(nodeId), session.security);
+      }
+    }
+    statuses.values().removeIf(status -> status.getAccessFileHash().isEmpty());
+    return statuses;
   }
 
   private void handleMessage(NodeSession session, LinkMessage message) {
@@ -217,6 +238,9 @@ public final class Leader {
       session.suspects = heartbeat.getSuspectsList();
       session.stopping = heartbeat.getStopping();
       deferEvaluation();
+    }
+    if (heartbeat.hasSecurity()) {
+      session.security = heartbeat.getSecurity();
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.acceptsReplicas = heartbeat.getAcceptsReplicas();

@@ -123,6 +123,11 @@ final class MapPublisher {
     int byteCount = 0;
     if (session.sentMapVersion < state.getVersion()) {
       MapUpdateCache.EncodedUpdate delta = getDelta(session);
+      Long leaderId = state.getLeaderHistory().getLastLeaderId();
+      if (!leaderId.equals(session.sentMapLeaderId)) {
+        session.sentMapLeaderId = leaderId;
+        session.sendMessage(LinkMessage.newBuilder().setMapLeaderId(leaderId));
+      }
       session.getConnection().send(delta);
       session.sentMapVersion = state.getVersion();
       byteCount = delta.getSize();

@@ -4,6 +4,7 @@ import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.MemberId;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Connection;
 import java.util.List;
@@ -25,6 +26,8 @@ public final class NodeSession {
   boolean attachPending;
   long lastFrameNanos;
   long sentMapVersion;
+  @Nullable Long sentMapLeaderId;
+  SecurityStatus security = SecurityStatus.getDefaultInstance();
   List<MemberId> suspects = List.of();
   boolean stopping;
   boolean acceptsReplicas;

@@ -9,6 +9,7 @@ import io.tenure.core.manager.proto.AttachReply;
 import io.tenure.core.manager.proto.AttachRequest;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.LinkMessage;
+import io.tenure.core.manager.proto.LostHistory;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.Registration;
 import io.tenure.protocol.Limits;
@@ -16,9 +17,7 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.Invariants;
 import io.tenure.runtime.MalformedDataException;
-import java.util.List;
 import java.util.UUID;
 
 /**
@@ -48,8 +47,8 @@ final class Registrar {
           "attach request arrived on a session that is attaching or attached");
     }
     validateRequest(request);
-    if (request.getHighestMapVersion() > state.getVersion()) {
-      checkForLostEntries(session, request);
+    if (!state.hasMapVersion(request.getHighestMapVersion(), request.getMapLeaderId())) {
+      reportLostHistory(session, request);
     } else if (request.hasMember()) {
       reattachProcess(session, request);
     } else {
@@ -58,29 +57,24 @@ final class Registrar {
   }
 
   /**
-   * A manager that commits an entry was the leader when it wrote it, so it had every committed
-   * version then. A deposed leader commits nothing (R17).
+   * Writes an entry that halts every manager, also after a restart (R17). It commits only if this
+   * manager still led when it wrote it, and so should have had every committed version.
    */
-  private void checkForLostEntries(NodeSession session, AttachRequest request) {
+  private void reportLostHistory(NodeSession session, AttachRequest request) {
     if (!session.clusterVerified) {
       throw new MalformedDataException(
           "a node with map version %d must name its cluster id"
               .formatted(request.getHighestMapVersion()));
     }
-    long version = state.getVersion();
     session.attachPending = true;
-    queue.submitChanges(
-        List.of(),
-        applied -> {
-          Invariants.checkInvariant(
-              !applied,
-              "node '%s' has seen map version %d, but the manager leader has version %d: the"
-                  + " managers have lost committed entries (R17)",
-              request.getProcess().getName(),
-              request.getHighestMapVersion(),
-              version);
-          session.close();
-        });
+    queue.submitChange(
+        Change.newBuilder()
+            .setLostHistory(
+                LostHistory.newBuilder()
+                    .setNodeName(request.getProcess().getName())
+                    .setMapVersion(request.getHighestMapVersion())
+                    .setLeaderId(request.getMapLeaderId())),
+        _ -> session.close());
   }
 
   private void reattachProcess(NodeSession session, AttachRequest request) {

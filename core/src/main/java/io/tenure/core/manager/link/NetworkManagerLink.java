@@ -14,6 +14,7 @@ import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.PositionReports;
 import io.tenure.core.manager.proto.PositionRequest;
 import io.tenure.core.manager.proto.PrimaryProposal;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
@@ -38,6 +39,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,13 @@ public final class NetworkManagerLink implements ManagerLink {
   private long nextResendNanos;
   private long nextSaveNanos;
   private long savedMapVersion;
+
+  /** The manager leader that wrote the highest map version that this node has seen (R17). */
+  private long mapLeaderId;
+
+  private long announcedLeaderId;
+  private Supplier<SecurityStatus> securityStatus = SecurityStatus::getDefaultInstance;
+  private @Nullable SecurityStatus sentSecurityStatus;
   private long conflictDeadlineNanos = NEVER;
 
   public NetworkManagerLink(
@@ -117,6 +126,7 @@ public final class NetworkManagerLink implements ManagerLink {
   public void start(Listener listener) {
     this.listener = listener;
     savedMapVersion = logStore.getMapVersion();
+    mapLeaderId = logStore.getMapLeaderId();
     connector.reconnect();
     runTimers();
   }
@@ -168,6 +178,11 @@ public final class NetworkManagerLink implements ManagerLink {
     return attached;
   }
 
+  /** Sets the source of what this node reports about its security files. */
+  public void setSecurityStatus(Supplier<SecurityStatus> securityStatus) {
+    this.securityStatus = securityStatus;
+  }
+
   private void runTimers() {
     long nowNanos = loop.getNanos();
     long timerIntervalNanos = LinkTiming.getHeartbeatIntervalNanos(0);
@@ -211,6 +226,10 @@ public final class NetworkManagerLink implements ManagerLink {
       heartbeat.setCounterSequence(logStore.getSyncedCounter().sequence());
     }
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
+    if (!securityStatus.get().equals(sentSecurityStatus)) {
+      sentSecurityStatus = securityStatus.get();
+      heartbeat.setSecurity(sentSecurityStatus);
+    }
     for (PrimaryProposal proposal : proposalsByPartition.values()) {
       if (!sentProposals.get(proposal.getPartition())) {
         sentProposals.set(proposal.getPartition());
@@ -232,6 +251,7 @@ public final class NetworkManagerLink implements ManagerLink {
             .setBaseIncarnation(baseIncarnation)
             .setCounter(ManagerMessages.toJournalCounter(logStore.getSyncedCounter()))
             .setMapVersion(mapVersion)
+            .setMapLeaderId(mapLeaderId)
             .setHighestMapVersion(Math.max(mapVersion, savedMapVersion));
     if (self != null) {
       request.setMember(ManagerMessages.toMemberId(self));
@@ -279,6 +299,7 @@ public final class NetworkManagerLink implements ManagerLink {
     }
     attached = true;
     attachTimeout.reset();
+    sentSecurityStatus = null;
     if (self == null) {
       self = member;
       logStore.startIncarnation(member.incarnation(), () -> completeRegistration(member));
@@ -303,6 +324,7 @@ public final class NetworkManagerLink implements ManagerLink {
           "map update from version %d to %d does not apply to version %d"
               .formatted(update.baseVersion(), update.version(), map.getVersion()));
     }
+    mapLeaderId = announcedLeaderId;
     saveMapVersion();
     for (PartitionConfig config : update.configs()) {
       PrimaryProposal proposal = proposalsByPartition.get(config.partition());
@@ -342,7 +364,7 @@ public final class NetworkManagerLink implements ManagerLink {
     if (map != null && map.getVersion() > savedMapVersion && loop.getNanos() >= nextSaveNanos) {
       savedMapVersion = map.getVersion();
       nextSaveNanos = loop.getNanos() + SAVE_INTERVAL_NANOS;
-      logStore.saveMapVersion(savedMapVersion, /* leaderId= */ 0);
+      logStore.saveMapVersion(savedMapVersion, mapLeaderId);
     }
   }
 
@@ -367,6 +389,7 @@ public final class NetworkManagerLink implements ManagerLink {
     public void onLeaderMessage(LinkMessage message) {
       switch (message.getKindCase()) {
         case ATTACH_REPLY -> handleAttachReply(message.getAttachReply());
+        case MAP_LEADER_ID -> announcedLeaderId = message.getMapLeaderId();
         case HEARTBEAT_REPLY -> recordReply();
         case POSITION_REQUEST -> reportPositions(message.getPositionRequest());
         default ->

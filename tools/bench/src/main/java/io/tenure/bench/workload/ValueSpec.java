@@ -2,6 +2,7 @@ package io.tenure.bench.workload;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tenure.protocol.Limits;
+import io.tenure.yaml.StrictYaml;
 
 /** The size and content of a keyspace's values. */
 public final class ValueSpec {

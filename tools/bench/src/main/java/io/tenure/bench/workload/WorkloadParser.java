@@ -1,5 +1,6 @@
 package io.tenure.bench.workload;
 
+import io.tenure.yaml.StrictYaml;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -27,7 +28,8 @@ public final class WorkloadParser {
       throw new IllegalArgumentException(
           "workload '%s' is neither a file nor one of %s".formatted(nameOrPath, BUNDLED_NAMES));
     }
-    return parseWorkload(nameOrPath, Files.readAllBytes(file));
+    return Objects.requireNonNullElseGet(
+        StrictYaml.readFile("workload " + nameOrPath, file, Workload.class), Workload::new);
   }
 
   /** Parses UTF-8 YAML. {@code source} names it in errors. */

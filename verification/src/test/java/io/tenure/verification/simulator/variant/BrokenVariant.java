@@ -12,9 +12,12 @@ import javax.tools.ToolProvider;
 /**
  * The product with one deliberate defect.
  *
- * @param scenario the test that must catch it, as {@code Class.method} in the scenario package
+ * @param scenario the test that must catch it, as {@code Class.method} in the scenario package, or
+ *     as {@code module.package.Class.method}
  */
 record BrokenVariant(String name, String scenario, List<Substitution> substitutions) {
+  private static final String SCENARIO_PACKAGE = "io.tenure.verification.simulator.scenario.";
+
   BrokenVariant(String name, String scenario) {
     this(name, scenario, List.of());
   }
@@ -23,6 +26,11 @@ record BrokenVariant(String name, String scenario, List<Substitution> substituti
     List<Substitution> extended = new ArrayList<>(substitutions);
     extended.add(new Substitution(className, original, replacement));
     return new BrokenVariant(name, scenario, extended);
+  }
+
+  static String getTestClassName(String scenario) {
+    return (Character.isLowerCase(scenario.charAt(0)) ? "io.tenure." : SCENARIO_PACKAGE)
+        + scenario.substring(0, scenario.lastIndexOf('.'));
   }
 
   /** Compiles the modified classes into {@code outputDirectory}. */
@@ -35,6 +43,13 @@ record BrokenVariant(String name, String scenario, List<Substitution> substituti
                 System.getProperty("java.class.path"),
                 "-d",
                 outputDirectory.toString()));
+    if (Character.isLowerCase(scenario.charAt(0))) {
+      // Another module's tests are not on the class path.
+      Path testSources =
+          Path.of("..", scenario.substring(0, scenario.indexOf('.')), "src/test/java");
+      Path testFile = testSources.resolve(getTestClassName(scenario).replace('.', '/') + ".java");
+      arguments.addAll(List.of("-sourcepath", testSources.toString(), testFile.toString()));
+    }
     for (Substitution substitution : substitutions) {
       Path copy = outputDirectory.resolve(substitution.getSourceFile().getFileName());
       if (Files.notExists(copy)) {

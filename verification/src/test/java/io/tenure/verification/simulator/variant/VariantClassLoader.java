@@ -18,8 +18,6 @@ import java.util.Optional;
  * shared.
  */
 final class VariantClassLoader extends URLClassLoader {
-  private static final String SCENARIO_PACKAGE = "io.tenure.verification.simulator.scenario.";
-
   VariantClassLoader(Path variantDirectory) throws IOException {
     super(new URL[] {variantDirectory.toUri().toURL()}, VariantClassLoader.class.getClassLoader());
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
@@ -29,8 +27,8 @@ final class VariantClassLoader extends URLClassLoader {
 
   /** Returns the violation that {@code scenario} reports, or empty if it passes. */
   Optional<Throwable> runScenario(String scenario) throws ReflectiveOperationException {
-    int separatorIndex = scenario.indexOf('.');
-    Class<?> testClass = loadClass(SCENARIO_PACKAGE + scenario.substring(0, separatorIndex));
+    int separatorIndex = scenario.lastIndexOf('.');
+    Class<?> testClass = loadClass(BrokenVariant.getTestClassName(scenario));
     Method method = testClass.getDeclaredMethod(scenario.substring(separatorIndex + 1));
     method.setAccessible(true);
     Constructor<?> constructor = testClass.getDeclaredConstructor();

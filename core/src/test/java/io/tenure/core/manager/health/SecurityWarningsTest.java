@@ -1,0 +1,29 @@
+package io.tenure.core.manager.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.manager.proto.SecurityStatus;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SecurityWarningsTest {
+  private static final SecurityStatus OLD =
+      SecurityStatus.newBuilder().setAccessFileHash("01").build();
+  private static final SecurityStatus NEW =
+      SecurityStatus.newBuilder().setAccessFileHash("02").build();
+
+  @Test
+  void namesTheServersOfEachDifferingAccessFile() {
+    SecurityWarnings warnings = new SecurityWarnings(Map.of("a", NEW, "b", OLD, "c", NEW));
+    assertThat(warnings.listWarnings())
+        .singleElement()
+        .asString()
+        .endsWith("hash 01 on b; hash 02 on a, c");
+    assertThat(warnings.listWarnings("02")).singleElement().asString().endsWith(": hash 01 on b");
+  }
+
+  @Test
+  void acceptsEqualAccessFiles() {
+    assertThat(new SecurityWarnings(Map.of("a", NEW, "b", NEW)).listWarnings()).isEmpty();
+  }
+}

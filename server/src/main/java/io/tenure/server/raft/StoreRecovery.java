@@ -1,0 +1,133 @@
+package io.tenure.server.raft;
+
+import io.tenure.core.manager.ConsensusStateMachine;
+import io.tenure.core.manager.cluster.ClusterState;
+import io.tenure.core.manager.cluster.ClusterStateMachine;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.Command;
+import io.tenure.runtime.Directory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a manager group from the store of one stopped manager, after the other stores were lost
+ * or have lost committed entries. The nodes check that the operator chose a complete one (R17).
+ */
+public final class StoreRecovery implements Closeable {
+  /** Makes the recovered log newer than that of any former member. */
+  private static final int TERM_INCREMENT = 100_000;
+
+  private final RaftLogFile file;
+  private final DurableRaftStore store;
+
+  private StoreRecovery(RaftLogFile file, DurableRaftStore store) {
+    this.file = file;
+    this.store = store;
+  }
+
+  /** Opens the store, or throws {@link GroupException} if it cannot seed a group. */
+  public static StoreRecovery openStore(Directory directory) throws IOException {
+    RaftLogFile file = new RaftLogFile(directory);
+    DurableRaftStore store = DurableRaftStore.recover(file);
+    if (store == null || store.getLastPosition().getIndex() == 0) {
+      file.close();
+      throw new GroupException("this manager's store is empty or damaged; use another manager's");
+    }
+    if (store.getIdentity().getReplaced()) {
+      file.close();
+      throw new GroupException("this manager was replaced; use the store of its successor");
+    }
+    return new StoreRecovery(file, store);
+  }
+
+  /** Returns the address at which this manager must run. */
+  public String getAddress() {
+    return store.getIdentity().getMember().getAddress();
+  }
+
+  /** Returns the state that {@link #removeOtherMembers} would continue from. */
+  public @Nullable ClusterState replayLog() {
+    ClusterStateMachine stateMachine = new ClusterStateMachine();
+    ReplicatedState state =
+        new ReplicatedState(
+            new OfflineStateMachine(stateMachine),
+            store.getIdentity().getDefinition(),
+            new FailureLatch());
+    List<RaftProto.Chunk> snapshot = store.getSnapshot();
+    if (!snapshot.isEmpty()) {
+      state.installSnapshot(
+          snapshot.getFirst().getPosition().getIndex(),
+          snapshot.stream().<Object>map(RaftProto.Chunk::getContent).toList());
+    }
+    store.getEntries().stream()
+        .takeWhile(entry -> !haltsGroup(entry))
+        .forEach(entry -> state.runOperation(entry.getPosition().getIndex(), entry.getOperation()));
+    return stateMachine.findState();
+  }
+
+  /**
+   * Makes this manager the only member, and withdraws a halt. Once it runs, it adds the empty
+   * managers at the group's other addresses.
+   */
+  public void removeOtherMembers() {
+    store.getEntries().stream()
+        .filter(StoreRecovery::haltsGroup)
+        .findFirst()
+        .ifPresent(entry -> store.truncateLogEntriesFrom(entry.getPosition().getIndex()));
+    store.raiseTerm(Math.addExact(store.getTerm(), TERM_INCREMENT));
+    long index = store.getLastPosition().getIndex() + 1;
+    RaftProto.Member member = store.getIdentity().getMember();
+    var entry =
+        RaftProto.Entry.newBuilder().setPosition(LogCodec.encodePosition(store.getTerm(), index));
+    entry
+        .getOperationBuilder()
+        .getMembershipChangeBuilder()
+        .setMode(RaftProto.MembershipChange.Mode.ADD_OR_PROMOTE_TO_FOLLOWER)
+        .setMember(member)
+        .getResultBuilder()
+        .setLogIndex(index)
+        .addMembers(member)
+        .addVoters(member);
+    store.persistLogEntries(List.of(LogCodec.decodeEntry(entry.build())));
+    store.recordCommit(index);
+    store.flush();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private static boolean haltsGroup(RaftProto.Entry entry) {
+    return parseCommand(entry.getOperation().getCommand().toByteArray()).getChangesList().stream()
+        .anyMatch(Change::hasLostHistory);
+  }
+
+  private static Command parseCommand(byte[] command) {
+    return ManagerMessages.parseMessage(Command.parser(), command);
+  }
+
+  private record OfflineStateMachine(ClusterStateMachine delegate)
+      implements ConsensusStateMachine {
+    @Override
+    public void applyCommand(byte[] command) {
+      delegate.applyCommand(parseCommand(command));
+    }
+
+    @Override
+    public byte[] takeSnapshot() {
+      return delegate.takeSnapshot();
+    }
+
+    @Override
+    public void installSnapshot(byte[] snapshot) {
+      delegate.installSnapshot(snapshot);
+    }
+
+    @Override
+    public void onLeadershipChanged(boolean leader) {}
+  }
+}

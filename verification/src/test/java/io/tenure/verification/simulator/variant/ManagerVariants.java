@@ -1,0 +1,89 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects in the managers' handling of old disks (R17). */
+final class ManagerVariants {
+  private static final String RECOVERY = "server.raft.StartupRecovery";
+  private static final String PARTICIPANT = "server.raft.GroupParticipant";
+  private static final String REPLICA = "server.raft.RaftReplica";
+  private static final String GROUP_TEST = "server.raft.StartupRecoveryTest.";
+  private static final String REPORTS_TEST = "server.raft.ColdStartReportsTest.";
+
+  private ManagerVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "Starting manager votes at once",
+                GROUP_TEST + "waitsBeyondRecoveryTimeoutForAMajorityPlusOne")
+            .replaceSource(
+                RECOVERY,
+                "private RaftProto.@Nullable Position voteFloor;",
+                "private RaftProto.Position voteFloor = RaftProto.Position.getDefaultInstance();"),
+        new BrokenVariant(
+                "Barrier records no vote",
+                GROUP_TEST + "recordsAVoteForTheLeaderThatCommittedTheBarrier")
+            .replaceSource(
+                PARTICIPANT,
+                "store.recordElection(result.getPosition().getTerm(), envelope.getSender());",
+                ""),
+        new BrokenVariant(
+                "Cold start does not wait for every voter",
+                GROUP_TEST + "waitsForTheFifthReportAfterTwoRollbacks")
+            .replaceSource(RECOVERY, "(timedOut && reportCount", "(reportCount"),
+        new BrokenVariant(
+                "Recovery timeout counts from the manager's start",
+                GROUP_TEST + "waitsForTheFifthReportAfterTwoRollbacks")
+            .replaceSource(
+                RECOVERY, "timeoutStartNanos = nowNanos;", "timeoutStartNanos = startNanos;"),
+        new BrokenVariant(
+                "Reports of a majority suffice",
+                GROUP_TEST + "waitsBeyondRecoveryTimeoutForAMajorityPlusOne")
+            .replaceSource(RECOVERY, "members.size() / 2 + 2", "members.size() / 2 + 1"),
+        new BrokenVariant(
+                "Only the last membership reports",
+                REPORTS_TEST + "waitsForThePreviousMembershipWhileTheLastMayBeUncommitted")
+            .replaceSource(RECOVERY, "lastCommitted ? lastOnly : memberships", "lastOnly"),
+        new BrokenVariant(
+                "Two voters start without their learner",
+                REPORTS_TEST + "waitsForTheLearnerOfTwoVoters")
+            .replaceSource(RECOVERY, "membership.getVotersCount() > 2", "true"),
+        new BrokenVariant(
+                "Minority of stores starts", REPORTS_TEST + "waitsForAMajorityOfVotersWithAStore")
+            .replaceSource(RECOVERY, "newestVoters.size() == majority &&", ""),
+        new BrokenVariant(
+                "Cold start raises no term",
+                GROUP_TEST + "fencesAPausedLeaderThatHoldsAForgottenAcknowledgement")
+            .replaceSource(RECOVERY, "1 + reports.stream()", "reports.stream()"),
+        new BrokenVariant(
+                "Cold starter votes below the floor",
+                GROUP_TEST + "refusesToElectARunningManagerBelowTheVoteFloor")
+            .replaceSource(RECOVERY, "isAtLeast(candidatePosition, voteFloor)", "true"),
+        new BrokenVariant(
+                "Vote request survives a restart",
+                GROUP_TEST + "refusesAVoteRequestFromBeforeTheRestartOfAnotherVoter")
+            .replaceSource(PARTICIPANT, "&& !staleCandidacy", ""),
+        new BrokenVariant(
+                "Half of the voters commit", GROUP_TEST + "commitsNothingOnHalfOfFourVoters")
+            .replaceSource(REPLICA, "voterCount % 2 == 1 || voterCount == 2", "true"),
+        new BrokenVariant(
+                "Replaced manager reports as empty",
+                GROUP_TEST + "countsNoReportFromAReplacedManager")
+            .replaceSource(PARTICIPANT, "result.getReplaced() && store != null", "false"),
+        new BrokenVariant(
+                "Replaced voter leaves before its successor votes",
+                GROUP_TEST + "keepsAReplacedVoterUntilItsSuccessorVotes")
+            .replaceSource(
+                "server.raft.GroupSupervisor", "voters.size() > addresses.size()", "true"),
+        new BrokenVariant(
+                "Follower overwrites committed entries",
+                GROUP_TEST + "keepsTheLastCopyOfEntriesThatTheOtherManagersLost")
+            .replaceSource(REPLICA, "rpc.getTerm() >= state.term() && rpc.hasAppend()", "false"),
+        new BrokenVariant(
+                "Node's map is checked by version only",
+                "core.manager.MapHistoryTest.haltsWhenANewHistoryHasReachedTheVersionOfARestartedNode")
+            .replaceSource(
+                "core.manager.cluster.LeaderHistory", "record.getLeaderId() == leaderId", "true"));
+  }
+}
