@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import secrets
 import ssl
 import threading
 import time
@@ -48,9 +49,11 @@ class Client:
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
 
-    def send_request(self, method: str, path: str, body: JsonObject | None = None) -> JsonObject:
+    def send_request(self, method: str, path: str, body: JsonObject | None = None, secret: str = "") -> JsonObject:
         """Return the response of a call that takes effect at most once, or raise TenureError."""
         headers = {**self._headers, "Idempotency-Key": str(uuid.uuid4())}
+        if secret:
+            headers["Tenure-Release-Secret"] = secret
         payload = None if body is None else json.dumps(body).encode()
         deadline = read_clock() + CALL_TIMEOUT_SECONDS
         failure = ""
@@ -93,12 +96,14 @@ class Lock:
 
     The deadline counts from before the first attempt of the last successful call (R13), so it passes
     before the server can grant the lock again, even if a call hangs. A lost lock never comes back.
+    Only a request with `secret` releases it at once (R20); any other release makes the next renewal fail.
     """
 
     def __init__(self, client: Client, name: str, ttl_seconds: float, holder: str) -> None:
+        self.secret = secrets.token_urlsafe(16)
         first_send_time = read_clock()
         request = {"ttl_ms": round(ttl_seconds * 1000), "holder": holder}
-        grant = client.send_request("POST", format_path("locks", name), request)
+        grant = client.send_request("POST", format_path("locks", name), request, self.secret)
         self.name = name
         self.token: int = grant["token"]
         self._deadline: float = first_send_time + grant["valid_for_ms"] / 1000
@@ -118,7 +123,8 @@ class Lock:
         self._ended.set()
 
     def _renew_lease(self, client: Client, lease: str, ttl_seconds: float) -> None:
-        while not self._ended.wait(self._deadline - read_clock() - ttl_seconds * 2 / 3) and self.is_held():
+        # valid_for_ms is at most 88% of the period, so this renews after about a third of it.
+        while not self._ended.wait(self._deadline - read_clock() - ttl_seconds * 0.55) and self.is_held():
             first_send_time = read_clock()
             try:
                 renewal = client.send_request("POST", f"/v1/leases/{lease}/renew")
@@ -127,4 +133,4 @@ class Lock:
                 return
             with self._mutex:
                 if self.is_held():
-                    self._deadline = first_send_time + renewal["valid_for_ms"] / 1000
+                    self._deadline = max(self._deadline, first_send_time + renewal["valid_for_ms"] / 1000)

@@ -49,12 +49,12 @@ def process_job(client: Client, job_id: str, worker_name: str, ttl_seconds: floa
             "conditions": [{"key": pending_key, "version": job["version"]}],
             "operations": [{"delete": pending_key}, {"put": f"jobs/done/{job_id}", "value": result}, release],
         }
-        client.send_request("POST", "/v1/transactions", transaction)
+        client.send_request("POST", "/v1/transactions", transaction, lock.secret)
         print(f"finished {job_id!r}", flush=True)
     except TenureError as error:
         lock.end_hold()
         if error.code in ("not_found", "condition_failed"):
-            client.send_request("POST", "/v1/transactions", {"operations": [release]})
+            client.send_request("POST", "/v1/transactions", {"operations": [release]}, lock.secret)
         raise
 
 

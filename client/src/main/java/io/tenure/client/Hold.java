@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
 public interface Hold extends AutoCloseable {
   /**
    * Returns whether the hold has not ended and its deadline is still ahead. Reads the clock, so it
-   * is correct after a process pause.
+   * is correct after a process pause or a suspend of the machine.
    */
   boolean isHeld();
 
@@ -25,8 +25,9 @@ public interface Hold extends AutoCloseable {
   Duration timeLeft();
 
   /**
-   * Runs {@code callback} once, on a thread of its own, if the hold is or has been lost. It does
-   * not run after a release by the holder.
+   * Runs {@code callback} once, on a thread of its own, if the hold is or has been lost, or its
+   * client is closed while renewing it. It does not run after a release through the same client.
+   * While it runs, the hold's lease and locks are not released.
    */
   void onLost(Runnable callback);
 
@@ -38,7 +39,7 @@ public interface Hold extends AutoCloseable {
 
   /**
    * Ends the hold locally at once, then on the server. Does nothing if it has ended already. If the
-   * call fails, the server ends the hold when its period expires.
+   * call fails, the client repeats it in the background.
    */
   void release();
 

@@ -37,7 +37,9 @@ public interface LockOperations {
   CompletableFuture<Optional<Lock>> tryAcquireLockAsync(String name, LockOptions options);
 
   /**
-   * Releases a grant on behalf of its holder, who must have stopped using it.
+   * Releases a grant on behalf of its holder, who must have stopped using it. If another client
+   * renews the grant, its lease is only revoked, and the lock is free once that holder has been
+   * told and releases it, or at its deadline.
    *
    * @throws StaleTokenException if {@code fencingToken} is not the current grant
    */

@@ -65,8 +65,10 @@ public interface TenureClient
   ClientStatistics getStatistics();
 
   /**
-   * Releases this client's automatically renewed locks and leases, waits briefly for calls in
-   * flight and closes all connections.
+   * Ends this client's automatically renewed locks and leases: runs their {@link Hold#onLost}
+   * callbacks, and releases each hold when they have returned. If that takes until its deadline or
+   * the call timeout, the hold is left to expire. Then waits briefly for calls in flight and closes
+   * all connections.
    */
   @Override
   void close();

@@ -39,6 +39,7 @@ public interface Transaction {
    */
   Transaction release(Lock lock);
 
+  /** Like {@link LockOperations#releaseLock}, as part of this transaction. */
   Transaction release(String lockName, long fencingToken);
 
   /**

@@ -114,7 +114,8 @@ class ArgumentsTest {
   }
 
   private Lease grantLease() {
-    cluster.script = attempt -> new Result.LeaseGranted(LeaseIds.createLeaseId(0, 5), 10_000);
+    cluster.script =
+        attempt -> new Result.LeaseGranted(LeaseIds.createLeaseId(0, 5), 10_000, 10_000);
     return cluster.await(client.grantLeaseAsync(cluster.getKey(0), LeaseOptions.defaults()));
   }
 }

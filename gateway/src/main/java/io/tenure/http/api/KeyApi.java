@@ -14,6 +14,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.util.Base64;
 import java.util.List;
@@ -107,15 +108,16 @@ public final class KeyApi {
 
   private void commitTransaction(Exchange exchange) {
     Parameters body = exchange.parseBody("conditions", "operations");
+    ReleaseSecret secret = LeaseApi.getSecret(exchange);
     Operation transaction =
         new Operation.Transaction(
             body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
-            body.getObjects("operations").stream().map(KeyApi::parseMutation).toList());
+            body.getObjects("operations").stream()
+                .map(fields -> parseMutation(fields, secret))
+                .toList());
+    Result.Written written = clients.runOperation(exchange, transaction, Result.Written.class);
     exchange.sendJson(
-        Json.createObject()
-            .put(
-                "version",
-                clients.runOperation(exchange, transaction, Result.Written.class).index()));
+        ResultJson.putRevoked(Json.createObject().put("version", written.index()), written));
   }
 
   private static Condition parseCondition(Parameters fields) {
@@ -128,7 +130,7 @@ public final class KeyApi {
         encodeField(fields, "key"), fields.getLong("version", 0, Long.MAX_VALUE));
   }
 
-  private static Mutation parseMutation(Parameters fields) {
+  private static Mutation parseMutation(Parameters fields, ReleaseSecret secret) {
     if (fields.hasField("put")) {
       boolean binary = fields.hasField("value_base64");
       fields.checkNames("put", binary ? "value_base64" : "value", "ttl_ms", "lease");
@@ -143,7 +145,9 @@ public final class KeyApi {
     }
     if (fields.hasField("release")) {
       return new Mutation.Release(
-          encodeField(fields.checkNames("release", "token"), "release"), LockApi.getToken(fields));
+          encodeField(fields.checkNames("release", "token"), "release"),
+          LockApi.getToken(fields),
+          secret);
     }
     throw new IllegalArgumentException(
         "each element of operations needs the field put, delete or release");

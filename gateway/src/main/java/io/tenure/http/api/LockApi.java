@@ -58,7 +58,8 @@ public final class LockApi {
             LeaseApi.getLeaseId(body),
             LeaseApi.getPeriodMillis(body),
             body.getText("holder", ""),
-            waitMillis > 0);
+            waitMillis > 0,
+            LeaseApi.getSecret(exchange));
     exchange.sendJson(
         new LockRequest(exchange, clients.getOperationClient(exchange), acquire, waitMillis)
             .acquireLock());
@@ -76,11 +77,13 @@ public final class LockApi {
 
   private void releaseLock(Exchange exchange) {
     exchange.parseBody();
-    clients.runOperation(
-        exchange,
-        new Mutation.Release(encodeName(exchange), getToken(exchange.getQuery())),
-        Result.Written.class);
-    exchange.sendJson(Json.createObject());
+    Result.Written written =
+        clients.runOperation(
+            exchange,
+            new Mutation.Release(
+                encodeName(exchange), getToken(exchange.getQuery()), LeaseApi.getSecret(exchange)),
+            Result.Written.class);
+    exchange.sendJson(ResultJson.putRevoked(Json.createObject(), written));
   }
 
   private void checkToken(Exchange exchange) {

@@ -14,6 +14,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.server.process.BootClock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class LockRequest {
   private final @Nullable IdempotencyKey idempotencyKey;
   private final boolean createsLease;
 
+  /** On a clock that is not slewed, because the response credits the caller with the wait (R21). */
+  private final long startNanos = BootClock.getNanos();
+
   LockRequest(
       Exchange exchange, OperationClient client, Mutation.Acquire acquire, long waitMillis) {
     this.exchange = exchange;
@@ -50,22 +54,30 @@ final class LockRequest {
     Result result = client.submitOperation(acquire, idempotencyKey).join();
     Result.LockGranted grant =
         ResultJson.requireResult(
-            result instanceof Result.Queued queued ? awaitGrant(queued.leaseId()) : result,
+            result instanceof Result.Queued queued ? awaitGrant(queued) : result,
             Result.LockGranted.class);
     ObjectNode json =
         ResultJson.createGrant(exchange.getPathParameter(), grant.token(), grant.leaseId());
     if (!createsLease) {
+      if (grant.remainingMillis() == 0) {
+        throw new ApiException(
+            ApiError.STALE_TOKEN,
+            "this request's grant of lock %s has ended".formatted(Keys.formatKey(acquire.name())));
+      }
       return json;
     }
-    // The caller counts from its first send (R13), so the wait counts only if a renewal follows it.
-    long waitedMillis = result instanceof Result.Queued ? restartPeriod(grant.leaseId()) : 0;
+    long validMillis =
+        result instanceof Result.Queued && grant.remainingMillis() > 0
+            ? restartPeriod(grant.leaseId())
+            : grant.remainingMillis();
     if (isDisconnected() && idempotencyKey == null) {
-      runOperation(new Mutation.Release(acquire.name(), grant.token()));
+      runOperation(new Mutation.Release(acquire.name(), grant.token(), acquire.secret()));
     }
-    return json.put("valid_for_ms", Limits.discountDrift(waitedMillis + acquire.periodMillis()));
+    return json.put("valid_for_ms", Limits.discountSlew(validMillis));
   }
 
-  private Result awaitGrant(long leaseId) {
+  private Result awaitGrant(Result.Queued queued) {
+    long leaseId = queued.leaseId();
     long pollMillis = Math.min(MAX_POLL_MILLIS, acquire.periodMillis() / 3);
     long renewedMillis = 0;
     while (!isDisconnected() && getElapsedMillis() < waitMillis) {
@@ -81,7 +93,8 @@ final class LockRequest {
               .completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS);
       CompletableFuture<Result> poll =
           client.submitOperation(
-              new Operation.AwaitGrant(acquire.name(), leaseId, timeoutMillis), null);
+              new Operation.AwaitGrant(acquire.name(), leaseId, timeoutMillis, queued.claimId()),
+              null);
       CompletableFuture.anyOf(poll, exchange.getDisconnection()).join();
       if (poll.isDone()
           && !(poll.join() instanceof Result.Queued)
@@ -92,13 +105,15 @@ final class LockRequest {
       // The polls of two copies of a request replace each other, which must not become a busy loop.
       CompletableFuture.anyOf(timeout, exchange.getDisconnection()).join();
     }
-    return leaveQueue(leaseId);
+    return leaveQueue(leaseId, queued.claimId());
   }
 
   /** Returns the grant if it came first, and otherwise a failure. */
-  private Result leaveQueue(long leaseId) {
+  private Result leaveQueue(long leaseId, long claimId) {
     Result result =
-        runOperation(new Operation.CancelWait(acquire.name(), leaseId, /* keepGrant= */ true));
+        runOperation(
+            new Operation.CancelWait(
+                acquire.name(), leaseId, /* keepGrant= */ true, claimId, acquire.secret()));
     if (result instanceof Result.Written) {
       return new Result.Failure(
           ErrorCode.LOCK_HELD,
@@ -109,14 +124,16 @@ final class LockRequest {
   }
 
   /**
-   * Renews the lease, and returns a time since the request's arrival that precedes the new period.
+   * Renews the lease, and returns a time from the request's arrival that precedes its deadline. The
+   * caller counts from its first send (R13).
    */
   private long restartPeriod(long leaseId) {
     long elapsedMillis = getElapsedMillis();
-    ResultJson.requireResult(
-        checkOutcomeKnown(runOperation(new Operation.RenewLease(leaseId)), leaseId),
-        Result.LeaseGranted.class);
-    return elapsedMillis;
+    Result.LeaseGranted renewal =
+        ResultJson.requireResult(
+            checkOutcomeKnown(runOperation(new Operation.RenewLease(leaseId)), leaseId),
+            Result.LeaseGranted.class);
+    return elapsedMillis + renewal.remainingMillis();
   }
 
   /** Once the lease is queued, a step without effect leaves the acquisition's outcome unknown. */
@@ -142,6 +159,6 @@ final class LockRequest {
   }
 
   private long getElapsedMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.getReceivedNanos());
+    return TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos() - startNanos);
   }
 }

@@ -42,6 +42,11 @@ final class ResultJson {
     return leaseId == LeaseIds.NONE ? json : json.put("lease", Long.toString(leaseId));
   }
 
+  /** Adds {@code revoked} if a release lacked the secret. */
+  static ObjectNode putRevoked(ObjectNode json, Result.Written written) {
+    return written.revoked() ? json.put("revoked", true) : json;
+  }
+
   static ObjectNode createGrant(String lockName, long token, long leaseId) {
     return putLease(Json.createObject().put("lock", lockName).put("token", token), leaseId);
   }

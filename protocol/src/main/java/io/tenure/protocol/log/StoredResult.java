@@ -19,6 +19,8 @@ public final class StoredResult {
   private static final int LEASE_GRANTED = 7;
   private static final int LOCK_GRANTED = 9;
   private static final int QUEUED = 10;
+  private static final int QUEUED_WITH_CLAIM_ID = 11;
+  private static final int WRITTEN_WITH_REVOCATION = 12;
 
   private StoredResult() {}
 
@@ -28,7 +30,7 @@ public final class StoredResult {
       return;
     }
     if (result instanceof Result.Written written) {
-      writer.writeByte(WRITTEN);
+      writer.writeByte(written.revoked() ? WRITTEN_WITH_REVOCATION : WRITTEN);
       writer.writeVarLong(written.index());
       writer.writeVarInt(written.deletedCount());
     } else if (result instanceof Result.LockGranted grant) {
@@ -40,8 +42,11 @@ public final class StoredResult {
       writer.writeVarLong(grant.leaseId());
       writer.writeVarLong(grant.periodMillis());
     } else if (result instanceof Result.Queued queued) {
-      writer.writeByte(QUEUED);
+      writer.writeByte(queued.claimId() == 0 ? QUEUED : QUEUED_WITH_CLAIM_ID);
       writer.writeVarLong(queued.leaseId());
+      if (queued.claimId() != 0) {
+        writer.writeVarLong(queued.claimId());
+      }
     } else if (result instanceof Result.Failure failure) {
       writer.writeByte(FAILURE);
       writer.writeEnum(failure.code());
@@ -60,10 +65,13 @@ public final class StoredResult {
     }
     int type = reader.readByte();
     return switch (type) {
-      case WRITTEN -> new Result.Written(reader.readVarLong(), reader.readVarInt());
-      case LOCK_GRANTED -> new Result.LockGranted(reader.readVarLong(), reader.readVarLong());
-      case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong());
-      case QUEUED -> new Result.Queued(reader.readVarLong());
+      case WRITTEN, WRITTEN_WITH_REVOCATION ->
+          new Result.Written(
+              reader.readVarLong(), reader.readVarInt(), type == WRITTEN_WITH_REVOCATION);
+      case LOCK_GRANTED -> new Result.LockGranted(reader.readVarLong(), reader.readVarLong(), 0);
+      case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong(), 0);
+      case QUEUED -> new Result.Queued(reader.readVarLong(), 0, 0);
+      case QUEUED_WITH_CLAIM_ID -> new Result.Queued(reader.readVarLong(), reader.readVarLong(), 0);
       case FAILURE -> new Result.Failure(reader.readEnum(ErrorCode.values()), reader.readString());
       case CONFLICT -> decodeConflict(reader);
       default -> throw new MalformedDataException("unknown stored result type " + type);

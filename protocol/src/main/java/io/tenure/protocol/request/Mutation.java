@@ -20,8 +20,10 @@ public sealed interface Mutation extends Operation {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readString(),
-              reader.readBoolean());
-      case Release.TYPE -> new Release(reader.readBytes(), reader.readVarLong());
+              reader.readBoolean(),
+              ReleaseSecret.decode(reader));
+      case Release.TYPE ->
+          new Release(reader.readBytes(), reader.readVarLong(), ReleaseSecret.decode(reader));
       default -> throw new UnsupportedOperationTypeException("operation", type);
     };
   }
@@ -71,10 +73,21 @@ public sealed interface Mutation extends Operation {
    *     {@code leaseId}
    * @param holder a label that other clients see
    * @param queue whether to join the lock's FIFO queue if it is held
+   * @param secret the release secret of the new lease (R20); ignored with a {@code leaseId}
    */
-  record Acquire(byte[] name, long leaseId, long periodMillis, String holder, boolean queue)
+  record Acquire(
+      byte[] name,
+      long leaseId,
+      long periodMillis,
+      String holder,
+      boolean queue,
+      ReleaseSecret secret)
       implements Mutation {
     static final int TYPE = 2;
+
+    public Acquire(byte[] name, long leaseId, long periodMillis, String holder, boolean queue) {
+      this(name, leaseId, periodMillis, holder, queue, ReleaseSecret.NONE);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -84,21 +97,28 @@ public sealed interface Mutation extends Operation {
       writer.writeVarLong(periodMillis);
       writer.writeString(holder);
       writer.writeBoolean(queue);
+      secret.encode(writer);
     }
   }
 
   /**
    * Releases a lock and grants it to the next waiter. Gets {@link Result.Written} or a {@link
-   * Result.Conflict} with {@code STALE_TOKEN}.
+   * Result.Conflict} with {@code STALE_TOKEN}. If the grant's lease has another secret than {@code
+   * secret}, that lease is revoked instead (R20).
    */
-  record Release(byte[] name, long token) implements Mutation {
+  record Release(byte[] name, long token, ReleaseSecret secret) implements Mutation {
     static final int TYPE = 3;
+
+    public Release(byte[] name, long token) {
+      this(name, token, ReleaseSecret.NONE);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeBytes(name);
       writer.writeVarLong(token);
+      secret.encode(writer);
     }
   }
 }

@@ -60,14 +60,21 @@ public sealed interface Operation
               reader.readStructures(
                   Limits.MAX_TRANSACTION_OPERATIONS,
                   element -> Mutation.decodeFields(element.readByte(), element)));
-      case GrantLease.TYPE -> new GrantLease(reader.readVarLong());
+      case GrantLease.TYPE -> new GrantLease(reader.readVarLong(), ReleaseSecret.decode(reader));
       case RenewLease.TYPE -> new RenewLease(reader.readVarLong());
-      case RevokeLease.TYPE -> new RevokeLease(reader.readVarLong(), reader.readBoolean());
+      case RevokeLease.TYPE ->
+          new RevokeLease(reader.readVarLong(), reader.readBoolean(), ReleaseSecret.decode(reader));
       case ShowLease.TYPE -> new ShowLease(reader.readVarLong());
       case AwaitGrant.TYPE ->
-          new AwaitGrant(reader.readBytes(), reader.readVarLong(), reader.readVarLong());
+          new AwaitGrant(
+              reader.readBytes(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
       case CancelWait.TYPE ->
-          new CancelWait(reader.readBytes(), reader.readVarLong(), reader.readBoolean());
+          new CancelWait(
+              reader.readBytes(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readVarLong(),
+              ReleaseSecret.decode(reader));
       case CheckToken.TYPE -> new CheckToken(reader.readBytes(), reader.readVarLong());
       case ShowLock.TYPE -> new ShowLock(reader.readBytes());
       case ListLocks.TYPE ->
@@ -124,13 +131,18 @@ public sealed interface Operation
   }
 
   /** Creates a lease in the request's partition. Gets {@link Result.LeaseGranted}. */
-  record GrantLease(long periodMillis) implements Operation {
+  record GrantLease(long periodMillis, ReleaseSecret secret) implements Operation {
     static final int TYPE = 7;
+
+    public GrantLease(long periodMillis) {
+      this(periodMillis, ReleaseSecret.NONE);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(periodMillis);
+      secret.encode(writer);
     }
   }
 
@@ -154,15 +166,21 @@ public sealed interface Operation
    * @param byHolder true ends the lease with its keys and locks now, so the holder must have
    *     stopped using them; false only blocks renewals and new attachments, and is also open to an
    *     admin
+   * @param secret unless the lease has this secret or none, {@code byHolder} counts as false (R20)
    */
-  record RevokeLease(long leaseId, boolean byHolder) implements Operation {
+  record RevokeLease(long leaseId, boolean byHolder, ReleaseSecret secret) implements Operation {
     static final int TYPE = 9;
+
+    public RevokeLease(long leaseId, boolean byHolder) {
+      this(leaseId, byHolder, ReleaseSecret.NONE);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(leaseId);
       writer.writeBoolean(byHolder);
+      secret.encode(writer);
     }
   }
 
@@ -180,10 +198,11 @@ public sealed interface Operation
   /**
    * Waits for a queued lease to get the lock, without renewing it. Gets {@link Result.LockGranted};
    * {@link Result.Queued} after {@code waitMillis}, at the attempt's deadline or when another poll
-   * replaces this one; or {@code LEASE_NOT_FOUND} once the lease neither holds nor waits for the
-   * lock.
+   * replaces this one; or {@code LEASE_NOT_FOUND} once the claim has ended.
+   *
+   * @param claimId from {@link Result.Queued}, or 0 for whichever claim the lease has on the lock
    */
-  record AwaitGrant(byte[] name, long leaseId, long waitMillis) implements Operation {
+  record AwaitGrant(byte[] name, long leaseId, long waitMillis, long claimId) implements Operation {
     static final int TYPE = 11;
 
     @Override
@@ -192,22 +211,22 @@ public sealed interface Operation
       writer.writeBytes(name);
       writer.writeVarLong(leaseId);
       writer.writeVarLong(waitMillis);
+      writer.writeVarLong(claimId);
     }
   }
 
   /**
-   * Removes a lease from a lock's queue, or releases the lock if the lease holds it. Gets {@link
-   * Result.Written}, also if neither applies.
+   * Removes a lease from a lock's queue, or acts like {@link Mutation.Release} if the lease holds
+   * it. Gets {@link Result.Written}, also if neither applies.
    *
    * @param keepGrant whether a lease that holds the lock keeps it, and gets {@link
    *     Result.LockGranted}
+   * @param claimId as in {@link AwaitGrant}; that of a grant without a wait is its token
    */
-  record CancelWait(byte[] name, long leaseId, boolean keepGrant) implements Operation {
+  record CancelWait(
+      byte[] name, long leaseId, boolean keepGrant, long claimId, ReleaseSecret secret)
+      implements Operation {
     static final int TYPE = 12;
-
-    public CancelWait(byte[] name, long leaseId) {
-      this(name, leaseId, false);
-    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -215,12 +234,14 @@ public sealed interface Operation
       writer.writeBytes(name);
       writer.writeVarLong(leaseId);
       writer.writeBoolean(keepGrant);
+      writer.writeVarLong(claimId);
+      secret.encode(writer);
     }
   }
 
   /**
-   * Gets {@link Result.LockGranted} if {@code token} is the lock's current grant, otherwise a
-   * {@link Result.Conflict} with {@code STALE_TOKEN}.
+   * Gets {@link Result.LockGranted}, without a time left, if {@code token} is the lock's current
+   * grant, otherwise a {@link Result.Conflict} with {@code STALE_TOKEN}.
    */
   record CheckToken(byte[] name, long token) implements Operation {
     static final int TYPE = 13;

@@ -25,7 +25,8 @@ public sealed interface Result {
               reader.readBoolean());
       case Found.TYPE -> Found.decodeFields(reader);
       case NotFound.TYPE -> new NotFound(reader.readVarLong());
-      case Written.TYPE -> new Written(reader.readVarLong(), reader.readVarInt());
+      case Written.TYPE ->
+          new Written(reader.readVarLong(), reader.readVarInt(), reader.readBoolean());
       case Conflict.TYPE ->
           new Conflict(
               ErrorCode.decode(reader),
@@ -36,7 +37,8 @@ public sealed interface Result {
       case KeyPage.TYPE ->
           new KeyPage(
               reader.readStructures(ScanRow::decode), reader.readBoolean(), reader.readVarLong());
-      case LeaseGranted.TYPE -> new LeaseGranted(reader.readVarLong(), reader.readVarLong());
+      case LeaseGranted.TYPE ->
+          new LeaseGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
       case LeaseStatus.TYPE ->
           new LeaseStatus(
               reader.readVarLong(),
@@ -46,8 +48,10 @@ public sealed interface Result {
               reader.readString(),
               reader.readList(ByteReader::readBytes),
               reader.readList(ByteReader::readBytes));
-      case LockGranted.TYPE -> new LockGranted(reader.readVarLong(), reader.readVarLong());
-      case Queued.TYPE -> new Queued(reader.readVarLong());
+      case LockGranted.TYPE ->
+          new LockGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+      case Queued.TYPE ->
+          new Queued(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
       case LockPage.TYPE ->
           new LockPage(
               reader.readStructures(LockStatus::decode),
@@ -181,15 +185,21 @@ public sealed interface Result {
    *     put and the token of every lock acquired; {@code LeaseIds.createLeaseId} gives the id of a
    *     lease that a transaction created.
    * @param deletedCount how many of the {@link Mutation.Delete} keys existed
+   * @param revoked whether a release lacked the secret, and so only revoked a lease (R20)
    */
-  record Written(long index, int deletedCount) implements Result {
+  record Written(long index, int deletedCount, boolean revoked) implements Result {
     static final int TYPE = 4;
+
+    public Written(long index, int deletedCount) {
+      this(index, deletedCount, false);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(index);
       writer.writeVarInt(deletedCount);
+      writer.writeBoolean(revoked);
     }
   }
 
@@ -241,10 +251,12 @@ public sealed interface Result {
   }
 
   /**
-   * A lease was created or renewed. It lasts {@code periodMillis} from an instant after the call's
-   * first send (R13).
+   * A lease was created or renewed.
+   *
+   * @param remainingMillis the time left when this result was sent (R11), or 0 if the lease has
+   *     ended. The caller counts it from its first send (R13). It is not stored.
    */
-  record LeaseGranted(long leaseId, long periodMillis) implements Result {
+  record LeaseGranted(long leaseId, long periodMillis, long remainingMillis) implements Result {
     static final int TYPE = 7;
 
     @Override
@@ -252,6 +264,7 @@ public sealed interface Result {
       writer.writeByte(TYPE);
       writer.writeVarLong(leaseId);
       writer.writeVarLong(periodMillis);
+      writer.writeVarLong(remainingMillis);
     }
   }
 
@@ -283,8 +296,12 @@ public sealed interface Result {
     }
   }
 
-  /** The lease holds the lock with {@code token}. */
-  record LockGranted(long token, long leaseId) implements Result {
+  /**
+   * The lease got the lock with {@code token}.
+   *
+   * @param remainingMillis as in {@link LeaseGranted}, and also 0 if the grant has ended
+   */
+  record LockGranted(long token, long leaseId, long remainingMillis) implements Result {
     static final int TYPE = 9;
 
     @Override
@@ -292,19 +309,26 @@ public sealed interface Result {
       writer.writeByte(TYPE);
       writer.writeVarLong(token);
       writer.writeVarLong(leaseId);
+      writer.writeVarLong(remainingMillis);
     }
   }
 
   /**
    * The lease waits for the lock. The client renews it and polls with {@link Operation.AwaitGrant}.
+   *
+   * @param claimId the index of the record that queued it, which tells this wait and its grant from
+   *     others of the same lease
+   * @param remainingMillis as in {@link LeaseGranted}
    */
-  record Queued(long leaseId) implements Result {
+  record Queued(long leaseId, long claimId, long remainingMillis) implements Result {
     static final int TYPE = 10;
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(leaseId);
+      writer.writeVarLong(claimId);
+      writer.writeVarLong(remainingMillis);
     }
   }
 

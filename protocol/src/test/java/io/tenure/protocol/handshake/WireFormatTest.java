@@ -33,6 +33,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.RelayedGet;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -63,6 +64,7 @@ class WireFormatTest {
   private static final byte[] KEY = {'k', 'e', 'y'};
   private static final byte[] VALUE = {0, (byte) 0xFF};
   private static final Member MEMBER = new Member(1, 2);
+  private static final ReleaseSecret SECRET = new ReleaseSecret(7);
   private static final LockStatus LOCK = new LockStatus(KEY, "holder", 1, 2, 300, 4);
   private static final PartitionConfig CONFIG =
       new PartitionConfig(
@@ -140,17 +142,17 @@ class WireFormatTest {
         List.<Operation>of(
             new Mutation.Put(KEY, VALUE, 300, 0),
             new Mutation.Delete(KEY),
-            new Mutation.Acquire(KEY, 1, 2000, "holder", true),
-            new Mutation.Release(KEY, 1),
+            new Mutation.Acquire(KEY, 1, 2000, "holder", true, SECRET),
+            new Mutation.Release(KEY, 1, SECRET),
             new Operation.Get(KEY),
             new Operation.Scan(KEY, VALUE, 300),
             new Operation.Transaction(conditions, List.of(new Mutation.Delete(KEY))),
-            new Operation.GrantLease(2000),
+            new Operation.GrantLease(2000, SECRET),
             new Operation.RenewLease(1),
-            new Operation.RevokeLease(2, true),
+            new Operation.RevokeLease(2, true, SECRET),
             new Operation.ShowLease(1),
-            new Operation.AwaitGrant(KEY, 1, 300),
-            new Operation.CancelWait(KEY, 2, true),
+            new Operation.AwaitGrant(KEY, 1, 300, 2),
+            new Operation.CancelWait(KEY, 2, true, 3, SECRET),
             new Operation.CheckToken(KEY, 1),
             new Operation.ShowLock(KEY),
             new Operation.ListLocks(KEY, VALUE, 300))) {
@@ -180,13 +182,13 @@ class WireFormatTest {
             new Result.Redirect(CONFIG, 2, true),
             new Result.Found(VALUE, 0, VALUE.length, 1, 2, 3, 4),
             new Result.NotFound(1),
-            new Result.Written(300, 1),
+            new Result.Written(300, 1, true),
             new Result.Conflict(ErrorCode.LOCK_HELD, "reason", -1, 2, LOCK),
             new Result.KeyPage(List.of(new ScanRow(KEY, VALUE, 1, 2, 3)), true, 4),
-            new Result.LeaseGranted(1, 2000),
+            new Result.LeaseGranted(1, 2000, 300),
             new Result.LeaseStatus(2, 2000, 300, true, "owner", List.of(KEY), List.of(VALUE)),
-            new Result.LockGranted(1, 2),
-            new Result.Queued(1),
+            new Result.LockGranted(1, 2, 300),
+            new Result.Queued(1, 2, 300),
             new Result.NotEvaluated(Result.NotEvaluated.Reason.ORIGIN_TOO_OLD),
             new Result.LockPage(List.of(LOCK), false, 5))) {
       addFrame(

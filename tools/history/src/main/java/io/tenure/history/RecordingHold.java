@@ -1,16 +1,15 @@
 package io.tenure.history;
 
 import io.tenure.client.Hold;
+import io.tenure.client.internal.hold.TimedHold;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
-import io.tenure.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /** A lock or lease that records what happens to it after its grant. */
-abstract class RecordingHold<H extends Hold> implements Hold {
+abstract class RecordingHold<H extends Hold> implements Hold, TimedHold {
   final H hold;
   private final RecordingClient client;
   private final String lockName;
@@ -72,6 +71,11 @@ abstract class RecordingHold<H extends Hold> implements Hold {
   }
 
   @Override
+  public long getLastSendNanos() {
+    return ((TimedHold) hold).getLastSendNanos();
+  }
+
+  @Override
   public Duration timeLeft() {
     return hold.timeLeft();
   }
@@ -99,12 +103,11 @@ abstract class RecordingHold<H extends Hold> implements Hold {
   }
 
   private void recordRenewal(long clientDeadlineNanos) {
-    long sendNanos =
-        clientDeadlineNanos - Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(ttlMillis));
+
     client.recorder.append(
         createCall(
             LockCall.Type.RENEW,
-            client.clock.convertClientNanos(sendNanos),
+            client.clock.convertClientNanos(getLastSendNanos()),
             Outcome.OK,
             clientDeadlineNanos));
   }

@@ -143,7 +143,7 @@ class HttpApiTest {
                 .expectSuccess("POST", "/v1/leases/" + lease + "/renew", "{}")
                 .get("valid_for_ms")
                 .asLong())
-        .isEqualTo(598_800);
+        .isBetween(500_000L, 528_000L);
     node.expectSuccess("POST", "/v1/leases/" + lease + "/revoke", "{}");
     node.expectError(404, "lease_not_found", "POST", "/v1/leases/" + lease + "/renew", "");
     assertThat(node.getJson("/v1/leases/" + lease).toString()).contains("{l}/key", "{l}/lock");
@@ -167,7 +167,7 @@ class HttpApiTest {
     Thread.sleep(3_500);
     node.expectSuccess("DELETE", "/v1/locks/queue?token=" + token, "");
     long validMillis = waiter.get().get("valid_for_ms").asLong();
-    assertThat(validMillis).isGreaterThan(6_400);
+    assertThat(validMillis).isGreaterThan(5_000);
     node.expectSuccess("POST", "/v1/locks/queue", "{'wait_ms': 60000}");
     assertThat(Duration.ofNanos(System.nanoTime() - firstSendNanos))
         .isGreaterThan(Duration.ofMillis(validMillis));

@@ -54,6 +54,7 @@ public final class ClientEngine {
   private @Nullable Bootstrap bootstrap;
   private @Nullable CallDispatcher dispatcher;
   private volatile boolean closing;
+  private int closeDelayCount;
   private boolean stopped;
 
   public ClientEngine(ClientRuntime runtime, ClientOptions options) {
@@ -245,17 +246,35 @@ public final class ClientEngine {
           List<Runnable> listeners = List.copyOf(closeListeners);
           closeListeners.clear();
           listeners.forEach(Runnable::run);
-          ScheduledTask timeout = loop.schedule(CLOSE_TIMEOUT_NANOS, this::stopEngine);
-          getDispatcher()
-              .awaitDrained(
-                  () -> {
-                    if (getDispatcher().isDrained()) {
-                      timeout.cancel();
-                      stopEngine();
-                    }
-                  });
+          drainIfReady();
         });
     return closed.copy();
+  }
+
+  /** Keeps a closing client's connections open until {@code work} has completed on the loop. */
+  public void delayClose(CompletableFuture<?> work) {
+    closeDelayCount++;
+    var unused =
+        work.whenComplete(
+            (value, failure) -> {
+              closeDelayCount--;
+              drainIfReady();
+            });
+  }
+
+  private void drainIfReady() {
+    if (closeDelayCount > 0) {
+      return;
+    }
+    ScheduledTask timeout = loop.schedule(CLOSE_TIMEOUT_NANOS, this::stopEngine);
+    getDispatcher()
+        .awaitDrained(
+            () -> {
+              if (getDispatcher().isDrained()) {
+                timeout.cancel();
+                stopEngine();
+              }
+            });
   }
 
   private void stopEngine() {

@@ -33,7 +33,7 @@ public final class Clients {
     return connectAsync(new ClientRuntime(loop, network, loop, loop, () -> 0), options);
   }
 
-  private static CompletableFuture<TenureClient> connectAsync(
+  public static CompletableFuture<TenureClient> connectAsync(
       ClientRuntime runtime, ClientOptions options) {
     ClientEngine engine = new ClientEngine(runtime, options);
     return engine.publish(startClient(engine), TenureClient::closeAsync);

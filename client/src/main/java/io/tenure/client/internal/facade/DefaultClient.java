@@ -34,6 +34,8 @@ import io.tenure.client.internal.feed.LagMeasurement;
 import io.tenure.client.internal.hold.LeaseHold;
 import io.tenure.client.internal.hold.LockAcquisition;
 import io.tenure.client.internal.hold.LockHold;
+import io.tenure.client.internal.hold.LossCallbacks;
+import io.tenure.client.internal.hold.ReleasingCalls;
 import io.tenure.client.internal.keys.Batch;
 import io.tenure.client.internal.keys.KeyScan;
 import io.tenure.client.internal.keys.TransactionBuilder;
@@ -68,7 +70,7 @@ final class DefaultClient implements TenureClient {
     this.engine = engine;
     this.partitionCount = engine.getRoutes().getPartitionCount();
     this.invoker = new Invoker(engine, partitionCount);
-    this.writes = new Writes(engine, invoker, heldLocks);
+    this.writes = new Writes(engine, invoker, new ReleasingCalls(engine, heldLocks));
   }
 
   @Override
@@ -306,6 +308,9 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public void close() {
+    if (engine.isClosing() && LossCallbacks.isInCallback()) {
+      return; // The first close may be waiting for this thread.
+    }
     engine.close().join(); // Bounded, and not interruptible: the releases must still be sent.
   }
 

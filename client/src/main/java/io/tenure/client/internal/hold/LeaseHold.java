@@ -7,6 +7,7 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.time.Duration;
 import java.util.HashSet;
@@ -16,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 /** A lease that the user created. */
 public final class LeaseHold extends LocalHold implements Lease {
   /**
-   * The locks that this lease is acquiring or holds. The server cancels a wait by lease and name,
-   * so a second acquisition of a name could release the first one's grant.
+   * The locks that this lease is acquiring or holds. An acquisition whose outcome is unknown is
+   * cancelled by lease and name, which could release the grant of a second one.
    */
   final Set<String> reservedLockNames = new HashSet<>();
 
@@ -31,7 +32,8 @@ public final class LeaseHold extends LocalHold implements Lease {
   /** Grants a lease, and releases it if {@code future} is completed otherwise in the meantime. */
   public static void grantLease(
       ClientEngine engine, int partition, LeaseOptions options, CompletableFuture<Lease> future) {
-    Operation grant = new Operation.GrantLease(options.getTtl().toMillis());
+    ReleaseSecret secret = LeaseRenewer.createSecret(engine, options);
+    Operation grant = new Operation.GrantLease(options.getTtl().toMillis(), secret);
     engine.startCall(
         new Call(
             partition,
@@ -41,8 +43,8 @@ public final class LeaseHold extends LocalHold implements Lease {
             (result, firstSendNanos) -> {
               if (result instanceof Result.LeaseGranted granted) {
                 LeaseRenewer renewer =
-                    new LeaseRenewer(
-                        engine, granted.leaseId(), granted.periodMillis(), firstSendNanos);
+                    new LeaseRenewer(engine, granted.leaseId(), granted.periodMillis(), secret);
+                renewer.setTimeLeft(firstSendNanos, granted.remainingMillis());
                 renewer.ensureTimeLeft(
                     false,
                     () -> deliverLease(engine, renewer, options, future),
@@ -83,7 +85,7 @@ public final class LeaseHold extends LocalHold implements Lease {
 
   @Override
   Operation createReleaseOperation() {
-    return new Operation.RevokeLease(id(), true);
+    return new Operation.RevokeLease(id(), true, renewer.getSecret());
   }
 
   @Override

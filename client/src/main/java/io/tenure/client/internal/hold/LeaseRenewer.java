@@ -1,5 +1,6 @@
 package io.tenure.client.internal.hold;
 
+import io.tenure.client.LeaseOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.call.ClientEngine;
@@ -9,11 +10,13 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,20 +42,51 @@ final class LeaseRenewer {
   private final long leaseId;
   private final long periodNanos;
   private final List<LocalHold> holds = new ArrayList<>(1);
-  private final Runnable closeListener = this::releaseHolds;
-  private long periodStartNanos;
+  private final Runnable closeListener = this::closeLease;
+  private final ReleaseSecret secret;
+  private volatile long lastSendNanos;
+  private long deadlineNanos;
+  private long endNanos;
+
+  /** Null until a loss callback starts. */
+  private volatile @Nullable LossCallbacks lossCallbacks;
+
   private boolean renewing;
   private boolean ended;
   private @Nullable ScheduledTask renewalTimer;
   private @Nullable ScheduledTask lossTimer;
 
-  /** Creates the renewer of a lease whose grant was first sent at {@code firstSendNanos}. */
-  LeaseRenewer(ClientEngine engine, long leaseId, long periodMillis, long firstSendNanos) {
+  /** Creates the renewer of a new lease, whose first reply goes to {@link #setTimeLeft}. */
+  LeaseRenewer(ClientEngine engine, long leaseId, long periodMillis, ReleaseSecret secret) {
     this.engine = engine;
     this.loop = engine.getLoop();
     this.leaseId = leaseId;
     this.periodNanos = TimeUnit.MILLISECONDS.toNanos(periodMillis);
-    this.periodStartNanos = firstSendNanos;
+    this.secret = secret;
+  }
+
+  /** A lease that is not renewed has no secret, so that another process can release it (R20). */
+  static ReleaseSecret createSecret(ClientEngine engine, LeaseOptions options) {
+    return options.isRenewed()
+        ? ReleaseSecret.createRandom(engine.getLoop().getRandom())
+        : ReleaseSecret.NONE;
+  }
+
+  ReleaseSecret getSecret() {
+    return secret;
+  }
+
+  /** Thread-safe. */
+  long getLastSendNanos() {
+    return lastSendNanos;
+  }
+
+  /** Thread-safe. */
+  synchronized LossCallbacks getLossCallbacks() {
+    if (lossCallbacks == null) {
+      lossCallbacks = new LossCallbacks(engine.getRuntime());
+    }
+    return lossCallbacks;
   }
 
   long getLeaseId() {
@@ -64,7 +98,7 @@ final class LeaseRenewer {
   }
 
   long getDeadlineNanos() {
-    return periodStartNanos + Limits.discountDrift(periodNanos);
+    return deadlineNanos;
   }
 
   boolean isEnded() {
@@ -80,12 +114,12 @@ final class LeaseRenewer {
     holds.remove(hold);
   }
 
-  /** Renews about every third of the period. Closing the client then releases the holds. */
+  /** Renews about every third of the period. Closing the client then ends the holds. */
   void startRenewing() {
     if (!renewing && !ended) {
       renewing = true;
       engine.addCloseListener(closeListener);
-      scheduleRenewal();
+      scheduleRenewal(0);
     }
   }
 
@@ -99,6 +133,7 @@ final class LeaseRenewer {
   void endLease() {
     if (!ended) {
       ended = true;
+      endNanos = loop.getNanos();
       stopRenewing();
       cancelTimer(lossTimer);
       if (!holds.isEmpty() && holds.get(0).isReleased()) {
@@ -124,12 +159,12 @@ final class LeaseRenewer {
       int remainingRenewals,
       Runnable onReady,
       Consumer<TenureException> onFailure) {
-    if (!ended && !renewalRequired && getDeadlineNanos() - loop.getNanos() > periodNanos / 2) {
+    if (!ended && !renewalRequired && deadlineNanos - loop.getNanos() > periodNanos / 3) {
       onReady.run();
     } else if (ended || remainingRenewals == 0) {
       onFailure.accept(
           new OutcomeUnknownException(
-              "lease %d was granted, but not confirmed within half of its period of %d ms"
+              "lease %d was granted, but no reply left a third of its period of %d ms"
                   .formatted(leaseId, TimeUnit.NANOSECONDS.toMillis(periodNanos))));
     } else {
       sendRenewal(
@@ -143,36 +178,47 @@ final class LeaseRenewer {
   }
 
   /**
-   * Sends an operation that gives up the lease or one of its locks, and passes each call's result
-   * to {@code callback}. A lock does not expire while its lease lives, so the call is repeated
-   * until it is answered or the lease ends.
+   * Sends an operation that gives up the lease or one of its claims, once no loss callback runs,
+   * and passes each call's result to {@code callback}. The call is repeated until it is answered,
+   * the client is closed, or the lease must have expired.
    */
   void sendRelease(Operation operation, Consumer<Result> callback) {
-    long timeoutNanos = Math.min(engine.getCallTimeoutNanos(), periodNanos);
+    LossCallbacks callbacks = lossCallbacks;
+    if (callbacks == null) {
+      startRelease(operation, callback);
+    } else {
+      callbacks.runAfterCallbacks(() -> startRelease(operation, callback));
+    }
+  }
+
+  private void startRelease(Operation operation, Consumer<Result> callback) {
     engine.startCall(
         new Call(
             LeaseIds.getPartition(leaseId),
             operation,
             Call.Priority.URGENT,
-            timeoutNanos,
+            Math.min(engine.getCallTimeoutNanos(), periodNanos),
             (result, firstSendNanos) -> {
               callback.accept(result);
-              if (Errors.isTransient(result) && !ended && !engine.isClosing()) {
-                sendRelease(operation, callback);
+              // A renewal that was in flight at the end can take a period to arrive.
+              boolean expired = ended && loop.getNanos() - endNanos > 2 * periodNanos;
+              if (Errors.isTransient(result) && !expired && !engine.isClosing()) {
+                loop.schedule(RETRY_DELAY_NANOS, () -> startRelease(operation, callback));
               }
             }));
   }
 
-  private void scheduleRenewal() {
+  private void scheduleRenewal(long minDelayNanos) {
     long intervalNanos = (long) (periodNanos / 3.0 * loop.getRandom().nextDouble(0.85, 1.15));
     renewalTimer =
         loop.schedule(
-            Math.max(RETRY_DELAY_NANOS, periodStartNanos + intervalNanos - loop.getNanos()),
+            Math.max(minDelayNanos, lastSendNanos + intervalNanos - loop.getNanos()),
             () ->
                 sendRenewal(
                     result -> {
                       if (renewing) {
-                        scheduleRenewal();
+                        scheduleRenewal(
+                            result instanceof Result.LeaseGranted ? 0 : RETRY_DELAY_NANOS);
                       }
                     }));
   }
@@ -191,8 +237,9 @@ final class LeaseRenewer {
             Call.Priority.URGENT,
             timeoutNanos,
             (result, firstSendNanos) -> {
-              if (result instanceof Result.LeaseGranted) {
-                restartPeriod(firstSendNanos);
+              if (result instanceof Result.LeaseGranted renewal) {
+                engine.getCounters().renewals.incrementAndGet();
+                setTimeLeft(firstSendNanos, renewal.remainingMillis());
               } else if (Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
                 endLease();
               }
@@ -200,11 +247,13 @@ final class LeaseRenewer {
             }));
   }
 
-  private void restartPeriod(long firstSendNanos) {
-    engine.getCounters().renewals.incrementAndGet();
-    if (!ended && firstSendNanos > periodStartNanos) {
-      periodStartNanos = firstSendNanos;
-      List.copyOf(holds).forEach(hold -> hold.extendDeadline(getDeadlineNanos()));
+  /** Counts the time left that a reply states from the first send of its call (R13, R21). */
+  void setTimeLeft(long firstSendNanos, long remainingMillis) {
+    if (!ended) {
+      lastSendNanos = firstSendNanos;
+      long remainingNanos = TimeUnit.MILLISECONDS.toNanos(remainingMillis);
+      deadlineNanos = Math.max(deadlineNanos, firstSendNanos + Limits.discountSlew(remainingNanos));
+      List.copyOf(holds).forEach(hold -> hold.extendDeadline(deadlineNanos));
       scheduleLoss();
     }
   }
@@ -217,10 +266,31 @@ final class LeaseRenewer {
     }
   }
 
-  /** Releases the first hold, which owns the lease, and with it the others. */
-  private void releaseHolds() {
-    if (!holds.isEmpty()) {
-      holds.get(0).releaseInBackground();
+  /**
+   * Reports the loss of every hold, and releases the first, which owns the lease, when the
+   * callbacks have returned. If they outlast the deadline or the call timeout, the lease is left to
+   * expire.
+   */
+  private void closeLease() {
+    if (holds.isEmpty()) {
+      return;
+    }
+    LocalHold owner = holds.get(0);
+    endLease();
+    owner.releaseInBackground();
+    LossCallbacks callbacks = lossCallbacks;
+    if (callbacks != null) {
+      CompletableFuture<Boolean> finished = new CompletableFuture<>();
+      ScheduledTask timeout =
+          loop.schedule(
+              Math.min(deadlineNanos - loop.getNanos(), engine.getCallTimeoutNanos()),
+              () -> finished.complete(false));
+      callbacks.runAfterCallbacks(
+          () -> {
+            timeout.cancel();
+            finished.complete(true);
+          });
+      engine.delayClose(finished);
     }
   }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The thread-safe local state of a hold (R13). {@link LeaseRenewer} drives it from the event loop.
  */
-abstract class LocalHold implements Hold {
+abstract class LocalHold implements Hold, TimedHold {
   private static final Logger LOG = LoggerFactory.getLogger(LocalHold.class);
 
   public final ClientEngine engine;
@@ -69,11 +69,16 @@ abstract class LocalHold implements Hold {
   }
 
   @Override
+  public final long getLastSendNanos() {
+    return renewer.getLastSendNanos() + engine.getRuntime().nanoTimeOffset();
+  }
+
+  @Override
   public final void onLost(Runnable callback) {
     Objects.requireNonNull(callback, "callback");
     synchronized (monitor) {
       if (lossReported) {
-        engine.getRuntime().lossExecutor().execute(callback);
+        renewer.getLossCallbacks().startCallback(callback);
       } else {
         lossCallbacks.add(callback);
       }
@@ -116,7 +121,7 @@ abstract class LocalHold implements Hold {
    * Moves the deadline, unless it has passed: a caller of {@link #isHeld} may have seen that
    * already.
    */
-  void extendDeadline(long newDeadlineNanos) {
+  final void extendDeadline(long newDeadlineNanos) {
     synchronized (monitor) {
       if (!lost && !released && engine.getLoop().getNanos() < deadlineNanos) {
         deadlineNanos = newDeadlineNanos;
@@ -144,7 +149,7 @@ abstract class LocalHold implements Hold {
   /**
    * Ends the hold without a loss report, and returns false if it was released before. Thread-safe.
    */
-  public final boolean markReleased() {
+  final boolean markReleased() {
     synchronized (monitor) {
       boolean first = !released;
       released = true;
@@ -159,13 +164,13 @@ abstract class LocalHold implements Hold {
   }
 
   /** Makes {@link #isHeld} false while a transaction may be releasing the hold. */
-  public final void suspendHold() {
+  final void suspendHold() {
     synchronized (monitor) {
       suspensionCount++;
     }
   }
 
-  public final void resumeHold() {
+  final void resumeHold() {
     synchronized (monitor) {
       suspensionCount--;
       reportLoss();
@@ -173,7 +178,7 @@ abstract class LocalHold implements Hold {
   }
 
   /** Releases the hold from the event loop, with nobody waiting for the result. */
-  public final void releaseInBackground() {
+  final void releaseInBackground() {
     if (markReleased()) {
       sendRelease(new CompletableFuture<>());
     }
@@ -219,7 +224,7 @@ abstract class LocalHold implements Hold {
   private void reportLoss() {
     if (lost && !released && suspensionCount == 0) {
       lossReported = true;
-      lossCallbacks.forEach(engine.getRuntime().lossExecutor()::execute);
+      lossCallbacks.forEach(callback -> renewer.getLossCallbacks().startCallback(callback));
       lossCallbacks.clear();
     }
   }

@@ -16,10 +16,10 @@ import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
-import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.ScheduledTask;
@@ -44,10 +44,14 @@ public final class LockAcquisition {
   private final String name;
   private final LockOptions options;
   private final @Nullable LeaseHold sharedLease;
-  private final Mutation.Acquire acquire;
+
   private final int partition;
   private final CompletableFuture<Lock> future = new CompletableFuture<>();
   private final Runnable closeListener = this::failAsClosed;
+
+  /** Gets its secret on the event loop, which owns the random generator. */
+  private Mutation.Acquire acquire;
+
   private long startNanos;
   private boolean nameReserved;
   private boolean acquireInFlight;
@@ -58,6 +62,9 @@ public final class LockAcquisition {
    * withdrawn.
    */
   private @Nullable LeaseRenewer candidate;
+
+  /** The id of the candidate's claim, or 0 if no reply has told it. */
+  private long claimId;
 
   /** Validates the arguments, on any thread. */
   public LockAcquisition(
@@ -77,7 +84,8 @@ public final class LockAcquisition {
           "lease %d was not granted to this client".formatted(lease.id()));
     }
     this.sharedLease = (LeaseHold) lease;
-    this.acquire = Operations.createAcquire(name, options);
+    this.acquire =
+        Operations.createAcquire(Operations.encodeLockName(name), options, ReleaseSecret.NONE);
     this.partition = OperationValidator.validateOperation(acquire, partitionCount);
   }
 
@@ -126,6 +134,14 @@ public final class LockAcquisition {
 
   private void sendAcquire() {
     acquireInFlight = true;
+    claimId = 0;
+    if (sharedLease == null) {
+      acquire =
+          Operations.createAcquire(
+              acquire.name(),
+              options,
+              LeaseRenewer.createSecret(engine, options.getLeaseOptions()));
+    }
     Call call =
         new Call(
             partition,
@@ -142,50 +158,78 @@ public final class LockAcquisition {
 
   private void handleAcquireResult(Result result, long firstSendNanos) {
     acquireInFlight = false;
-    long leaseId =
-        result instanceof Result.LockGranted granted
-            ? granted.leaseId()
-            : result instanceof Result.Queued queued ? queued.leaseId() : LeaseIds.NONE;
-    if (leaseId == LeaseIds.NONE) {
+    if (result instanceof Result.LockGranted granted) {
+      LeaseRenewer renewer =
+          setCandidate(
+              granted.leaseId(), granted.token(), firstSendNanos, granted.remainingMillis());
+      if (!future.isDone()) {
+        handleGrant(renewer, granted, false);
+      }
+    } else if (result instanceof Result.Queued queued) {
+      LeaseRenewer renewer =
+          setCandidate(
+              queued.leaseId(), queued.claimId(), firstSendNanos, queued.remainingMillis());
+      if (!future.isDone()) {
+        if (sharedLease == null) {
+          renewer.startRenewing();
+        }
+        startWaitTimer();
+        pollGrant(renewer);
+      }
+    } else {
       // A new lease whose id never arrived expires by itself, but a shared one does not.
       if (sharedLease != null && Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
         candidate = sharedLease.renewer;
       }
       failAcquisition(Errors.toException(result));
-      return;
     }
-    LeaseRenewer renewer =
-        sharedLease != null
-            ? sharedLease.renewer
-            : new LeaseRenewer(engine, leaseId, acquire.periodMillis(), firstSendNanos);
-    candidate = renewer;
-    if (future.isDone()) {
+    if (future.isCompletedExceptionally()) {
       withdrawClaim();
-    } else if (result instanceof Result.LockGranted granted) {
-      handleGrant(renewer, granted.token(), false);
-    } else {
-      if (sharedLease == null) {
-        renewer.startRenewing();
-      }
-      startWaitTimer();
-      pollGrant(renewer);
     }
   }
 
+  private LeaseRenewer setCandidate(
+      long leaseId, long newClaimId, long firstSendNanos, long remainingMillis) {
+    LeaseRenewer renewer;
+    if (sharedLease != null) {
+      renewer = sharedLease.renewer;
+    } else {
+      renewer = new LeaseRenewer(engine, leaseId, acquire.periodMillis(), acquire.secret());
+      renewer.setTimeLeft(firstSendNanos, remainingMillis);
+    }
+    candidate = renewer;
+    claimId = newClaimId;
+    return renewer;
+  }
+
+  private long getWaitNanos() {
+    return Math.min(TimeUnit.NANOSECONDS.convert(options.getWaitTime()), MAX_WAIT_NANOS);
+  }
+
+  private long getRemainingWaitNanos() {
+    return startNanos + getWaitNanos() - loop.getNanos();
+  }
+
   private void startWaitTimer() {
-    long waitNanos = Math.min(TimeUnit.NANOSECONDS.convert(options.getWaitTime()), MAX_WAIT_NANOS);
+
     waitTimer =
         loop.schedule(
-            startNanos + waitNanos - loop.getNanos(),
+            getRemainingWaitNanos(),
             () ->
                 failAcquisition(
                     new LockHeldException(
                         "%s was not granted within the wait time of %d ms"
-                            .formatted(describeLock(), TimeUnit.NANOSECONDS.toMillis(waitNanos)))));
+                            .formatted(
+                                describeLock(), TimeUnit.NANOSECONDS.toMillis(getWaitNanos())))));
   }
 
   private void pollGrant(LeaseRenewer renewer) {
-    Operation poll = new Operation.AwaitGrant(acquire.name(), renewer.getLeaseId(), POLL_MILLIS);
+    // A poll that outlasted the wait could receive a grant after this process has exited.
+    long waitMillis =
+        Math.min(
+            POLL_MILLIS, TimeUnit.NANOSECONDS.toMillis(Math.max(0, getRemainingWaitNanos())) + 1);
+    Operation poll =
+        new Operation.AwaitGrant(acquire.name(), renewer.getLeaseId(), waitMillis, claimId);
     engine.startCall(
         new Call(
             partition,
@@ -200,9 +244,9 @@ public final class LockAcquisition {
       return;
     }
     if (renewer.isEnded() || Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
-      handleEndedLease();
+      handleEndedClaim();
     } else if (result instanceof Result.LockGranted granted) {
-      handleGrant(renewer, granted.token(), true);
+      handleGrant(renewer, granted, true);
     } else if (result instanceof Result.Queued || Errors.isTransient(result)) {
       pollGrant(renewer);
     } else {
@@ -210,33 +254,38 @@ public final class LockAcquisition {
     }
   }
 
-  /** Queues again under a new lease, unless the lease is the user's. */
-  private void handleEndedLease() {
-    if (sharedLease != null) {
+  /** Queues again, under a new lease unless the lease is the user's. */
+  private void handleEndedClaim() {
+    if (sharedLease == null) {
+      cancelCandidate();
+      sendAcquire();
+    } else if (sharedLease.renewer.isEnded()) {
       failAcquisition(
           new LeaseNotFoundException(
               "%s ended during the acquisition of %s".formatted(sharedLease, describeLock())));
     } else {
-      cancelCandidate();
+      cancelWaitTimer();
+      candidate = null;
       sendAcquire();
     }
   }
 
-  private void handleGrant(LeaseRenewer renewer, long token, boolean queued) {
+  private void handleGrant(LeaseRenewer renewer, Result.LockGranted grant, boolean queued) {
     cancelWaitTimer();
-    if (sharedLease != null) {
-      deliverLock(renewer, token);
+    if (grant.remainingMillis() == 0) {
+      handleEndedGrant(
+          new OutcomeUnknownException(
+              describeLock() + " was granted, but the grant ended before its reply"));
+    } else if (sharedLease != null) {
+      deliverLock(renewer, grant.token());
     } else {
       // A lock without renewal gets a whole period after its wait.
       renewer.ensureTimeLeft(
           queued && !options.getLeaseOptions().isRenewed(),
-          () -> deliverLock(renewer, token),
+          () -> deliverLock(renewer, grant.token()),
           failure -> {
-            // Only a wait is a series of calls. Any other acquisition takes effect at most once.
-            boolean timeLeft =
-                loop.getNanos() - startNanos < TimeUnit.NANOSECONDS.convert(options.getWaitTime());
-            if (renewer.isEnded() && timeLeft && !future.isDone()) {
-              handleEndedLease();
+            if (renewer.isEnded()) {
+              handleEndedGrant(failure);
             } else {
               failAcquisition(failure);
             }
@@ -244,9 +293,18 @@ public final class LockAcquisition {
     }
   }
 
+  /** Only a wait is a series of calls. Any other acquisition takes effect at most once. */
+  private void handleEndedGrant(TenureException failure) {
+    if (getRemainingWaitNanos() > 0 && !future.isDone()) {
+      handleEndedClaim();
+    } else {
+      failAcquisition(failure);
+    }
+  }
+
   private void deliverLock(LeaseRenewer renewer, long token) {
     if (renewer.isEnded()) {
-      handleEndedLease();
+      handleEndedClaim();
       return;
     }
     candidate = null;
@@ -300,7 +358,12 @@ public final class LockAcquisition {
       sharedLease.cancellingLockNames.add(name);
     }
     renewer.sendRelease(
-        new Operation.CancelWait(acquire.name(), renewer.getLeaseId()),
+        new Operation.CancelWait(
+            acquire.name(),
+            renewer.getLeaseId(),
+            /* keepGrant= */ false,
+            claimId,
+            renewer.getSecret()),
         result -> {
           if (sharedLease != null && !Errors.isTransient(result)) {
             sharedLease.cancellingLockNames.remove(name);

@@ -3,11 +3,8 @@ package io.tenure.client.internal.hold;
 import io.tenure.client.Fence;
 import io.tenure.client.Lock;
 import io.tenure.client.internal.call.ClientEngine;
-import io.tenure.client.internal.link.Call;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Operations;
-import io.tenure.protocol.ErrorCode;
-import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,30 +48,13 @@ public final class LockHold extends LocalHold implements Lock {
   }
 
   @Override
-  void extendDeadline(long newDeadlineNanos) {
-    super.extendDeadline(newDeadlineNanos);
-    if (sharedLease != null) {
-      // A shared lease outlives a release by token from another process, so its renewal does not
-      // reveal one.
-      engine.startCall(
-          LeaseIds.getPartition(leaseId()),
-          Operations.createCheckToken(grant),
-          Call.Priority.NORMAL,
-          result -> {
-            if (Errors.hasCode(result, ErrorCode.STALE_TOKEN)) {
-              markLost();
-            }
-          });
-    }
-  }
-
-  @Override
   Operation createReleaseOperation() {
-    return Operations.createRelease(grant);
+    return new Mutation.Release(
+        Operations.encodeLockName(name()), fencingToken(), renewer.getSecret());
   }
 
   @Override
-  public void detachHold() {
+  void detachHold() {
     if (heldLocks.remove(grant) == null) {
       return;
     }

@@ -23,7 +23,6 @@ public final class TransactionBuilder implements Transaction {
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
 
-  private final List<Fence> releasedGrants = new ArrayList<>();
   private int byteCount;
 
   public TransactionBuilder(ClientEngine engine, Writes writes) {
@@ -91,9 +90,7 @@ public final class TransactionBuilder implements Transaction {
 
   @Override
   public Transaction release(String lockName, long fencingToken) {
-    Fence grant = new Fence(lockName, fencingToken);
-    mutations.add(Operations.createRelease(grant));
-    releasedGrants.add(grant);
+    mutations.add(Operations.createRelease(new Fence(lockName, fencingToken)));
     return this;
   }
 
@@ -109,8 +106,6 @@ public final class TransactionBuilder implements Transaction {
 
   private CompletableFuture<Long> submitTransaction() {
     return writes.submitTransaction(
-        new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations)),
-        List.copyOf(releasedGrants),
-        byteCount);
+        new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations)), byteCount);
   }
 }

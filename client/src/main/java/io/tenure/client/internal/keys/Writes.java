@@ -7,21 +7,16 @@ import io.tenure.client.PutOptions;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.call.Results;
-import io.tenure.client.internal.hold.LockHold;
+import io.tenure.client.internal.hold.ReleasingCalls;
 import io.tenure.client.internal.link.Call;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
-import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class Writes {
   private final ClientEngine engine;
   private final Invoker invoker;
-  private final Map<Fence, LockHold> heldLocks;
+  private final ReleasingCalls releasingCalls;
 
-  public Writes(ClientEngine engine, Invoker invoker, Map<Fence, LockHold> heldLocks) {
+  public Writes(ClientEngine engine, Invoker invoker, ReleasingCalls releasingCalls) {
     this.engine = engine;
     this.invoker = invoker;
-    this.heldLocks = heldLocks;
+    this.releasingCalls = releasingCalls;
   }
 
   public CompletableFuture<Long> submitPut(
@@ -67,17 +62,15 @@ public final class Writes {
   }
 
   /** Returns a future that completes on the event loop. */
-  CompletableFuture<Long> submitTransaction(
-      Operation transaction, List<Fence> releasedGrants, int byteCount) {
+  CompletableFuture<Long> submitTransaction(Operation transaction, int byteCount) {
     int partition = invoker.validateOperation(transaction);
     CompletableFuture<Long> future = new CompletableFuture<>();
     Runnable starter =
         () ->
-            startReleasingCall(
+            releasingCalls.startCall(
                 partition,
                 transaction,
                 Call.Priority.NORMAL,
-                releasedGrants,
                 result -> Futures.completeWithResult(future, result, Results::toVersion));
     return invoker.submitTask(byteCount, future, starter);
   }
@@ -91,11 +84,10 @@ public final class Writes {
         .getLoop()
         .execute(
             () ->
-                startReleasingCall(
+                releasingCalls.startCall(
                     partition,
                     release,
                     Call.Priority.URGENT,
-                    List.of(grant),
                     result -> Futures.completeWithResult(future, result, Results::toVoid)));
     return future;
   }
@@ -109,35 +101,5 @@ public final class Writes {
       Invoker.Caller caller) {
     return invoker.submitCall(
         Operations.createKeyWrite(mutation, conditions, fence), byteCount, decoder, caller);
-  }
-
-  /**
-   * Starts a call after which the server may grant the locks of {@code grants} to others, so this
-   * client's holds on them are suspended first.
-   */
-  private void startReleasingCall(
-      int partition,
-      Operation operation,
-      Call.Priority priority,
-      List<Fence> grants,
-      Consumer<Result> callback) {
-    List<LockHold> holds = grants.stream().map(heldLocks::get).filter(Objects::nonNull).toList();
-    holds.forEach(LockHold::suspendHold);
-    engine.startCall(
-        partition,
-        operation,
-        priority,
-        result -> {
-          for (LockHold hold : holds) {
-            if (result instanceof Result.Written) {
-              hold.markReleased();
-              hold.detachHold();
-            } else if (Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
-              hold.releaseInBackground();
-            }
-            hold.resumeHold();
-          }
-          callback.accept(result);
-        });
   }
 }

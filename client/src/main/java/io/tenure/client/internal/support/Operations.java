@@ -9,6 +9,7 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,13 +102,15 @@ public final class Operations {
     return new Mutation.Release(encodeLockName(grant.lockName()), grant.fencingToken());
   }
 
-  public static Mutation.Acquire createAcquire(String name, LockOptions options) {
+  public static Mutation.Acquire createAcquire(
+      byte[] name, LockOptions options, ReleaseSecret secret) {
     Lease lease = options.getLease();
     return new Mutation.Acquire(
-        encodeLockName(name),
+        name,
         lease == null ? LeaseIds.NONE : lease.id(),
         options.getLeaseOptions().getTtl().toMillis(),
         options.getHolder(),
-        !options.getWaitTime().isZero());
+        !options.getWaitTime().isZero(),
+        secret);
   }
 }

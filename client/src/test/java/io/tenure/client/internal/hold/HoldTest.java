@@ -37,8 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HoldTest {
   private static final long TOKEN = 5;
   private static final long LEASE_ID = LeaseIds.createLeaseId(0, TOKEN);
-  private static final Result GRANTED = new Result.LockGranted(TOKEN, LEASE_ID);
-  private static final Result RENEWED = new Result.LeaseGranted(LEASE_ID, 10_000);
+  private static final Result GRANTED = new Result.LockGranted(TOKEN, LEASE_ID, 10_000);
+  private static final Result QUEUED = new Result.Queued(LEASE_ID, TOKEN, 10_000);
+  private static final Result RENEWED = new Result.LeaseGranted(LEASE_ID, 10_000, 10_000);
   private static final Result LEASE_ENDED = new Result.Failure(ErrorCode.LEASE_NOT_FOUND, "ended");
   private static final LockOptions WAITING = LockOptions.defaults().waitUpTo(Duration.ofMinutes(1));
 
@@ -68,7 +69,7 @@ class HoldTest {
     List<Long> deadlines = new ArrayList<>();
     lock.onRenewed(deadlines::add);
     cluster.nodes.get(0).machine.losePower();
-    simulation.schedule(ofSeconds(9), () -> cluster.promoteNode(0, 1));
+    simulation.schedule(ofMillis(7_800), () -> cluster.promoteNode(0, 1));
     simulation.runFor(ofSeconds(100));
 
     assertThat(lock.isHeld()).isTrue();
@@ -77,16 +78,18 @@ class HoldTest {
   }
 
   @Test
-  void countsThePeriodFromTheFirstSend() {
+  void countsTheTimeLeftFromTheFirstSend() {
     results.remove(Mutation.Acquire.class);
     long startNanos = loop.getNanos();
     CompletableFuture<Lock> acquisition = client.acquireLockAsync(name);
     cluster.awaitAttempt(Mutation.Acquire.class, 0);
     simulation.runFor(ofSeconds(2));
     cluster.promoteNode(0, 1);
-    cluster.awaitAttempt(Mutation.Acquire.class, 1).sendResult(GRANTED);
+    cluster
+        .awaitAttempt(Mutation.Acquire.class, 1)
+        .sendResult(new Result.LockGranted(TOKEN, LEASE_ID, 9_000));
     assertThat(Duration.ofNanos(cluster.await(acquisition).deadlineNanos() - startNanos))
-        .isBetween(ofMillis(9_980), ofMillis(9_981));
+        .isBetween(ofMillis(7_920), ofMillis(7_921));
   }
 
   @Test
@@ -133,7 +136,7 @@ class HoldTest {
     CompletableFuture<Lock> acquisition = client.acquireLockAsync(name);
     simulation.runFor(ofSeconds(12));
     cluster.awaitAttempt(Mutation.Acquire.class, 0).sendResult(GRANTED);
-    assertThat(cluster.await(acquisition).timeLeft()).isGreaterThan(ofSeconds(9));
+    assertThat(cluster.await(acquisition).timeLeft()).isGreaterThan(ofMillis(8_700));
   }
 
   @Test
@@ -149,10 +152,10 @@ class HoldTest {
 
   @Test
   void renewsAWaitersLeaseWithoutHoldingBackRequestIds() {
-    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    results.put(Mutation.Acquire.class, QUEUED);
     CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, WAITING.withoutRenewal());
     cluster.awaitAttempt(Operation.AwaitGrant.class, 3).sendResult(GRANTED);
-    assertThat(cluster.await(acquisition).timeLeft()).isGreaterThan(ofMillis(9_900));
+    assertThat(cluster.await(acquisition).timeLeft()).isGreaterThan(ofMillis(8_700));
 
     var renewals = cluster.findAttempts(Operation.RenewLease.class);
     assertThat(renewals)
@@ -165,7 +168,7 @@ class HoldTest {
 
   @Test
   void movesAWaitToTheSuccessorOfASilentPrimary() {
-    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    results.put(Mutation.Acquire.class, QUEUED);
     CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, WAITING);
     cluster.awaitAttempt(Operation.AwaitGrant.class, 0);
     cluster.nodes.get(0).process.pause();
@@ -178,7 +181,7 @@ class HoldTest {
 
   @Test
   void queuesAgainWhenAWaitersLeaseEnds() {
-    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    results.put(Mutation.Acquire.class, QUEUED);
     CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, WAITING);
     cluster.awaitAttempt(Operation.AwaitGrant.class, 0).sendResult(LEASE_ENDED);
     results.put(Mutation.Acquire.class, GRANTED);
@@ -187,7 +190,7 @@ class HoldTest {
 
   @Test
   void leavesTheQueueWhenTheWaitTimeEnds() {
-    results.put(Mutation.Acquire.class, new Result.Queued(LEASE_ID));
+    results.put(Mutation.Acquire.class, QUEUED);
     assertThat(
             cluster.await(
                 client.tryAcquireLockAsync(name, LockOptions.defaults().waitUpTo(ofSeconds(2)))))
@@ -305,7 +308,28 @@ class HoldTest {
     cluster.await(client.closeAsync());
     simulation.runFor(ofSeconds(20));
     assertThat(cluster.findAttempts(Mutation.Release.class)).hasSize(renewed ? 1 : 0);
-    assertThat(lossTimes).hasSize(renewed ? 0 : 1);
+    assertThat(lossTimes).hasSize(1);
+  }
+
+  @Test
+  void neverReturnsAGrantThatEndedBeforeItsReply() {
+    Lease lease = cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults()));
+    results.put(Mutation.Acquire.class, new Result.LockGranted(TOKEN, LEASE_ID, 0));
+    assertThat(cluster.awaitFailure(client.acquireLockAsync(name, LockOptions.lease(lease))))
+        .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void repeatsAnUnansweredReleaseUntilTheLeaseMustHaveExpired() {
+    results.remove(Mutation.Release.class);
+    assertThat(cluster.awaitFailure(acquireLock(LockOptions.defaults()).releaseAsync()))
+        .isInstanceOf(OutcomeUnknownException.class);
+    simulation.runFor(ofSeconds(100));
+    assertThat(
+            cluster.findAttempts(Mutation.Release.class).stream()
+                .map(attempt -> attempt.request().sequence())
+                .distinct())
+        .hasSize(2);
   }
 
   private Lock acquireLock(LockOptions options) {

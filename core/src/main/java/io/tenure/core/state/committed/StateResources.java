@@ -9,8 +9,10 @@ import io.tenure.core.state.rows.RowCache;
 import io.tenure.core.state.rows.RowLoader;
 import io.tenure.core.state.rows.RowPrefetcher;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.Sha256;
 import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
+import java.security.MessageDigest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ public final class StateResources {
   public final Worker scanner;
 
   public final Worker digester;
+
+  /** Hashes release secrets on the event loop. */
+  public final MessageDigest sha256 = Sha256.createDigest();
 
   /**
    * The memory limit of the node's committed lease tables, and separately of its request tables and

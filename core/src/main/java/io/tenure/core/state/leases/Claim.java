@@ -19,11 +19,23 @@ public final class Claim extends MetadataRow {
    */
   public final long index;
 
+  /** The index of the acquisition's record, which stays the same through a wait and its grants. */
+  public final long id;
+
+  /**
+   * False only at the primary that took this grant from the queue, until it has told the waiter.
+   */
+  public boolean announced = true;
+
+  /** When a serving primary last received a poll of this waiter or answered it, or 0. */
+  public long lastContactNanos;
+
   // The adjacent claims of the same lease.
   @Nullable Claim olderClaim;
   @Nullable Claim newerClaim;
 
-  Claim(Key name, Lease lease, String holder, boolean granted, long index) {
+  Claim(Key name, Lease lease, String holder, boolean granted, long index, long id) {
+    this.id = id;
     this.name = name;
     this.lease = lease;
     this.holder = holder;
@@ -32,7 +44,18 @@ public final class Claim extends MetadataRow {
   }
 
   public Effect createEffect(EffectKind kind) {
-    return new Effect.LockChange(kind, name.bytes, lease.id, granted ? index : 0, holder);
+    return new Effect.LockChange(
+        kind,
+        name.bytes,
+        lease.id,
+        granted ? index : 0,
+        holder,
+        kind == EffectKind.LOCK_GRANT && id != index ? id : 0);
+  }
+
+  /** Returns the effect that continues this claim as a grant with {@code token}. */
+  public Effect createGrant(long token) {
+    return new Effect.LockChange(EffectKind.LOCK_GRANT, name.bytes, lease.id, token, holder, id);
   }
 
   @Override
@@ -47,6 +70,6 @@ public final class Claim extends MetadataRow {
 
   @Override
   int estimateBytes() {
-    return 350 + name.bytes.length + holder.length();
+    return 370 + name.bytes.length + holder.length();
   }
 }

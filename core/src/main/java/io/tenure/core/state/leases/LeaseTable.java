@@ -79,6 +79,12 @@ public final class LeaseTable {
     return lock == null ? null : lock.findClaim(leaseId);
   }
 
+  /** Returns the lease's claim if it has {@code claimId}, or whichever it has if that is 0. */
+  public @Nullable Claim findClaim(Key name, long leaseId, long claimId) {
+    Claim claim = findClaim(name, leaseId);
+    return claim != null && (claimId == 0 || claim.id == claimId) ? claim : null;
+  }
+
   /** Returns the locks from {@code firstName} inclusive, in order of name. */
   public Set<LockQueue> getLocksFrom(Key firstName) {
     return locksByName.getSorted().tailSet(new LockQueue(firstName, 0));
@@ -204,7 +210,14 @@ public final class LeaseTable {
     }
     boolean granted = change.kind() == EffectKind.LOCK_GRANT;
     if (granted || change.kind() == EffectKind.WAITER_ADD) {
-      Claim claim = new Claim(lock.name, lease, change.holder(), granted, index);
+      Claim claim =
+          new Claim(
+              lock.name,
+              lease,
+              change.holder(),
+              granted,
+              index,
+              change.claimId() != 0 ? change.claimId() : index);
       lock.addClaim(claim);
       lease.addClaim(claim);
       markAdded(claim);

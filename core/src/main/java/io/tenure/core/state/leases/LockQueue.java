@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A lock's claims. Between records, every lock in a {@link LeaseTable} has a holder. */
 public final class LockQueue extends EntryMap.Entry<LockQueue> {
   public final Key name;
-  @Nullable Claim holder;
+  public @Nullable Claim holder;
 
   /** In order of arrival. Null until the lock is contended. */
   private @Nullable Map<Long, Claim> waitersByLeaseId;

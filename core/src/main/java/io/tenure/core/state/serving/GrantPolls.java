@@ -18,14 +18,20 @@ import java.util.concurrent.TimeUnit;
 final class GrantPolls {
   private record WaiterId(Key name, long leaseId) {}
 
-  private record Poll(ClientCall call, ScheduledTask timeout) {}
+  private record Poll(ClientCall call, long claimId, ScheduledTask timeout) {}
 
   private final SpeculativeState state;
   private final Responder responder;
+  private final UnclaimedGrants unclaimedGrants;
   private final EventLoop loop;
   private final Map<WaiterId, Poll> polls = new LinkedHashMap<>();
 
-  GrantPolls(SpeculativeState state, Responder responder, EventLoop loop) {
+  GrantPolls(
+      SpeculativeState state,
+      Responder responder,
+      UnclaimedGrants unclaimedGrants,
+      EventLoop loop) {
+    this.unclaimedGrants = unclaimedGrants;
     this.state = state;
     this.responder = responder;
     this.loop = loop;
@@ -33,12 +39,15 @@ final class GrantPolls {
 
   void startPoll(ClientCall call, Operation.AwaitGrant await) {
     WaiterId waiter = new WaiterId(new Key(await.name()), await.leaseId());
-    Claim claim = state.leases.findClaim(waiter.name(), waiter.leaseId());
+    Claim claim = state.leases.findClaim(waiter.name(), waiter.leaseId(), await.claimId());
     Result refusal = claim == null ? null : Refusals.checkOwner(claim.lease, call.getPrincipal());
     if (refusal != null) {
       responder.sendObservedResult(call, state.getLeaseIndex(), refusal);
-    } else if (claim == null || claim.granted) {
-      sendClaimStatus(call, waiter);
+    } else if (claim == null) {
+      sendClaimStatus(call, waiter, await.claimId());
+    } else if (claim.granted) {
+      unclaimedGrants.recordContact(claim);
+      sendClaimStatus(call, waiter, claim.id);
     } else {
       finishPoll(waiter);
       long waitMillis =
@@ -50,13 +59,16 @@ final class GrantPolls {
           waiter,
           new Poll(
               call,
+              claim.id,
               loop.schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> finishPoll(waiter))));
     }
   }
 
   void onLockChanged(Effect.LockChange change) {
-    if (!polls.isEmpty()) {
-      finishPoll(new WaiterId(new Key(change.key()), change.leaseId()));
+    boolean polled =
+        !polls.isEmpty() && finishPoll(new WaiterId(new Key(change.key()), change.leaseId()));
+    if (!polled && change.claimId() != 0) {
+      unclaimedGrants.watchGrant(change.key(), change.token());
     }
   }
 
@@ -68,28 +80,30 @@ final class GrantPolls {
     polls.clear();
   }
 
-  private void finishPoll(WaiterId waiter) {
+  /** Returns whether the waiter had a poll. */
+  private boolean finishPoll(WaiterId waiter) {
     Poll poll = polls.remove(waiter);
     if (poll != null) {
       poll.timeout().cancel();
-      sendClaimStatus(poll.call(), waiter);
+      sendClaimStatus(poll.call(), waiter, poll.claimId());
     }
+    return poll != null;
   }
 
-  private void sendClaimStatus(ClientCall call, WaiterId waiter) {
-    Claim claim = state.leases.findClaim(waiter.name(), waiter.leaseId());
+  private void sendClaimStatus(ClientCall call, WaiterId waiter, long claimId) {
+    Claim claim = state.leases.findClaim(waiter.name(), waiter.leaseId(), claimId);
     Result result;
     if (claim == null) {
       result =
           new Result.Failure(
               ErrorCode.LEASE_NOT_FOUND,
-              "lease %d neither holds nor waits for lock %s"
+              "the wait of lease %d for lock %s has ended"
                   .formatted(waiter.leaseId(), waiter.name()));
     } else {
       result =
           claim.granted
-              ? new Result.LockGranted(claim.index, waiter.leaseId())
-              : new Result.Queued(waiter.leaseId());
+              ? new Result.LockGranted(claim.index, waiter.leaseId(), 0)
+              : new Result.Queued(waiter.leaseId(), claim.id, 0);
     }
     responder.sendObservedResult(call, state.getLeaseIndex(), result);
   }

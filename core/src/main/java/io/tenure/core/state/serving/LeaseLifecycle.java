@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
@@ -8,6 +9,7 @@ import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Produces the effects that end claims and leases. Due leases expire before any evaluation, so
@@ -15,8 +17,10 @@ import java.util.List;
  */
 final class LeaseLifecycle {
   private final SpeculativeState state;
+  private final PrimaryLog log;
 
-  LeaseLifecycle(SpeculativeState state) {
+  LeaseLifecycle(SpeculativeState state, PrimaryLog log) {
+    this.log = log;
     this.state = state;
   }
 
@@ -58,6 +62,26 @@ final class LeaseLifecycle {
     }
   }
 
+  /** Blocks the lease's renewals, so that it ends at its deadline. */
+  void revokeLease(Lease lease) {
+    if (!lease.revoked) {
+      state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE, lease.deadlineMicros));
+    }
+  }
+
+  /**
+   * Returns a token with which {@code grant} may be announced. A lost history may have issued
+   * higher tokens than one at or below the base index (R7), so this record replaces such a grant.
+   */
+  long ensureNewToken(Claim grant) {
+    if (grant.index > log.getBaseIndex()) {
+      return grant.index;
+    }
+    state.addEffect(grant.createEffect(EffectKind.LOCK_RELEASE));
+    state.addEffect(grant.createGrant(state.getNextIndex()));
+    return state.getNextIndex();
+  }
+
   /** Ends a lease with its keys and claims. */
   void endLease(Lease lease, boolean expired) {
     for (Key key : List.copyOf(lease.getKeys())) {
@@ -82,13 +106,10 @@ final class LeaseLifecycle {
     LockQueue lock = state.leases.findLock(claim.name);
     if (lock != null) {
       Claim next = lock.getWaiters().iterator().next();
-      state.addEffect(
-          new Effect.LockChange(
-              EffectKind.LOCK_GRANT,
-              next.name.bytes,
-              next.lease.id,
-              state.getNextIndex(),
-              next.holder));
+      state.addEffect(next.createGrant(state.getNextIndex()));
+      Claim grant = Objects.requireNonNull(lock.holder);
+      grant.announced = false;
+      grant.lastContactNanos = next.lastContactNanos;
     }
   }
 }

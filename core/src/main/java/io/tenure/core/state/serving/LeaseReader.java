@@ -59,7 +59,7 @@ final class LeaseReader {
     Claim grant = state.leases.findGrant(check.name(), check.token());
     return grant == null
         ? Refusals.createStaleToken(state, check.name(), check.token(), Refusals.NO_CONDITION)
-        : new Result.LockGranted(grant.index, grant.lease.id);
+        : new Result.LockGranted(grant.index, grant.lease.id, 0);
   }
 
   private Result showLock(Key name) {

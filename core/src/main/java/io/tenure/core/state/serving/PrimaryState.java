@@ -39,6 +39,8 @@ public final class PrimaryState {
   private final KeyReader keyReader;
   private final LeaseReader leaseReader;
   private final GrantPolls polls;
+  private final UnclaimedGrants unclaimedGrants;
+  private final HoldAnnouncer announcer;
   private final DeadlineTimer leaseTimer;
 
   public PrimaryState(StateResources resources, CommittedState committed, PrimaryLog log) {
@@ -46,17 +48,20 @@ public final class PrimaryState {
     partition = committed.keyspace.partition();
     loads = committed.loads;
     state = new SpeculativeState(committed, log, resources.loop, resources.cache.hashSeed);
-    responder = new Responder(resources, log);
+    lifecycle = new LeaseLifecycle(state, log);
+    unclaimedGrants = new UnclaimedGrants(state, lifecycle, log, resources.loop);
+    announcer = new HoldAnnouncer(state, lifecycle, unclaimedGrants, log);
+    responder = new Responder(resources, log, announcer);
     admission = new WriteAdmission(resources, state, log, responder);
     fenceQueue =
         new FenceQueue(
             state, responder, admission, resources.getGrantChecker(), this::evaluateCall);
-    lifecycle = new LeaseLifecycle(state);
-    evaluator = new WriteEvaluator(state, lifecycle);
+
+    evaluator = new WriteEvaluator(state, lifecycle, resources.sha256);
     sweeper = new KeySweeper(state, log, resources.loop);
     keyReader = new KeyReader(state, log, responder, this::expireDueState);
     leaseReader = new LeaseReader(state, responder);
-    polls = new GrantPolls(state, responder, resources.loop);
+    polls = new GrantPolls(state, responder, unclaimedGrants, resources.loop);
     leaseTimer = new DeadlineTimer(resources.loop, log, this::onLeaseTimer);
     state.setLeaseListener(this::onLeaseEffect);
     leaseTimer.scheduleBy(state.leases.getFirstDeadlineMicros());
@@ -105,12 +110,13 @@ public final class PrimaryState {
     if (firstDeadlineMicros != Long.MAX_VALUE) {
       sweeper.addDeadline(firstDeadlineMicros);
     }
-    state.completeRecord(index);
+    state.completeRecord(index, announcer);
   }
 
   public List<ClientCall> stopServing() {
     leaseTimer.cancelTimer();
     sweeper.stopSweeping();
+    unclaimedGrants.stopWatching();
     loads.discardTasks();
     fenceQueue.discardCalls();
     List<ClientCall> unansweredCalls = new ArrayList<>();

@@ -18,12 +18,14 @@ import java.util.Set;
  */
 final class Responder {
   private final PrimaryLog log;
+  private final HoldAnnouncer announcer;
   private final Set<ClientCall> suspendedCalls = new LinkedHashSet<>();
 
   private final StateResources resources;
   private long delayedResultBytes;
 
-  Responder(StateResources resources, PrimaryLog log) {
+  Responder(StateResources resources, PrimaryLog log, HoldAnnouncer announcer) {
+    this.announcer = announcer;
     this.resources = resources;
     this.log = log;
   }
@@ -33,9 +35,14 @@ final class Responder {
    * confirmed.
    */
   void sendObservedResult(ClientCall call, long observedIndex, Result result) {
+    if (result instanceof Result.LockGranted grant && announcer.isBelowBaseIndex(call, grant)) {
+      Result replacement = announcer.replaceGrant(call, grant);
+      sendObservedResult(call, log.getLastIndex(), replacement);
+      return;
+    }
     ClockRange clockRange = call.getRequest().clockRange();
     if (log.canReply(observedIndex, clockRange)) {
-      call.sendResult(result);
+      call.sendResult(announcer.completeResult(call, result));
       return;
     }
     long byteCount = estimateBytes(result);
@@ -57,7 +64,7 @@ final class Responder {
             call,
             () -> {
               addDelayedBytes(-byteCount);
-              call.sendResult(result);
+              call.sendResult(announcer.completeResult(call, result));
             }));
   }
 

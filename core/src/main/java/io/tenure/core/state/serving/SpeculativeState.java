@@ -189,7 +189,8 @@ final class SpeculativeState {
     boolean isDefaultResult =
         result instanceof Result.Written written
             && written.index() != 0
-            && written.deletedCount() == 0;
+            && written.deletedCount() == 0
+            && !written.revoked();
     RecordBody.Call cause =
         new RecordBody.Call(
             request.clientId(),
@@ -223,7 +224,7 @@ final class SpeculativeState {
    * Answers the call whose record has {@code index}. Replication appends records of its own, which
    * have none.
    */
-  void completeRecord(long index) {
+  void completeRecord(long index, HoldAnnouncer announcer) {
     PendingRecord pending = pendingRecords.peek();
     if (pending != null && pending.record.getIndex() == index) {
       pendingRecords.remove();
@@ -235,7 +236,7 @@ final class SpeculativeState {
         }
       }
       if (pending.call != null) {
-        pending.call.sendResult(pending.result);
+        pending.call.sendResult(announcer.completeRecordedResult(pending.call, pending.result));
       }
     }
   }

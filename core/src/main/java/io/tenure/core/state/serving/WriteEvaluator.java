@@ -9,13 +9,15 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
 
 /**
  * Turns a write into effects and a result. A refused write adds no effect. Its rows must be loaded,
- * and due keys and leases expired.
+ * and due keys and leases expired. {@link HoldAnnouncer} adds a lease's time left to the result.
  */
 final class WriteEvaluator {
   private static final Result UNCHANGED = new Result.Written(0, 0);
@@ -23,8 +25,10 @@ final class WriteEvaluator {
   private final SpeculativeState state;
   private final LeaseLifecycle lifecycle;
   private final TransactionChecker checker;
+  private final MessageDigest sha256;
 
-  WriteEvaluator(SpeculativeState state, LeaseLifecycle lifecycle) {
+  WriteEvaluator(SpeculativeState state, LeaseLifecycle lifecycle, MessageDigest sha256) {
+    this.sha256 = sha256;
     this.state = state;
     this.lifecycle = lifecycle;
     this.checker = new TransactionChecker(state);
@@ -42,7 +46,9 @@ final class WriteEvaluator {
       case Operation.RenewLease renew -> renewLease(renew.leaseId(), principal);
       case Operation.GrantLease grant ->
           new Result.LeaseGranted(
-              grantLease(grant.periodMillis(), false, principal), grant.periodMillis());
+              grantLease(grant.periodMillis(), false, principal, grant.secret()),
+              grant.periodMillis(),
+              0);
       case Operation.RevokeLease revoke -> revokeLease(revoke, principal, admin);
       case Operation.CancelWait cancel -> cancelWait(cancel, principal);
       case Operation.Get _,
@@ -77,14 +83,37 @@ final class WriteEvaluator {
         case Mutation.Release _ -> {}
       }
     }
+    boolean revoked = false;
     // A release can end a lease that the other mutations use, so it comes last.
     for (int i = 0; i < mutations.size(); i++) {
       if (mutations.get(i) instanceof Mutation.Release release) {
-        lifecycle.releaseClaim(
-            Objects.requireNonNull(state.leases.findGrant(release.name(), release.token())));
+        revoked |=
+            !releaseClaim(
+                Objects.requireNonNull(state.leases.findGrant(release.name(), release.token())),
+                release.secret());
       }
     }
-    return createWritten(deletedCount);
+    return createWritten(deletedCount, revoked);
+  }
+
+  /**
+   * Returns false if the claim's holder may still rely on it, so that its lease is only revoked.
+   */
+  private boolean releaseClaim(Claim claim, ReleaseSecret secret) {
+    if (claim.granted && !isHolder(claim.lease, secret)) {
+      lifecycle.revokeLease(claim.lease);
+      return false;
+    }
+    lifecycle.releaseClaim(claim);
+    return true;
+  }
+
+  /**
+   * Without a secret of the lease, whoever releases it vouches that its holder has stopped (R20).
+   */
+  private boolean isHolder(Lease lease, ReleaseSecret secret) {
+    return lease.secretHash == ReleaseSecret.NO_HASH
+        || lease.secretHash == secret.computeHash(sha256);
   }
 
   /** Returns whether the key existed. */
@@ -100,12 +129,12 @@ final class WriteEvaluator {
     long leaseId =
         acquire.leaseId() != LeaseIds.NONE
             ? acquire.leaseId()
-            : grantLease(acquire.periodMillis(), true, principal);
+            : grantLease(acquire.periodMillis(), true, principal, acquire.secret());
     if (acquire.queue() && state.leases.findLock(new Key(acquire.name())) != null) {
       state.addEffect(
           new Effect.LockChange(
               EffectKind.WAITER_ADD, acquire.name(), leaseId, 0, acquire.holder()));
-      return new Result.Queued(leaseId);
+      return new Result.Queued(leaseId, state.getNextIndex(), 0);
     }
     state.addEffect(
         new Effect.LockChange(
@@ -114,11 +143,12 @@ final class WriteEvaluator {
             leaseId,
             state.getNextIndex(),
             acquire.holder()));
-    return new Result.LockGranted(state.getNextIndex(), leaseId);
+    return new Result.LockGranted(state.getNextIndex(), leaseId, 0);
   }
 
   /** Returns the id of this record's new lease, and grants it unless an earlier mutation did. */
-  private long grantLease(long periodMillis, boolean endsWithLocks, String principal) {
+  private long grantLease(
+      long periodMillis, boolean endsWithLocks, String principal, ReleaseSecret secret) {
     long leaseId =
         LeaseIds.createLeaseId(state.committed.keyspace.partition(), state.getNextIndex());
     if (state.leases.findLease(leaseId) == null) {
@@ -130,7 +160,7 @@ final class WriteEvaluator {
               periodMillis,
               endsWithLocks,
               principal,
-              0));
+              secret.computeHash(sha256)));
     }
     return leaseId;
   }
@@ -147,7 +177,7 @@ final class WriteEvaluator {
     // Partition time never decreases along the log, so the deadline does not either.
     state.addEffect(
         lease.createEffect(EffectKind.LEASE_RENEW, computeDeadline(lease.periodMillis)));
-    return new Result.LeaseGranted(leaseId, lease.periodMillis);
+    return new Result.LeaseGranted(leaseId, lease.periodMillis, 0);
   }
 
   private Result revokeLease(Operation.RevokeLease revoke, String principal, boolean admin) {
@@ -159,31 +189,32 @@ final class WriteEvaluator {
     if (refusal != null) {
       return refusal;
     }
-    if (revoke.byHolder()) {
+    if (revoke.byHolder() && isHolder(lease, revoke.secret())) {
       lifecycle.endLease(lease, false);
-    } else if (!lease.revoked) {
-      state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE, lease.deadlineMicros));
+      return createWritten(0, false);
     }
-    return createWritten(0);
+    lifecycle.revokeLease(lease);
+    return createWritten(0, /* revoked= */ revoke.byHolder());
   }
 
   private Result cancelWait(Operation.CancelWait cancel, String principal) {
-    Claim claim = state.leases.findClaim(new Key(cancel.name()), cancel.leaseId());
-    if (claim != null) {
-      Result refusal = Refusals.checkOwner(claim.lease, principal);
-      if (refusal != null) {
-        return refusal;
-      }
-      if (cancel.keepGrant() && claim.granted) {
-        return new Result.LockGranted(claim.index, cancel.leaseId());
-      }
-      lifecycle.releaseClaim(claim);
+    Claim claim =
+        state.leases.findClaim(new Key(cancel.name()), cancel.leaseId(), cancel.claimId());
+    if (claim == null) {
+      return UNCHANGED;
     }
-    return createWritten(0);
+    Result refusal = Refusals.checkOwner(claim.lease, principal);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (cancel.keepGrant() && claim.granted) {
+      return new Result.LockGranted(lifecycle.ensureNewToken(claim), cancel.leaseId(), 0);
+    }
+    return createWritten(0, /* revoked= */ !releaseClaim(claim, cancel.secret()));
   }
 
-  private Result createWritten(int deletedCount) {
-    return state.hasEffects() ? new Result.Written(state.getNextIndex(), deletedCount) : UNCHANGED;
+  private Result createWritten(int deletedCount, boolean revoked) {
+    return new Result.Written(state.hasEffects() ? state.getNextIndex() : 0, deletedCount, revoked);
   }
 
   private long computeDeadline(long durationMillis) {

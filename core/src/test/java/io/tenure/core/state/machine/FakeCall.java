@@ -19,6 +19,7 @@ final class FakeCall implements ClientCall {
 
   String principal = "";
   boolean expired;
+  boolean connected = true;
   Result result;
   Runnable resultListener = () -> {};
 
@@ -60,6 +61,11 @@ final class FakeCall implements ClientCall {
   @Override
   public String getPrincipal() {
     return principal;
+  }
+
+  @Override
+  public boolean isConnected() {
+    return connected;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -22,17 +23,19 @@ record OperationGenerator(RandomGenerator random, ReferenceModel model) {
               toBytes(random.nextBoolean() ? "" : "k1"),
               random.nextBoolean() ? new byte[0] : drawKey(),
               random.nextInt(1, 12));
-      case 1 -> new Operation.GrantLease(random.nextLong(1000, 2000));
+      case 1 -> new Operation.GrantLease(random.nextLong(1000, 2000), drawSecret());
       case 2, 3 -> new Operation.RenewLease(drawLeaseId());
-      case 4 -> new Operation.RevokeLease(drawLeaseId(), random.nextBoolean());
+      case 4 -> new Operation.RevokeLease(drawLeaseId(), random.nextBoolean(), drawSecret());
       case 5 -> new Operation.ShowLease(drawLeaseId());
       case 6, 7 -> {
         ReferenceModel.ModelClaim claim =
-            drawElement(model.claims, new ReferenceModel.ModelClaim("lock0", drawLeaseId(), 0));
+            drawElement(model.claims, new ReferenceModel.ModelClaim("lock0", drawLeaseId(), 0, 1));
+        long claimId = drawElement(List.of(0L, 1L, claim.id(), claim.id()), 0L);
         yield random.nextInt(3) == 0
-            ? new Operation.CancelWait(toBytes(claim.name()), claim.leaseId())
+            ? new Operation.CancelWait(
+                toBytes(claim.name()), claim.leaseId(), false, claimId, drawSecret())
             : new Operation.AwaitGrant(
-                toBytes(claim.name()), claim.leaseId(), random.nextLong(1500));
+                toBytes(claim.name()), claim.leaseId(), random.nextLong(1500), claimId);
       }
       case 8 -> {
         byte[] name = drawLockName();
@@ -83,9 +86,18 @@ record OperationGenerator(RandomGenerator random, ReferenceModel model) {
       case 4 -> new Mutation.Delete(key);
       case 5, 6 ->
           new Mutation.Acquire(
-              lockName, random.nextBoolean() ? 0 : drawLeaseId(), 1000, "worker", queue);
-      default -> new Mutation.Release(lockName, model.getToken(lockName));
+              lockName,
+              random.nextBoolean() ? 0 : drawLeaseId(),
+              1000,
+              "worker",
+              queue,
+              drawSecret());
+      default -> new Mutation.Release(lockName, model.getToken(lockName), drawSecret());
     };
+  }
+
+  private ReleaseSecret drawSecret() {
+    return new ReleaseSecret(random.nextInt(3));
   }
 
   private byte[] drawKey() {

@@ -91,14 +91,15 @@ final class PrimaryStateTest {
   @Test
   void returnsOriginalResultAfterRestartUntilClientCompletesIt() {
     Operation acquire = new Mutation.Acquire(LOCK, 0, 1000, "worker", false);
-    Result original = node.runCall(new FakeCall(7, 1, 1, 1, acquire));
+    var original = (Result.LockGranted) node.runCall(new FakeCall(7, 1, 1, 1, acquire));
     node.runWithCommits(Duration.ofMillis(2 * Limits.MAX_CALL_TIMEOUT_MILLIS));
     node.runOperation(new Mutation.Put(KEY, EMPTY));
     node.awaitCompletion(node.machines::checkpoint);
     node.crashAndRestart(StateFixture.CLUSTER_ID);
     node.startServing(node.state.getAppliedTimeMicros());
 
-    assertThat(node.runCall(new FakeCall(7, 1, 1, 3, acquire))).isEqualTo(original);
+    assertThat(node.runCall(new FakeCall(7, 1, 1, 3, acquire)))
+        .isEqualTo(new Result.LockGranted(original.token(), original.leaseId(), 0));
     assertThat(node.counters.getCount(Counters.Event.RETRIES_DEDUPLICATED)).isEqualTo(1);
     node.runCall(new FakeCall(7, 2, 2, 1, new Mutation.Put(KEY, EMPTY)));
     assertFailure(
@@ -162,8 +163,10 @@ final class PrimaryStateTest {
     assertThat(((Result.Conflict) acquireLock(1000)).message())
         .contains("'worker'", "10000 waiters; the limit is 10000");
 
-    assertThat(node.runOperation(new Operation.AwaitGrant(LOCK, lastLeaseId, 3000)))
-        .isEqualTo(new Result.LockGranted(node.getAppliedIndex(), lastLeaseId));
+    assertThat(node.runOperation(new Operation.AwaitGrant(LOCK, lastLeaseId, 3000, 0)))
+        .usingRecursiveComparison()
+        .ignoringFields("remainingMillis")
+        .isEqualTo(new Result.LockGranted(node.getAppliedIndex(), lastLeaseId, 0));
     assertThat(countEffects(EffectKind.LOCK_GRANT)).isEqualTo(2);
   }
 
@@ -247,7 +250,7 @@ final class PrimaryStateTest {
 
   @Test
   void refusesLeasesBeyondTheirBudgetButAdmitsPuts() {
-    Result result = new Result.LeaseGranted(0, 0);
+    Result result = new Result.LeaseGranted(0, 0, 0);
     for (int i = 0; i < 1_000_000 && result instanceof Result.LeaseGranted; i++) {
       result = node.runOperation(new Operation.GrantLease(60_000));
     }

@@ -9,6 +9,7 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,10 +37,15 @@ final class ReferenceModel {
   private record ModelKey(String value, long version, long leaseId, long deadlineMicros) {}
 
   private record ModelLease(
-      long periodMillis, long deadlineMicros, boolean implicit, boolean revoked, String owner) {}
+      long periodMillis,
+      long deadlineMicros,
+      boolean implicit,
+      boolean revoked,
+      String owner,
+      ReleaseSecret secret) {}
 
   /** A holder, or a waiter with token 0. */
-  record ModelClaim(String name, long leaseId, long token) {}
+  record ModelClaim(String name, long leaseId, long token, long id) {}
 
   private final TreeMap<String, ModelKey> keys = new TreeMap<>();
 
@@ -53,6 +59,7 @@ final class ReferenceModel {
   private long timeMicros;
   private String principal = "";
   private boolean changed;
+  private boolean releaseRevoked;
 
   static String describeResult(Result result) {
     return switch (result) {
@@ -80,6 +87,10 @@ final class ReferenceModel {
               + page.hasMore();
       case Result.LeaseStatus lease ->
           lease.revoked() + " " + lease.keys().stream().map(StateFixture::toText).toList();
+      // HoldStateTest checks the time left, which depends on the moment of the reply.
+      case Result.LeaseGranted lease -> lease.leaseId() + " for " + lease.periodMillis();
+      case Result.LockGranted grant -> grant.leaseId() + " holds " + grant.token();
+      case Result.Queued queued -> queued.leaseId() + " waits as " + queued.claimId();
       default -> result.toString();
     };
   }
@@ -133,7 +144,9 @@ final class ReferenceModel {
         if (effect.kind() == EffectKind.LEASE_EXPIRE) {
           endLease(effect.leaseId());
         } else {
-          claims.remove(new ModelClaim(toText(effect.key()), effect.leaseId(), 0));
+          findClaim(effect.key(), effect.leaseId(), 0)
+              .filter(claim -> claim.token() == 0)
+              .ifPresent(claims::remove);
         }
       }
     }
@@ -194,21 +207,24 @@ final class ReferenceModel {
       }
       case Mutation mutation -> runTransaction(List.of(), List.of(mutation));
       case Operation.GrantLease grant ->
-          new Result.LeaseGranted(grantLease(grant.periodMillis(), false), grant.periodMillis())
-              .toString();
+          grantLease(grant.periodMillis(), false, grant.secret()) + " for " + grant.periodMillis();
       case Operation.RenewLease renew -> renewLease(renew.leaseId());
-      case Operation.RevokeLease revoke -> revokeLease(revoke.leaseId(), revoke.byHolder());
+      case Operation.RevokeLease revoke -> revokeLease(revoke);
       case Operation.ShowLease show ->
           leases.containsKey(show.leaseId())
               ? leases.get(show.leaseId()).revoked() + " " + listKeys(show.leaseId())
               : "LEASE_NOT_FOUND";
       case Operation.AwaitGrant await ->
-          findClaim(await.name(), await.leaseId())
+          findClaim(await.name(), await.leaseId(), await.claimId())
               .map(claim -> isOwner(claim.leaseId()) ? describeClaim(claim) : "NOT_AUTHORIZED")
               .orElse("LEASE_NOT_FOUND");
       case Operation.CancelWait cancel ->
-          findClaim(cancel.name(), cancel.leaseId())
-              .map(claim -> isOwner(claim.leaseId()) ? releaseClaim(claim) : "NOT_AUTHORIZED")
+          findClaim(cancel.name(), cancel.leaseId(), cancel.claimId())
+              .map(
+                  claim ->
+                      isOwner(claim.leaseId())
+                          ? releaseClaim(claim, cancel.secret())
+                          : "NOT_AUTHORIZED")
               .orElseGet(() -> describeWrite(0));
       case Operation.CheckToken check ->
           hasToken(check.name(), check.token())
@@ -280,10 +296,12 @@ final class ReferenceModel {
                   toText(acquire.name()),
                   acquire.leaseId() != 0
                       ? acquire.leaseId()
-                      : grantLease(acquire.periodMillis(), true),
-                  findHolder(acquire.name()).isPresent() ? 0 : index));
+                      : grantLease(acquire.periodMillis(), true, acquire.secret()),
+                  findHolder(acquire.name()).isPresent() ? 0 : index,
+                  index));
         }
-        case Mutation.Release release -> releaseClaim(findHolder(release.name()).orElseThrow());
+        case Mutation.Release release ->
+            releaseClaim(findHolder(release.name()).orElseThrow(), release.secret());
       }
     }
     return describeWrite(deletedCount);
@@ -297,7 +315,7 @@ final class ReferenceModel {
           checkLease(acquire.leaseId());
       case Mutation.Acquire acquire ->
           findHolder(acquire.name()).isEmpty()
-                  || (acquire.queue() && findClaim(acquire.name(), acquire.leaseId()).isEmpty())
+                  || (acquire.queue() && findClaim(acquire.name(), acquire.leaseId(), 0).isEmpty())
               ? null
               : "LOCK_HELD -1 " + getToken(acquire.name());
       case Mutation.Release release when !hasToken(release.name(), release.token()) ->
@@ -316,17 +334,23 @@ final class ReferenceModel {
         : isOwner(leaseId) ? null : "NOT_AUTHORIZED";
   }
 
-  private long grantLease(long periodMillis, boolean implicit) {
+  private long grantLease(long periodMillis, boolean implicit, ReleaseSecret secret) {
     long leaseId = LeaseIds.createLeaseId(0, index);
-    startPeriod(leaseId, periodMillis, implicit);
+    startPeriod(
+        leaseId,
+        periodMillis,
+        implicit,
+        leases.containsKey(leaseId) ? leases.get(leaseId).secret() : secret);
     return leaseId;
   }
 
-  private void startPeriod(long leaseId, long periodMillis, boolean implicit) {
+  private void startPeriod(
+      long leaseId, long periodMillis, boolean implicit, ReleaseSecret secret) {
     changed = true;
     leases.put(
         leaseId,
-        new ModelLease(periodMillis, timeMicros + 1000 * periodMillis, implicit, false, principal));
+        new ModelLease(
+            periodMillis, timeMicros + 1000 * periodMillis, implicit, false, principal, secret));
   }
 
   private String renewLease(long leaseId) {
@@ -334,28 +358,49 @@ final class ReferenceModel {
       return checkLease(leaseId);
     }
     ModelLease lease = leases.get(leaseId);
-    startPeriod(leaseId, lease.periodMillis(), lease.implicit());
-    return new Result.LeaseGranted(leaseId, lease.periodMillis()).toString();
+    startPeriod(leaseId, lease.periodMillis(), lease.implicit(), lease.secret());
+    return leaseId + " for " + lease.periodMillis();
   }
 
-  private String revokeLease(long leaseId, boolean byHolder) {
-    ModelLease lease = leases.get(leaseId);
-    if (lease == null || (byHolder && !isOwner(leaseId))) {
-      return lease == null ? "LEASE_NOT_FOUND" : "NOT_AUTHORIZED";
+  private String revokeLease(Operation.RevokeLease revoke) {
+    long leaseId = revoke.leaseId();
+    if (!leases.containsKey(leaseId) || (revoke.byHolder() && !isOwner(leaseId))) {
+      return leases.containsKey(leaseId) ? "NOT_AUTHORIZED" : "LEASE_NOT_FOUND";
     }
-    changed = byHolder || !lease.revoked();
-    if (byHolder) {
+    if (revoke.byHolder() && acceptsSecret(leaseId, revoke.secret())) {
+      changed = true;
       endLease(leaseId);
     } else {
-      leases.put(
-          leaseId,
-          new ModelLease(
-              lease.periodMillis(), lease.deadlineMicros(), lease.implicit(), true, lease.owner()));
+      releaseRevoked = revoke.byHolder();
+      blockRenewals(leaseId);
     }
     return describeWrite(0);
   }
 
-  private String releaseClaim(ModelClaim claim) {
+  private boolean acceptsSecret(long leaseId, ReleaseSecret secret) {
+    return List.of(ReleaseSecret.NONE, secret).contains(leases.get(leaseId).secret());
+  }
+
+  private void blockRenewals(long leaseId) {
+    ModelLease lease = leases.get(leaseId);
+    changed |= !lease.revoked();
+    leases.put(
+        leaseId,
+        new ModelLease(
+            lease.periodMillis(),
+            lease.deadlineMicros(),
+            lease.implicit(),
+            true,
+            lease.owner(),
+            lease.secret()));
+  }
+
+  private String releaseClaim(ModelClaim claim, ReleaseSecret secret) {
+    if (claim.token() != 0 && !acceptsSecret(claim.leaseId(), secret)) {
+      releaseRevoked = true;
+      blockRenewals(claim.leaseId());
+      return describeWrite(0);
+    }
     removeClaim(claim);
     if (leases.get(claim.leaseId()).implicit()
         && claims.stream().noneMatch(other -> other.leaseId() == claim.leaseId())) {
@@ -382,7 +427,8 @@ final class ReferenceModel {
                   .as("deadline of the next holder")
                   .isGreaterThan(timeMicros);
               claims.set(
-                  claims.indexOf(waiter), new ModelClaim(waiter.name(), waiter.leaseId(), index));
+                  claims.indexOf(waiter),
+                  new ModelClaim(waiter.name(), waiter.leaseId(), index, waiter.id()));
             });
   }
 
@@ -406,8 +452,9 @@ final class ReferenceModel {
     return keys.keySet().stream().filter(key -> keys.get(key).leaseId() == leaseId).toList();
   }
 
-  private Optional<ModelClaim> findClaim(byte[] name, long leaseId) {
+  private Optional<ModelClaim> findClaim(byte[] name, long leaseId, long claimId) {
     return claims.stream()
+        .filter(claim -> claimId == 0 || claim.id() == claimId)
         .filter(claim -> claim.name().equals(toText(name)) && claim.leaseId() == leaseId)
         .findFirst();
   }
@@ -425,14 +472,12 @@ final class ReferenceModel {
   }
 
   private String describeWrite(int deletedCount) {
-    return new Result.Written(changed ? index : 0, deletedCount).toString();
+    return new Result.Written(changed ? index : 0, deletedCount, releaseRevoked).toString();
   }
 
   private static String describeClaim(ModelClaim claim) {
-    return (claim.token() == 0
-            ? new Result.Queued(claim.leaseId())
-            : new Result.LockGranted(claim.token(), claim.leaseId()))
-        .toString();
+    return claim.leaseId()
+        + (claim.token() == 0 ? " waits as " + claim.id() : " holds " + claim.token());
   }
 
   private String describeLocks(byte[] prefix, byte[] startAfter, int limit) {

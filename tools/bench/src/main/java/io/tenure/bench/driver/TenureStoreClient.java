@@ -11,12 +11,12 @@ import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
+import io.tenure.client.internal.hold.TimedHold;
 import io.tenure.history.FeedRecorder;
 import io.tenure.history.HistoryClock;
 import io.tenure.history.HistoryEvent.FeedOpened.Origin;
 import io.tenure.history.HistoryRecorder;
 import io.tenure.history.RecordingClient;
-import io.tenure.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -89,7 +89,7 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
         recording == null
             ? client.acquireLockAsync(name, options)
             : recording.acquireLockAsync(name, options),
-        lock -> Reply.ofLock(new TenureLock(lock, leasePeriod)));
+        lock -> Reply.ofLock(new TenureLock(lock)));
   }
 
   @Override
@@ -175,11 +175,9 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
 
   private final class TenureLock implements HeldLock {
     private final Lock lock;
-    private final long holdNanos;
 
-    TenureLock(Lock lock, Duration leasePeriod) {
+    TenureLock(Lock lock) {
       this.lock = lock;
-      this.holdNanos = Limits.discountDrift(leasePeriod.toNanos());
     }
 
     @Override
@@ -214,9 +212,8 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
 
     @Override
     public void onRenewed(LongConsumer listener) {
-      // The deadline counts from the renewal's first send (R13).
       lock.onRenewed(
-          deadlineNanos -> listener.accept(System.nanoTime() - (deadlineNanos - holdNanos)));
+          _ -> listener.accept(System.nanoTime() - ((TimedHold) lock).getLastSendNanos()));
     }
   }
 }

@@ -1,13 +1,80 @@
 package io.tenure.verification.simulator.variant;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Defects of holds, waits and the ShedLock provider. */
 final class HoldVariants {
+  private static final String RENEWER = "client.internal.hold.LeaseRenewer";
+  private static final String ANNOUNCER = "core.state.serving.HoldAnnouncer";
+
   private HoldVariants() {}
 
   static List<BrokenVariant> listVariants() {
-    return listShedLockVariants();
+    return Stream.concat(listHoldVariants().stream(), listShedLockVariants().stream()).toList();
+  }
+
+  private static List<BrokenVariant> listHoldVariants() {
+    return List.of(
+        new BrokenVariant(
+                "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
+            .replaceSource(
+                "core.state.serving.WriteEvaluator",
+                "claim.granted && !isHolder(claim.lease, secret)",
+                "false"),
+        new BrokenVariant(
+                "A renewed lease has no secret",
+                "HoldRulesTest.onlyRevokesTheSharedLeaseWhenAnotherClientsTransactionReleases")
+            .replaceSource(
+                "client.internal.hold.LeaseHold",
+                "LeaseRenewer.createSecret(engine, options)",
+                "ReleaseSecret.NONE"),
+        new BrokenVariant(
+                "A revocation ends the lease", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
+            .replaceSource(
+                "core.state.serving.LeaseLifecycle",
+                "state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE,"
+                    + " lease.deadlineMicros));",
+                "endLease(lease, false);"),
+        new BrokenVariant(
+                "Closing reports no loss",
+                "HoldRulesTest.releasesOnCloseWhenTheLossCallbackHasReturned")
+            .replaceSource(
+                RENEWER,
+                "LocalHold owner = holds.get(0); endLease();",
+                "LocalHold owner = holds.get(0);"),
+        new BrokenVariant(
+                "A release does not wait for loss callbacks",
+                "HoldRulesTest.releasesOnCloseWhenTheLossCallbackHasReturned")
+            .replaceSource(RENEWER, "if (callbacks == null)", "if (true)"),
+        new BrokenVariant(
+                "A transaction does not suspend the hold",
+                "HoldRulesTest.suspendsTheHoldUntilAnUnansweredTransactionIsDecided")
+            .replaceSource(
+                "client.internal.hold.ReleasingCalls", "holds.forEach(LockHold::suspendHold);", ""),
+        new BrokenVariant(
+                "A hold resumes after an unknown outcome",
+                "HoldRulesTest.suspendsTheHoldUntilAnUnansweredTransactionIsDecided")
+            .replaceSource(
+                "client.internal.hold.ReleasingCalls", "hold.releaseInBackground();", ""),
+        new BrokenVariant(
+                "Client deadline ignores clock slew",
+                "HoldRulesTest.stopsASlewedHolderBeforeTheNextGrant")
+            .replaceSource(
+                RENEWER,
+                "Limits.discountSlew(remainingNanos)",
+                "Limits.discountDrift(remainingNanos)"),
+        new BrokenVariant(
+                "A cancellation is not repeated",
+                "HoldRulesTest.leavesTheQueueAfterAnOutageThatOutlastsTheCallTimeout")
+            .replaceSource(RENEWER, "&& !expired", "&& !ended"),
+        new BrokenVariant(
+                "An absent waiter keeps its grant",
+                "HoldRulesTest.passesTheLockOverAWaiterThatHasExited")
+            .replaceSource(ANNOUNCER, "if (call.isConnected())", "if (true)"),
+        new BrokenVariant(
+                "An announced grant is withdrawn", "HoldRulesTest.keepsAGrantThatWasPolledLate")
+            .replaceSource(ANNOUNCER, "claim.announced = true;", ""));
   }
 
   private static List<BrokenVariant> listShedLockVariants() {
@@ -18,7 +85,9 @@ final class HoldVariants {
                 "shedlock.Acquisition",
                 "writeNanos <= Limits.discountSlew(allowanceNanos)",
                 "true"),
-        new BrokenVariant("ShedLock's failed extension shortens the lock", seededRuns)
+        new BrokenVariant(
+                "ShedLock's failed extension shortens the lock",
+                "ShedLockTest.keepsTheEarlierPeriodAfterAFailedShorterExtension")
             .replaceSource(
                 "shedlock.TenureLockProvider",
                 "Math.max(periodNanos, earlierNanos)",

@@ -78,7 +78,7 @@ final class PromiseVariants {
                 "LockContentionTest.notifiesIsolatedHolderBeforeContenderIsGranted")
             .replaceSource(
                 "client.internal.hold.LeaseRenewer",
-                "Limits.discountDrift(periodNanos)",
-                "periodNanos"));
+                "Limits.discountSlew(remainingNanos)",
+                "remainingNanos"));
   }
 }

@@ -1,0 +1,58 @@
+package io.tenure.client.internal.hold;
+
+import io.tenure.client.internal.support.ClientRuntime;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The running {@code onLost} callbacks of one lease's holds. Until they return, the application may
+ * still work under those holds, so nothing may release them (R20). Thread-safe.
+ */
+public final class LossCallbacks {
+  private static final ThreadLocal<Boolean> RUNNING = new ThreadLocal<>();
+
+  private final ClientRuntime runtime;
+  private final List<Runnable> waitingTasks = new ArrayList<>();
+  private int runningCount;
+
+  LossCallbacks(ClientRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Returns whether the current thread runs a loss callback, of any hold. */
+  public static boolean isInCallback() {
+    return RUNNING.get() != null;
+  }
+
+  synchronized void startCallback(Runnable callback) {
+    runningCount++;
+    runtime
+        .lossExecutor()
+        .execute(
+            () -> {
+              RUNNING.set(true);
+              try {
+                callback.run();
+              } finally {
+                RUNNING.remove();
+                finishCallback();
+              }
+            });
+  }
+
+  /** Runs {@code task} on the event loop once no callback runs. */
+  synchronized void runAfterCallbacks(Runnable task) {
+    if (runningCount == 0) {
+      runtime.loop().execute(task);
+    } else {
+      waitingTasks.add(task);
+    }
+  }
+
+  private synchronized void finishCallback() {
+    if (--runningCount == 0) {
+      waitingTasks.forEach(runtime.loop()::execute);
+      waitingTasks.clear();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.leases.Claim;
+import io.tenure.core.state.leases.Lease;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+
+/**
+ * Completes each result that tells a caller of its lease or grant, at the moment when it is sent.
+ * The result states the committed lease's time left (R11), which is 0 if the hold has ended.
+ */
+final class HoldAnnouncer {
+  private final SpeculativeState state;
+  private final LeaseLifecycle lifecycle;
+  private final UnclaimedGrants unclaimedGrants;
+  private final PrimaryLog log;
+
+  HoldAnnouncer(
+      SpeculativeState state,
+      LeaseLifecycle lifecycle,
+      UnclaimedGrants unclaimedGrants,
+      PrimaryLog log) {
+    this.state = state;
+    this.lifecycle = lifecycle;
+    this.unclaimedGrants = unclaimedGrants;
+    this.log = log;
+  }
+
+  /** Like {@link #completeResult}, when the call's own record has just committed. */
+  Result completeRecordedResult(ClientCall call, Result result) {
+    return result instanceof Result.LockGranted grant
+            && call.getRequest().operation() instanceof Mutation.Acquire
+        ? addTimeLeft(grant)
+        : completeResult(call, result);
+  }
+
+  Result completeResult(ClientCall call, Result result) {
+    if (result instanceof Result.LeaseGranted lease) {
+      return new Result.LeaseGranted(
+          lease.leaseId(), lease.periodMillis(), getRemainingMillis(lease.leaseId()));
+    }
+    if (result instanceof Result.LockGranted grant && isForHolder(call)) {
+      return announceGrant(call, grant);
+    }
+    if (result instanceof Result.Queued queued) {
+      Claim claim = state.leases.findClaim(getLockName(call), queued.leaseId(), queued.claimId());
+      if (claim != null) {
+        unclaimedGrants.recordContact(claim);
+      }
+      return new Result.Queued(
+          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId()));
+    }
+    return result;
+  }
+
+  /** Returns whether R7 forbids announcing {@code grant}. */
+  boolean isBelowBaseIndex(ClientCall call, Result.LockGranted grant) {
+    return grant.token() <= log.getBaseIndex() && isForHolder(call);
+  }
+
+  /** Returns the result that replaces a grant below the base index. It may append a record. */
+  Result replaceGrant(ClientCall call, Result.LockGranted grant) {
+    lifecycle.expireDueLeases();
+    long claimId =
+        switch (call.getRequest().operation()) {
+          case Operation.AwaitGrant await -> await.claimId();
+          case Operation.CancelWait cancel -> cancel.claimId();
+          default -> grant.token();
+        };
+    Key name = getLockName(call);
+    Claim claim = state.leases.findClaim(name, grant.leaseId(), claimId);
+    if (claim == null || !claim.granted) {
+      return new Result.Failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "lock %s was granted before its partition restarted, and that grant has ended"
+              .formatted(name));
+    }
+    long token = lifecycle.ensureNewToken(claim);
+    if (state.hasEffects()) {
+      state.appendExpiryRecord(0);
+    }
+    return new Result.LockGranted(token, grant.leaseId(), 0);
+  }
+
+  private Result announceGrant(ClientCall call, Result.LockGranted grant) {
+    Claim claim = state.leases.findGrant(getLockName(call).bytes, grant.token());
+    if (claim == null) {
+      return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
+    }
+    if (call.isConnected()) {
+      claim.announced = true;
+    } else {
+      unclaimedGrants.recordContact(claim);
+      unclaimedGrants.watchGrant(claim.name.bytes, claim.index);
+    }
+    return addTimeLeft(grant);
+  }
+
+  private Result addTimeLeft(Result.LockGranted grant) {
+    return new Result.LockGranted(
+        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId()));
+  }
+
+  /** Reads the clock anew, because an acknowledgement may have raised it since the evaluation. */
+  private long getRemainingMillis(long leaseId) {
+    Lease lease = state.committed.leases.findLease(leaseId);
+    return lease == null ? 0 : Math.max(0, lease.getRemainingMillis(log.getTimeMicros()));
+  }
+
+  private static boolean isForHolder(ClientCall call) {
+    return !(call.getRequest().operation() instanceof Operation.CheckToken);
+  }
+
+  private static Key getLockName(ClientCall call) {
+    return new Key(
+        switch (call.getRequest().operation()) {
+          case Mutation.Acquire acquire -> acquire.name();
+          case Operation.AwaitGrant await -> await.name();
+          case Operation.CancelWait cancel -> cancel.name();
+          // A retry whose request id was used for another operation. No lock has the empty name.
+          default -> new byte[0];
+        });
+  }
+}

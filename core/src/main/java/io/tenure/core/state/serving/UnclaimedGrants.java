@@ -1,0 +1,82 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.state.leases.Claim;
+import io.tenure.protocol.request.ClockRange;
+import io.tenure.runtime.EventLoop;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Releases each grant from a queue whose waiter is absent: it has exited, been cut off or lost its
+ * credential, and so cannot leave the queue by itself.
+ *
+ * <p>That is safe only for a grant that was never announced, which only the primary that made it
+ * can know. See journal/absent-waiters.md.
+ */
+final class UnclaimedGrants {
+  /** Longer than a waiter needs to reconnect or to find a new primary. */
+  private static final long ABSENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final SpeculativeState state;
+  private final LeaseLifecycle lifecycle;
+  private final PrimaryLog log;
+  private final EventLoop loop;
+  private final long startNanos;
+  private final Set<Claim> watchedGrants = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  UnclaimedGrants(
+      SpeculativeState state, LeaseLifecycle lifecycle, PrimaryLog log, EventLoop loop) {
+    this.state = state;
+    this.lifecycle = lifecycle;
+    this.log = log;
+    this.loop = loop;
+    this.startNanos = loop.getNanos();
+  }
+
+  void recordContact(Claim claim) {
+    claim.lastContactNanos = loop.getNanos();
+  }
+
+  /** Watches a grant that no connected call is about to receive. */
+  void watchGrant(byte[] name, long token) {
+    Claim grant = state.leases.findGrant(name, token);
+    if (grant != null && !grant.announced && watchedGrants.add(grant)) {
+      scheduleCheck(grant);
+    }
+  }
+
+  void stopWatching() {
+    watchedGrants.clear();
+  }
+
+  /**
+   * Waits for the replies in progress first, so that a stalled commit is not the waiter's absence.
+   */
+  private void scheduleCheck(Claim grant) {
+    log.awaitReply(
+        state.getLastIndex(),
+        ClockRange.NONE,
+        () -> {
+          long contactNanos = grant.lastContactNanos;
+          loop.schedule(
+              Math.max(contactNanos, startNanos) + ABSENCE_TIMEOUT_NANOS - loop.getNanos(),
+              () -> checkGrant(grant, contactNanos));
+        });
+  }
+
+  private void checkGrant(Claim grant, long contactNanos) {
+    if (!watchedGrants.remove(grant)) {
+      return;
+    }
+    lifecycle.expireDueLeases();
+    if (grant.lastContactNanos != contactNanos) {
+      watchGrant(grant.name.bytes, grant.index);
+    } else if (!grant.announced && state.leases.findGrant(grant.name.bytes, grant.index) != null) {
+      lifecycle.releaseClaim(grant);
+      state.appendExpiryRecord(0);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.tenure.core.state.machine;
+
+import static io.tenure.core.state.machine.StateFixture.toBytes;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.request.LockStatus;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.protocol.request.Result;
+import io.tenure.simulation.Simulation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a primary tells holders and waiters (R7, R11), and who can end a hold (R20). */
+final class HoldStateTest {
+  private static final byte[] LOCK = toBytes("lock");
+  private static final long PERIOD_MILLIS = 60_000;
+  private static final ReleaseSecret SECRET = new ReleaseSecret(0x0123456789abcdefL);
+
+  private final Simulation simulation = new Simulation(1);
+  private final StateFixture node = new StateFixture(simulation, "node", 1 << 20);
+
+  @BeforeEach
+  void startServing() {
+    node.startServing(0);
+  }
+
+  @ParameterizedTest(name = "secret={0}")
+  @ValueSource(longs = {0, 7})
+  void onlyRevokesWithoutTheSecretAlsoAfterARestart(long secretValue) {
+    ReleaseSecret other = new ReleaseSecret(secretValue);
+    Result.LockGranted grant = acquireLock();
+    for (Operation release :
+        List.of(
+            new Mutation.Release(LOCK, grant.token(), other),
+            new Operation.Transaction(
+                List.of(), List.of(new Mutation.Release(LOCK, grant.token(), other))),
+            new Operation.CancelWait(LOCK, grant.leaseId(), false, 0, other),
+            new Operation.RevokeLease(grant.leaseId(), true, other))) {
+      restartNode(0);
+      FakeCall call = node.createCall(release);
+      assertThat(((Result.Written) node.runCall(call)).revoked()).isTrue();
+      assertThat(node.runCall(createRetry(call))).isEqualTo(call.result);
+      assertThat(findToken()).contains(grant.token());
+    }
+    assertFailure(
+        node.runOperation(new Operation.RenewLease(grant.leaseId())), ErrorCode.LEASE_NOT_FOUND);
+
+    node.runOperation(new Mutation.Release(LOCK, grant.token(), SECRET));
+    assertThat(findToken()).isEmpty();
+  }
+
+  @Test
+  void storesNoSecretInTheLog() {
+    node.runOperation(new Mutation.Release(LOCK, acquireLock().token(), SECRET));
+    String secretText = StateFixture.toText(ByteBuffer.allocate(8).putLong(SECRET.value()).array());
+    assertThat(node.committedRecords)
+        .hasSize(2)
+        .noneMatch(record -> StateFixture.toText(record.getBytes()).contains(secretText));
+    assertThat(createAcquire(0).toString()).doesNotContain(Long.toString(SECRET.value()));
+
+    long storedHash =
+        ((Effect.LeaseChange) StateFixture.listEffects(node.committedRecords.getFirst()).getFirst())
+            .secretHash();
+    node.runOperation(
+        new Mutation.Release(LOCK, acquireLock().token(), new ReleaseSecret(storedHash)));
+    assertThat(findToken()).isPresent();
+  }
+
+  @Test
+  void statesTheTimeLeftWhenItReplies() {
+    FakeCall call = node.startCall(createAcquire(0));
+    simulation.runFor(ofSeconds(10));
+    Result.LockGranted grant = (Result.LockGranted) node.awaitResult(call);
+    assertThat(grant.remainingMillis()).isBetween(49_980L, 50_020L);
+
+    simulation.runFor(ofSeconds(10));
+    FakeCall uncommittedRenewal = node.startCall(new Operation.RenewLease(grant.leaseId()));
+    FakeCall retry = createRetry(call);
+    node.state.handleCall(retry);
+    assertThat(((Result.LockGranted) retry.result).remainingMillis()).isBetween(39_970L, 40_030L);
+
+    simulation.runFor(ofSeconds(5));
+    assertThat(((Result.LeaseGranted) node.awaitResult(uncommittedRenewal)).remainingMillis())
+        .isBetween(54_990L, 55_010L);
+  }
+
+  @Test
+  void statesNoTimeLeftForAGrantThatHasEndedUnderALiveLease() {
+    long leaseId = grantLease();
+    FakeCall call = node.createCall(createAcquire(leaseId));
+    long token = ((Result.LockGranted) node.runCall(call)).token();
+    node.runOperation(new Mutation.Release(LOCK, token, SECRET));
+    node.runOperation(createAcquire(leaseId));
+
+    assertThat(node.runCall(createRetry(call)))
+        .isEqualTo(new Result.LockGranted(token, leaseId, 0));
+  }
+
+  @Test
+  void keepsAnEndedWaitApartFromALaterClaimOfItsLease() {
+    long leaseId = grantLease();
+    Result.LockGranted first = acquireLock();
+    Result.Queued ended = (Result.Queued) node.runOperation(createAcquire(leaseId));
+    node.runOperation(createCancel(ended, false));
+    Result.Queued later = (Result.Queued) node.runOperation(createAcquire(leaseId));
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    restartNode(0);
+
+    assertFailure(node.runOperation(createPoll(ended)), ErrorCode.LEASE_NOT_FOUND);
+    assertThat(node.runOperation(createCancel(ended, true))).isEqualTo(new Result.Written(0, 0));
+    assertThat(node.runOperation(createCancel(ended, false))).isEqualTo(new Result.Written(0, 0));
+    assertThat(findToken())
+        .contains(((Result.LockGranted) node.runOperation(createPoll(later))).token());
+  }
+
+  @Test
+  void passesTheLockOverEveryAbsentWaiterAtOnce() {
+    Result.LockGranted first = acquireLock();
+    enqueueWaiter();
+    FakeCall closedPoll = node.startCall(createPoll(enqueueWaiter()));
+    closedPoll.connected = false;
+    Result.Queued present = enqueueWaiter();
+    node.runWithCommits(ofSeconds(10));
+    FakeCall poll = node.startCall(createPoll(present));
+
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    node.runWithCommits(ofMillis(10));
+
+    long token = ((Result.LockGranted) poll.result).token();
+    node.runWithCommits(ofSeconds(10));
+    assertThat(findToken()).contains(token);
+  }
+
+  @Test
+  void releasesAGrantWhosePollHasAClosedConnection() {
+    Result.LockGranted first = acquireLock();
+    FakeCall poll = node.startCall(createPoll(enqueueWaiter()));
+    node.startCall(new Mutation.Release(LOCK, first.token(), SECRET));
+    poll.connected = false;
+
+    node.runWithCommits(ofMillis(2_900));
+    assertThat(findToken()).isPresent();
+    node.runWithCommits(ofMillis(200));
+    assertThat(findToken()).isEmpty();
+  }
+
+  @Test
+  void keepsAGrantWhoseWaiterCouldNotPollDuringAStall() {
+    Result.LockGranted first = acquireLock();
+    FakeCall acquire = node.startCall(createAcquire(0));
+    node.startCall(new Mutation.Release(LOCK, first.token(), SECRET));
+    simulation.runFor(ofSeconds(10));
+    node.runWithCommits(ofSeconds(1));
+
+    Result.LockGranted grant =
+        (Result.LockGranted) node.runOperation(createPoll((Result.Queued) acquire.result));
+    node.runWithCommits(ofSeconds(10));
+    assertThat(findToken()).contains(grant.token());
+  }
+
+  @Test
+  void keepsAGrantThatAnEarlierPrimaryMayHaveAnnounced() {
+    Result.LockGranted first = acquireLock();
+    Result.Queued wait = enqueueWaiter();
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    restartNode(0);
+    FakeCall poll = node.createCall(createPoll(wait));
+    poll.connected = false;
+    node.runCall(poll);
+
+    node.runWithCommits(ofSeconds(10));
+    assertThat(findToken()).isPresent();
+  }
+
+  @ParameterizedTest(name = "byCancellation={0}")
+  @ValueSource(booleans = {true, false})
+  void grantsAgainToAWaiterWhoseGrantIsBelowTheBaseIndex(boolean byCancellation) {
+    Result.LockGranted first = acquireLock();
+    Result.Queued wait = enqueueWaiter();
+    enqueueWaiter();
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    long baseIndex = node.getAppliedIndex();
+    restartNode(baseIndex);
+
+    Operation operation = byCancellation ? createCancel(wait, true) : createPoll(wait);
+    Result.LockGranted grant = (Result.LockGranted) node.runOperation(operation);
+
+    assertThat(grant.token()).isGreaterThan(baseIndex);
+    assertThat(grant.leaseId()).isEqualTo(wait.leaseId());
+    assertThat(grant.remainingMillis()).isPositive();
+    assertThat(StateFixture.listEffects(node.committedRecords.getLast()))
+        .extracting(Effect::kind)
+        .containsExactly(EffectKind.LOCK_RELEASE, EffectKind.LOCK_GRANT);
+    assertThat(((Result.LockGranted) node.runOperation(operation)).token())
+        .isEqualTo(grant.token());
+  }
+
+  @Test
+  void neverRepeatsAGrantBelowTheBaseIndexToARetry() {
+    FakeCall call = node.createCall(createAcquire(0));
+    long oldToken = ((Result.LockGranted) node.runCall(call)).token();
+    restartNode(oldToken);
+    assertThat(node.runOperation(new Operation.CheckToken(LOCK, oldToken)))
+        .isInstanceOf(Result.LockGranted.class);
+
+    long token = ((Result.LockGranted) node.runCall(createRetry(call))).token();
+    assertThat(token).isGreaterThan(oldToken);
+    assertThat(((Result.LockGranted) node.runCall(createRetry(call))).token()).isEqualTo(token);
+    node.runOperation(new Mutation.Release(LOCK, token, SECRET));
+    assertFailure(node.runCall(createRetry(call)), ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private void restartNode(long baseIndex) {
+    long timeMicros = node.log.getTimeMicros();
+    node.awaitCompletion(node.machines::checkpoint);
+    node.crashAndRestart(StateFixture.CLUSTER_ID);
+    node.startServing(timeMicros);
+    node.log.baseIndex = baseIndex;
+  }
+
+  private long grantLease() {
+    return ((Result.LeaseGranted)
+            node.runOperation(new Operation.GrantLease(PERIOD_MILLIS, SECRET)))
+        .leaseId();
+  }
+
+  private Result.LockGranted acquireLock() {
+    return (Result.LockGranted) node.runOperation(createAcquire(0));
+  }
+
+  private Result.Queued enqueueWaiter() {
+    return (Result.Queued) node.runOperation(createAcquire(0));
+  }
+
+  private Optional<Long> findToken() {
+    return ((Result.LockPage) node.runOperation(new Operation.ShowLock(LOCK)))
+        .locks().stream().map(LockStatus::token).findFirst();
+  }
+
+  private static Operation createAcquire(long leaseId) {
+    return new Mutation.Acquire(LOCK, leaseId, PERIOD_MILLIS, "worker", true, SECRET);
+  }
+
+  private static Operation createPoll(Result.Queued wait) {
+    return new Operation.AwaitGrant(LOCK, wait.leaseId(), 5_000, wait.claimId());
+  }
+
+  private static Operation createCancel(Result.Queued wait, boolean keepGrant) {
+    return new Operation.CancelWait(LOCK, wait.leaseId(), keepGrant, wait.claimId(), SECRET);
+  }
+
+  private static FakeCall createRetry(FakeCall call) {
+    return new FakeCall(
+        call.getRequest().clientId(),
+        call.getRequest().sequence(),
+        0,
+        2,
+        call.getRequest().operation());
+  }
+
+  private static void assertFailure(Result result, ErrorCode expectedCode) {
+    assertThat(((Result.Failure) result).code()).isEqualTo(expectedCode);
+  }
+}
