@@ -35,7 +35,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Timers wait for one more poll if the last poll started longer ago than this. */
   private static final long MAX_POLL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The poll's timeout does not count suspend, but the injected clock may. */
+  /**
+   * The poll's timeout omits suspend and may be slewed by 10%, unlike the injected clock. Timers
+   * follow that clock, and are late by at most a tenth of this under a slew.
+   */
   private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LongSupplier clock;

@@ -58,6 +58,9 @@ public final class LogReplay {
     if (appliedIndex < stored.base().index()) {
       throw createGapException(log, appliedIndex + 1);
     }
+    if (stored.clockSample() != null) {
+      log.getClock().restoreSample(stored.clockSample());
+    }
     if (appliedIndex > stored.lastIndex()) {
       completeInterruptedInstall(log);
       return;
@@ -65,9 +68,7 @@ public final class LogReplay {
     if (stored.mayLackHistory()) {
       log.markHistoryUnverified();
     }
-    if (stored.clockSample() != null) {
-      log.getClock().restore(stored.clockSample());
-    }
+
     // The last applied record is read too, to compare its epoch with the state's.
     readRecords(log, stored, Math.max(appliedIndex, stored.base().index() + 1));
   }
@@ -75,7 +76,7 @@ public final class LogReplay {
   private void readRecords(ReplicaLog log, RecoveredLog stored, long fromIndex) {
     if (fromIndex > stored.lastIndex()) {
       logs.getStore().markCommitted(log.getPartition(), log.getAppliedIndex());
-      log.getClock().raiseBound(log.getTimeBoundMicros(loop.getNanos()), loop.getNanos());
+      log.raiseTimeToLastRecord(loop.getNanos());
       loop.execute(this::startNextPartition);
     } else if (logs.getStates().isBacklogged()) {
       loop.schedule(BACKLOG_RETRY_NANOS, () -> readRecords(log, stored, fromIndex));
@@ -108,8 +109,6 @@ public final class LogReplay {
       } else if (!record.getPosition().equals(log.getLastPosition())) {
         completeInterruptedInstall(log);
         return;
-      } else {
-        log.noteRecord(record);
       }
     }
     log.advanceCommitIndex(Math.min(stored.commitIndex(), log.getLastIndex()));
@@ -121,7 +120,7 @@ public final class LogReplay {
    * the other.
    */
   private void completeInterruptedInstall(ReplicaLog log) {
-    log.resetToState(loop.getNanos(), /* sourceSample= */ null, this::startNextPartition);
+    log.resetToState(loop.getNanos(), this::startNextPartition);
     log.markHistoryUnverified();
   }
 

@@ -1,108 +1,63 @@
 package io.tenure.core.log;
 
 import io.tenure.core.store.ClockSample;
-import io.tenure.protocol.Limits;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** A replica's lower bound on the partition time (R11). */
+/**
+ * A replica's partition time (R11). It advances with the node's clock, and stands at 0 until it is
+ * first set. Readings are rounded down and samples are late, so raising never makes the members'
+ * times advance faster than their fastest clock.
+ */
 public final class PartitionClock {
-  private static final long SAMPLE_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(30);
-  private static final long SAVE_THRESHOLD_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
+  /** A restart forgets raises of up to this much in total. */
+  private static final long SAVE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Consumer<ClockSample> sampleStore;
-  private @Nullable ClockSample earlierEpochSample;
-  private @Nullable ClockSample currentEpochSample;
-  private @Nullable ClockSample savedSample;
+  private boolean running;
+  private long offsetNanos;
+  private long savedOffsetNanos;
 
   PartitionClock(Consumer<ClockSample> sampleStore) {
     this.sampleStore = sampleStore;
   }
 
-  /** Notes that later samples come from another primary. */
-  public void startEpoch(long nowNanos) {
-    if (extrapolateSample(currentEpochSample, nowNanos)
-        > extrapolateSample(earlierEpochSample, nowNanos)) {
-      earlierEpochSample = currentEpochSample;
+  public long getTimeMicros(long nowNanos) {
+    return running ? (nowNanos + offsetNanos) / 1000 : 0;
+  }
+
+  /** Raises the time to {@code timeMicros} if that is later, and returns the gain in µs. */
+  public long raiseTime(long timeMicros, long nowNanos) {
+    long gainMicros = timeMicros - getTimeMicros(nowNanos);
+    if (gainMicros > 0 || !running) {
+      replaceTime(timeMicros, nowNanos);
     }
-    currentEpochSample = null;
+    return Math.max(0, gainMicros);
   }
 
   /**
-   * Adds a reading of the current primary's clock. The caller appends the accompanying records
-   * afterwards, so that a bound that fell is durable before them.
-   *
-   * @param setsDeadline whether such a record may set a deadline by that clock, which the samples
-   *     of earlier epochs may be ahead of
+   * Sets the time, which may lower it. A lower time is durable before any record that the caller
+   * appends afterwards.
    */
-  public void addSample(long timeMicros, long nowNanos, boolean setsDeadline) {
-    boolean changed = false;
-    if (earlierEpochSample != null
-        && (setsDeadline || isOutsideWindow(earlierEpochSample, timeMicros))) {
-      earlierEpochSample = null;
-      changed = true;
+  public void replaceTime(long timeMicros, long nowNanos) {
+    offsetNanos = timeMicros * 1000 - nowNanos;
+    long unsavedNanos = offsetNanos - savedOffsetNanos;
+    if (!running || unsavedNanos < 0 || unsavedNanos > SAVE_THRESHOLD_NANOS) {
+      savedOffsetNanos = offsetNanos;
+      sampleStore.accept(new ClockSample(timeMicros, nowNanos));
     }
-    if (currentEpochSample == null
-        || timeMicros > extrapolateSample(currentEpochSample, nowNanos)
-        || isOutsideWindow(currentEpochSample, timeMicros)) {
-      currentEpochSample = new ClockSample(timeMicros, nowNanos);
-      changed = true;
-    }
-    if (changed) {
-      long boundMicros = getLowerBoundMicros(nowNanos);
-      long gainMicros = boundMicros - extrapolateSample(savedSample, nowNanos);
-      if (savedSample == null || gainMicros < 0 || gainMicros > SAVE_THRESHOLD_MICROS) {
-        saveSample(new ClockSample(boundMicros, nowNanos));
-      }
-    }
-  }
-
-  /** Returns the bound, or -1 without a sample. */
-  long getLowerBoundMicros(long nowNanos) {
-    return Math.max(
-        extrapolateSample(earlierEpochSample, nowNanos),
-        extrapolateSample(currentEpochSample, nowNanos));
+    running = true;
   }
 
   /** Continues from the sample that an earlier process saved. */
-  void restore(ClockSample sample) {
-    earlierEpochSample = sample;
-    currentEpochSample = null;
-    savedSample = sample;
+  void restoreSample(ClockSample sample) {
+    offsetNanos = sample.timeMicros() * 1000 - sample.localNanos();
+    savedOffsetNanos = offsetNanos;
+    running = true;
   }
 
-  /** Counts uptime from {@code timeMicros} if that is later than a sample from an earlier boot. */
-  void raiseBound(long timeMicros, long nowNanos) {
-    if (timeMicros > getLowerBoundMicros(nowNanos)) {
-      reset(new ClockSample(timeMicros, nowNanos));
-    }
-  }
-
-  /** Forgets every sample, as the store does when the replica is deleted. */
+  /** Forgets the time, as the store does when the replica is deleted. */
   void clear() {
-    earlierEpochSample = null;
-    currentEpochSample = null;
-    savedSample = null;
-  }
-
-  void reset(ClockSample sample) {
-    restore(sample);
-    saveSample(sample);
-  }
-
-  private void saveSample(ClockSample sample) {
-    savedSample = sample;
-    sampleStore.accept(sample);
-  }
-
-  private static boolean isOutsideWindow(ClockSample sample, long newestMicros) {
-    return newestMicros - sample.timeMicros() > SAMPLE_WINDOW_MICROS;
-  }
-
-  static long extrapolateSample(@Nullable ClockSample sample, long nowNanos) {
-    return sample == null
-        ? -1
-        : sample.timeMicros() + Limits.discountDrift(nowNanos - sample.localNanos()) / 1000;
+    running = false;
   }
 }

@@ -3,11 +3,9 @@ package io.tenure.core.log;
 import static io.tenure.runtime.Invariants.checkInvariant;
 
 import io.tenure.core.state.PartitionState;
-import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log and the state it is applied to. The tail, which holds at least the unapplied
@@ -39,7 +37,7 @@ public final class ReplicaLog {
   private long syncedIndex;
   private long commitIndex;
   private long appliedIndex;
-  private long lastEffectsEpoch;
+
   private int pinCount;
   private int resetCount;
   private boolean syncUnreported;
@@ -83,13 +81,13 @@ public final class ReplicaLog {
     return new LogPosition(getPrimaryEpoch(getLastIndex()), getLastIndex());
   }
 
-  /** Returns a lower bound on the partition time that is not below the time of any record. */
-  public long getTimeBoundMicros(long nowNanos) {
-    long lastTimeMicros =
+  /** Starts the clock if necessary, and raises it to the time of the last record. */
+  public void raiseTimeToLastRecord(long nowNanos) {
+    clock.raiseTime(
         tail.getSize() == 0
             ? state.getAppliedTimeMicros()
-            : getRecord(getLastIndex()).getTimeMicros();
-    return Math.max(lastTimeMicros, clock.getLowerBoundMicros(nowNanos));
+            : getRecord(getLastIndex()).getTimeMicros(),
+        nowNanos);
   }
 
   public long getSyncedIndex() {
@@ -117,15 +115,6 @@ public final class ReplicaLog {
     return position.index() <= commitIndex
         || (position.index() <= getLastIndex()
             && getPrimaryEpoch(position.index()) == position.primaryEpoch());
-  }
-
-  /**
-   * Returns whether {@code record} may set a deadline by the clock of another primary than the last
-   * such record did (R11).
-   */
-  public boolean introducesClock(LogRecord record) {
-    return record.getKind() == LogRecord.Kind.EFFECTS
-        && record.getPrimaryEpoch() != lastEffectsEpoch;
   }
 
   public void appendRecord(LogRecord record) {
@@ -156,7 +145,6 @@ public final class ReplicaLog {
       tail.removeLast();
     }
     syncedIndex = Math.min(syncedIndex, index - 1);
-    lastEffectsEpoch = 0;
     store.truncate(partition, index);
     return true;
   }
@@ -202,19 +190,10 @@ public final class ReplicaLog {
     moveToState();
   }
 
-  /**
-   * Replaces the log by an empty one that continues from the state, which must be durable.
-   *
-   * @param sourceSample a reading of the clock of the primary that sent this state, if any
-   */
-  public void resetToState(long nowNanos, @Nullable ClockSample sourceSample, Runnable onDurable) {
+  /** Replaces the log by an empty one that continues from the state, which must be durable. */
+  public void resetToState(long nowNanos, Runnable onDurable) {
     freeze();
-    clock.reset(
-        new ClockSample(
-            Math.max(
-                state.getAppliedTimeMicros(),
-                PartitionClock.extrapolateSample(sourceSample, nowNanos)),
-            nowNanos));
+    raiseTimeToLastRecord(nowNanos);
     // See RecoveredLog.mayLackHistory.
     store.reset(partition, new LogPosition(0, appliedIndex), onDurable);
     store.markCheckpointed(partition, appliedIndex);
@@ -281,14 +260,6 @@ public final class ReplicaLog {
               .formatted(partition, record, getLastIndex()));
     }
     tail.addLast(record);
-    noteRecord(record);
-  }
-
-  /** Notes the log's newest record. */
-  void noteRecord(LogRecord record) {
-    if (record.getKind() == LogRecord.Kind.EFFECTS) {
-      lastEffectsEpoch = record.getPrimaryEpoch();
-    }
   }
 
   private void applyCommittedRecords() {
@@ -332,7 +303,6 @@ public final class ReplicaLog {
 
   private void moveTo(LogPosition position) {
     tail = new RecordQueue();
-    lastEffectsEpoch = 0;
     tailBaseEpoch = position.primaryEpoch();
     tailBaseIndex = position.index();
     syncedIndex = tailBaseIndex;

@@ -10,6 +10,7 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class FollowerStream {
 
   /** A blocked partition sends a snapshot to a learner that lacks more records than this. */
   private static final long MAX_URGENT_CATCH_UP_RECORDS = 50_000;
+
+  /** A member of an idle partition gets an append once its time is behind by more than this. */
+  private static final long MAX_IDLE_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
   private enum Mode {
     /** Not connected, or waiting until the follower has carried out an order. */
@@ -39,6 +43,7 @@ final class FollowerStream {
   private final PeerLink link;
   private final LagTimer lagTimer = new LagTimer();
   private final LagTimer syncTimer = new LagTimer();
+  private final FollowerClock clock = new FollowerClock();
   private Mode mode = Mode.WAITING;
   private long round;
   private LogPosition sentPosition = LogPosition.ORIGIN;
@@ -182,6 +187,9 @@ final class FollowerStream {
       return;
     }
     lastAcknowledgement = acknowledgement;
+    if (isTimeCounted(acknowledgement)) {
+      primary.raiseTime(acknowledgement.timeMicros());
+    }
     if (acknowledgement.status() == Acknowledgement.Status.RESEND) {
       startRound();
       mode = Mode.STREAMING;
@@ -202,6 +210,62 @@ final class FollowerStream {
       }
       link.getCatchUpQueue().startReads();
     }
+  }
+
+  /**
+   * Keeps the times of an idle partition together without a message of its own (R11). Otherwise the
+   * next acknowledgement would cut a new lease or TTL short by the drift of the whole idle period.
+   *
+   * @param peerClockNanos the follower's node clock in an answer that has just arrived
+   */
+  void compareClocks(long peerClockNanos, long roundTripNanos) {
+    if (lastAcknowledgement == null || mode != Mode.STREAMING) {
+      return;
+    }
+    long timeMicros = lastAcknowledgement.extrapolateTimeMicros(peerClockNanos);
+    if (isListed()) {
+      primary.raiseTime(timeMicros);
+    }
+    long lagMicros = primary.getTimeMicros() - timeMicros;
+    if (lagMicros < 0 || lagMicros - roundTripNanos / 1000 > MAX_IDLE_LAG_MICROS) {
+      requestAcknowledgement();
+    }
+  }
+
+  /** Returns whether the follower's time allows it to join now (R11). */
+  boolean hasJoinableTime() {
+    return lastAcknowledgement != null
+        && FollowerClock.isClose(lastAcknowledgement, primary.getTimeMicros())
+        && (isTimeCounted(lastAcknowledgement)
+            || clock.isRecentlyReplaced(
+                lastAcknowledgement,
+                context.loop.getNanos(),
+                context.timeouts.getFailureTimeoutNanos()));
+  }
+
+  /**
+   * Returns whether no reply can have been sent by a time that was behind this follower's. Before
+   * the epoch starts, that also holds for a learner that has every record, because its time was
+   * replaced whenever it got one. It may be the only replica that kept power.
+   */
+  private boolean isTimeCounted(Acknowledgement acknowledgement) {
+    return isListed()
+        || (!primary.isEpochStarted()
+            && acknowledgement.status() != Acknowledgement.Status.RESEND
+            && acknowledgement.index() >= primary.getEpochStartIndex());
+  }
+
+  private Append.TimeOrder selectTimeOrder() {
+    if (isListed()) {
+      return Append.TimeOrder.RAISE;
+    }
+    return primary.isEpochStarted()
+        ? clock.takeLearnerOrder(context.loop.getNanos(), context.timeouts.getFailureTimeoutNanos())
+        : Append.TimeOrder.REPLACE_BEFORE_EFFECTS;
+  }
+
+  private boolean isListed() {
+    return primary.getMembership().isListed(getMember().nodeId());
   }
 
   /** Reads and sends the next records that have left the tail. */
@@ -268,6 +332,7 @@ final class FollowerStream {
     round = ++context.lastRound;
     mode = Mode.WAITING;
     syncedIndex = 0;
+    clock.startRound();
     releaseWindow();
   }
 
@@ -288,6 +353,7 @@ final class FollowerStream {
             sentPosition,
             log.getCommitIndex(),
             primary.getTimeMicros(),
+            selectTimeOrder(),
             records));
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();

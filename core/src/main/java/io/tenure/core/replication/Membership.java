@@ -5,6 +5,7 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ final class Membership {
   private final ReplicationContext context;
   private final Peers peers;
   private final Function<PeerLink, FollowerStream> streamFactory;
+  private final BitSet listedNodeIds = new BitSet();
   private PartitionConfig config;
   private @Nullable Proposal proposal;
   private FollowerStream[] streams = {};
@@ -73,6 +75,15 @@ final class Membership {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether R1 waits for any incarnation of the node. No reply has then been sent without
+   * its acknowledgement, so its partition time counts (R11). After R7 it may be the only one that
+   * includes a power outage of the others.
+   */
+  boolean isListed(int nodeId) {
+    return listedNodeIds.get(nodeId);
   }
 
   boolean isInSync(FollowerStream stream) {
@@ -147,6 +158,8 @@ final class Membership {
       members.addAll(proposal.inSync());
     }
     members.remove(context.self);
+    listedNodeIds.clear();
+    members.forEach(member -> listedNodeIds.set(member.nodeId()));
     List<FollowerStream> required = new ArrayList<>();
     for (FollowerStream stream : streams) {
       if (members.contains(stream.getMember())) {

@@ -185,9 +185,7 @@ final class MembershipPolicy {
         || learner.getSyncedIndex() < primary.getEpochStartIndex()) {
       return false;
     }
-    if (TimeUnit.MICROSECONDS.toNanos(primary.getTimeMicros() - acknowledgement.timeMicros())
-        > context.settings.failureTimeout.toNanos() / 2) {
-      // R11: joining requires a fresh clock sample.
+    if (!learner.hasJoinableTime()) {
       learner.requestClockSample();
       return false;
     }

@@ -63,6 +63,7 @@ final class PeerLink implements ConnectionHandler {
 
   private long syncLatencyNanos;
   private long roundTripNanos;
+  private long lastClockComparisonNanos;
 
   PeerLink(ReplicationContext context, Peers peers, NodeInfo peer) {
     this.context = context;
@@ -290,6 +291,10 @@ final class PeerLink implements ConnectionHandler {
     syncLatencyNanos = pong.syncLatencyNanos();
     health.setSyncAllowanceNanos(pong.syncAllowanceNanos());
     roundTripNanos = context.loop.getNanos() - pong.ping().sentNanos();
+    if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS) {
+      lastClockComparisonNanos = pong.ping().sentNanos();
+      streams.forEach(stream -> stream.compareClocks(pong.clockNanos(), roundTripNanos));
+    }
     peers.releaseConfirmedReplies();
   }
 

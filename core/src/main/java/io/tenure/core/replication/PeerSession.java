@@ -89,7 +89,8 @@ final class PeerSession implements ConnectionHandler {
             ping,
             leaseNanos,
             context.health.getSyncLatencyNanos(nowNanos),
-            context.health.getSyncAllowanceNanos()));
+            context.health.getSyncAllowanceNanos(),
+            nowNanos));
   }
 
   private void recordActivity() {

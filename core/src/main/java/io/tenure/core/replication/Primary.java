@@ -27,6 +27,9 @@ final class Primary implements PrimaryLog {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_COMMIT_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
 
+  /** Timers are rescheduled once the time has jumped by this much in total. */
+  private static final long MIN_REPORTED_JUMP_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
+
   private final ReplicationContext context;
   private final Replica replica;
   private final ReplicaLog log;
@@ -36,8 +39,8 @@ final class Primary implements PrimaryLog {
   private final Scrub scrub;
   private final LagTimer commitTimer = new LagTimer();
   private final List<LongConsumer> commitIndexCallbacks = new ArrayList<>();
-  private final long startNanos;
-  private long startTimeMicros;
+  private final List<Runnable> timeJumpListeners = new ArrayList<>();
+  private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
   private long uncommittedBytes;
   private long uncommittedCount;
@@ -56,8 +59,7 @@ final class Primary implements PrimaryLog {
     this.context = context;
     this.replica = replica;
     this.log = log;
-    this.startNanos = context.loop.getNanos();
-    this.startTimeMicros = log.getTimeBoundMicros(startNanos);
+
     this.membership =
         new Membership(
             context, peers, config, link -> new FollowerStream(context, this, log, link));
@@ -68,7 +70,7 @@ final class Primary implements PrimaryLog {
 
   /** Contacts the followers, and starts the epoch once {@code leaseEndNanos} has passed. */
   void start(long leaseEndNanos) {
-    sampleClock();
+    long startNanos = context.loop.getNanos();
     membership.updateConfig(membership.getConfig());
     if (leaseEndNanos > startNanos) {
       context.loop.schedule(leaseEndNanos - startNanos, this::startEpoch);
@@ -80,7 +82,6 @@ final class Primary implements PrimaryLog {
 
   void close() {
     closed = true;
-    sampleClock();
     releaseRecords(uncommittedCount, uncommittedBytes);
     for (FollowerStream stream : membership.getStreams()) {
       stream.close();
@@ -101,6 +102,11 @@ final class Primary implements PrimaryLog {
    */
   long getEpochStartIndex() {
     return epochStartIndex;
+  }
+
+  /** Returns whether the epoch-start record has committed. */
+  boolean isEpochStarted() {
+    return log.getCommitIndex() >= epochStartIndex;
   }
 
   boolean isServing() {
@@ -128,7 +134,21 @@ final class Primary implements PrimaryLog {
 
   @Override
   public long getTimeMicros() {
-    return startTimeMicros + (context.loop.getNanos() - startNanos) / 1000;
+    return log.getClock().getTimeMicros(context.loop.getNanos());
+  }
+
+  @Override
+  public void addTimeJumpListener(Runnable listener) {
+    timeJumpListeners.add(listener);
+  }
+
+  /** Adopts a member's partition time if it is later (R11). */
+  void raiseTime(long timeMicros) {
+    unreportedJumpMicros += log.getClock().raiseTime(timeMicros, context.loop.getNanos());
+    if (unreportedJumpMicros >= MIN_REPORTED_JUMP_MICROS) {
+      unreportedJumpMicros = 0;
+      timeJumpListeners.forEach(Runnable::run);
+    }
   }
 
   @Override
@@ -222,11 +242,6 @@ final class Primary implements PrimaryLog {
     FollowerStream stream = membership.findStream(sender);
     if (stream != null) {
       stream.handleAcknowledgement(acknowledgement);
-      if (log.getCommitIndex() < epochStartIndex && stream.getSyncedIndex() >= epochStartIndex) {
-        // This follower's bound holds for the whole log, and its machine may have kept power (R11).
-        startTimeMicros += Math.max(0, acknowledgement.timeMicros() - getTimeMicros());
-        sampleClock();
-      }
       advanceCommitIndex();
       if (membership.getRequiredStreams().length < membership.getStreams().length
           && !membership.isInSync(stream)) {
@@ -270,6 +285,7 @@ final class Primary implements PrimaryLog {
     if (serving) {
       serving = false;
       replies.clear();
+      timeJumpListeners.clear();
       List<LongConsumer> callbacks = List.copyOf(commitIndexCallbacks);
       commitIndexCallbacks.clear();
       callbacks.forEach(callback -> callback.accept(-1));
@@ -298,7 +314,6 @@ final class Primary implements PrimaryLog {
     for (FollowerStream stream : membership.getStreams()) {
       stream.sendCommitIndex();
     }
-    sampleClock();
   }
 
   /** Runs a few times per second, and whenever the health of a node changes. */
@@ -326,11 +341,6 @@ final class Primary implements PrimaryLog {
     LogRecord.writeHeader(
         writer, kind, log.getLastIndex() + 1, membership.getConfig().primaryEpoch(), timeMicros);
     return writer;
-  }
-
-  /** Keeps the replica's bound close to this primary's clock, for a later promotion or restart. */
-  private void sampleClock() {
-    log.getClock().addSample(getTimeMicros(), context.loop.getNanos(), /* setsDeadline= */ true);
   }
 
   private void releaseRecords(long recordCount, long byteCount) {

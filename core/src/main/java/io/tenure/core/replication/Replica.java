@@ -198,7 +198,9 @@ final class Replica implements ReplicaLog.Listener {
     }
   }
 
-  Acknowledgement createAcknowledgement(long round, Acknowledgement.Status status, long index) {
+  Acknowledgement createAcknowledgement(
+      long round, Acknowledgement.Status status, long index, long replacementCount) {
+    long nowNanos = context.loop.getNanos();
     return new Acknowledgement(
         partition,
         highestEpoch,
@@ -206,7 +208,9 @@ final class Replica implements ReplicaLog.Listener {
         round,
         status,
         index,
-        log.getTimeBoundMicros(context.loop.getNanos()));
+        log.getClock().getTimeMicros(nowNanos),
+        nowNanos,
+        replacementCount);
   }
 
   void reportServingChange(List<ClientCall> unansweredCalls) {
@@ -262,7 +266,6 @@ final class Replica implements ReplicaLog.Listener {
       deposed.close();
     }
     rebuild.cancelSnapshotDownload();
-    log.getClock().startEpoch(context.loop.getNanos());
   }
 
   /**
@@ -270,7 +273,7 @@ final class Replica implements ReplicaLog.Listener {
    * connection (R8).
    */
   private void revokeLease(PeerSession session) {
-    session.send(createAcknowledgement(0, Acknowledgement.Status.RESEND, 0));
+    session.send(createAcknowledgement(0, Acknowledgement.Status.RESEND, 0, 0));
   }
 
   private void endSecondaryRole() {
@@ -283,6 +286,7 @@ final class Replica implements ReplicaLog.Listener {
   }
 
   private void becomePrimary(PartitionConfig config) {
+    log.raiseTimeToLastRecord(context.loop.getNanos());
     if (log.getLastIndex() < config.baseIndex()) {
       divergent = false;
       rebuild.startGeneration(config);

@@ -3,7 +3,6 @@ package io.tenure.core.replication;
 import io.tenure.core.Counters;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.state.PartitionState;
-import io.tenure.core.store.ClockSample;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
@@ -32,11 +31,6 @@ final class ReplicaRebuild {
   private final ReplicaLog log;
   private @Nullable SnapshotDownload snapshotDownload;
 
-  /**
-   * The source's clock when it ordered the snapshot. The snapshot's last record may be much older.
-   */
-  private @Nullable ClockSample sourceSample;
-
   private @Nullable HistoryDownload historyDownload;
   private final Set<Integer> exhaustedSourceIds = new HashSet<>();
   private int laterSourceFailureCount;
@@ -63,9 +57,9 @@ final class ReplicaRebuild {
     return historyDownload != null;
   }
 
-  void downloadSnapshot(int sourceNodeId, long primaryEpoch, long timeMicros, boolean urgent) {
+  void downloadSnapshot(int sourceNodeId, long primaryEpoch, boolean urgent) {
     if (snapshotDownload == null) {
-      sourceSample = new ClockSample(timeMicros, context.loop.getNanos());
+
       snapshotDownload = new SnapshotDownload(context, this, log, sourceNodeId, primaryEpoch);
     }
     context.downloads.addDownload(snapshotDownload, urgent);
@@ -99,7 +93,6 @@ final class ReplicaRebuild {
     sink.commit(
         () ->
             resetLog(
-                sourceSample,
                 () -> {
                   context.counters.increment(Counters.Event.SNAPSHOTS_INSTALLED);
                   downloadHistory(sourceNodeId);
@@ -126,7 +119,7 @@ final class ReplicaRebuild {
    */
   void startGeneration(PartitionConfig config) {
     log.advanceCommitIndex(log.getSyncedIndex());
-    long timeMicros = log.getTimeBoundMicros(context.loop.getNanos());
+    long timeMicros = log.getClock().getTimeMicros(context.loop.getNanos());
     long maxLeaseMicros = TimeUnit.MILLISECONDS.toMicros(Limits.MAX_LEASE_MILLIS);
     beginReplacement();
     log.getState()
@@ -134,7 +127,7 @@ final class ReplicaRebuild {
             new LogPosition(config.primaryEpoch(), config.baseIndex()),
             timeMicros,
             config.holdersStopped() ? 0 : timeMicros + maxLeaseMicros,
-            () -> resetLog(/* sample= */ null, this::endReplacement));
+            () -> resetLog(this::endReplacement));
   }
 
   /** Continues the download of history that a restart may have interrupted. */
@@ -232,8 +225,8 @@ final class ReplicaRebuild {
     log.freeze();
   }
 
-  private void resetLog(@Nullable ClockSample sample, Runnable onDurable) {
-    log.resetToState(context.loop.getNanos(), sample, onDurable);
+  private void resetLog(Runnable onDurable) {
+    log.resetToState(context.loop.getNanos(), onDurable);
     replica.reportLogReset();
   }
 

@@ -202,7 +202,7 @@ public final class Replicas implements CommittedLogs {
 
   @Override
   public long getTimeMicros(int partition) {
-    return getReplica(partition).getLog().getTimeBoundMicros(context.loop.getNanos());
+    return getReplica(partition).getLog().getClock().getTimeMicros(context.loop.getNanos());
   }
 
   @Override

@@ -25,6 +25,7 @@ final class Secondary {
    */
   private long matchedIndex = -1;
 
+  private long replacementCount;
   private boolean resendRequested;
   private boolean throttled;
   private boolean closed;
@@ -53,7 +54,9 @@ final class Secondary {
       round = append.round();
       matchedIndex = -1;
       resendRequested = false;
+      replacementCount = 0;
     }
+    updateClock(append);
     if (resendRequested || throttled || replica.getRebuild().isReplacing()) {
       return;
     }
@@ -65,7 +68,6 @@ final class Secondary {
               .downloadSnapshot(
                   session.getMember().nodeId(),
                   append.primaryEpoch(),
-                  append.timeMicros(),
                   append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY);
       case DISCARD -> {
         if (!replica.deleteData(append.epoch())) {
@@ -97,6 +99,21 @@ final class Secondary {
     }
   }
 
+  /**
+   * Takes the primary's time (R11). A replica that the primary did not wait for may be ahead of
+   * deadlines that were set meanwhile, so its time is replaced before it receives their records.
+   */
+  private void updateClock(Append append) {
+    long nowNanos = context.loop.getNanos();
+    boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
+    replacementCount += ordered ? 1 : 0;
+    if (ordered || append.commitIndex() > log.getLastIndex()) {
+      log.getClock().replaceTime(append.timeMicros(), nowNanos);
+    } else {
+      log.getClock().raiseTime(append.timeMicros(), nowNanos);
+    }
+  }
+
   private void acceptRecords(Append append) {
     List<LogRecord> records = append.records();
     if (!log.containsPosition(append.previous())) {
@@ -109,7 +126,7 @@ final class Secondary {
       return;
     }
     long endIndex = append.previous().index();
-    boolean setsDeadline = false;
+
     for (LogRecord record : records) {
       if (record.getIndex() != ++endIndex) {
         throw new MalformedDataException(
@@ -119,16 +136,14 @@ final class Secondary {
       if (log.truncateOnConflict(record)) {
         context.counters.increment(Counters.Event.LOG_TRUNCATIONS);
       }
-      setsDeadline |= log.introducesClock(record);
-    }
-    // Unmatched records may hold deadlines by another primary's clock, which this sample may be
-    // ahead of.
-    if (endIndex >= log.getLastIndex()) {
-      log.getClock().addSample(append.timeMicros(), context.loop.getNanos(), setsDeadline);
     }
     long lastIndexBefore = log.getLastIndex();
     for (LogRecord record : records) {
       if (record.getIndex() > lastIndexBefore) {
+        if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS
+            && record.getKind() == LogRecord.Kind.EFFECTS) {
+          log.getClock().replaceTime(append.timeMicros(), context.loop.getNanos());
+        }
         log.appendRecord(record);
       }
     }
@@ -140,6 +155,6 @@ final class Secondary {
   }
 
   private void sendAcknowledgement(Acknowledgement.Status status, long index) {
-    session.send(replica.createAcknowledgement(round, status, index));
+    session.send(replica.createAcknowledgement(round, status, index, replacementCount));
   }
 }

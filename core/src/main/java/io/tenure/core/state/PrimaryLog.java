@@ -22,6 +22,9 @@ public interface PrimaryLog {
    */
   long getTimeMicros();
 
+  /** Runs {@code listener} after each notable jump of the clock, until serving stops. */
+  void addTimeJumpListener(Runnable listener);
+
   /**
    * Returns the index of the last record, committed or not. The next record gets the following
    * index.

@@ -12,6 +12,9 @@ import java.util.function.LongConsumer;
  * later on the loop.
  *
  * <p>Changes take effect at once, and become durable in call order: a crash keeps a prefix of them.
+ *
+ * <p>A record may skip indexes (R7), and then covers all those after its {@link
+ * LogRecord#getPreviousIndex}. An index in a read stands for the record that covers it.
  */
 public interface LogStore {
   /**
@@ -47,8 +50,23 @@ public interface LogStore {
   /** Allows retention to delete the records up to {@code index}, which flushed state covers. */
   void markCheckpointed(int partition, long index);
 
-  /** Returns the index of the oldest retained record, or of the next record if none is retained. */
+  /** Returns the first index that a retained record covers, or else that the next record will. */
   long getFirstIndex(int partition);
+
+  /** Returns how many records of the retained range {@code (afterIndex, toIndex]} exist. */
+  long countRecords(int partition, long afterIndex, long toIndex);
+
+  /**
+   * Writes records that the partition's history lacks (R7) to a file that only the operator
+   * deletes. It waits while the disk is full.
+   *
+   * @param lastPosition names the file; {@code records} end there, and are empty if not retained
+   */
+  void saveLostRecords(
+      int partition, LogPosition lastPosition, List<LogRecord> records, Runnable onDurable);
+
+  /** Returns the number of files of {@link #saveLostRecords} that existed about a second ago. */
+  int getLostRecordFileCount();
 
   /**
    * Returns an upper bound on the age that retention assigns to the retained record at {@code

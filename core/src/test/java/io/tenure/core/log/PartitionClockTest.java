@@ -15,52 +15,48 @@ class PartitionClockTest {
   private final PartitionClock clock = new PartitionClock(savedSamples::add);
 
   @Test
-  void discountsElapsedTimeByTwiceTheDrift() {
-    clock.addSample(0, 0, true);
-    assertThat(clock.getLowerBoundMicros(10 * SECOND_NANOS)).isEqualTo(9_980_000);
+  void ignoresDelayedSampleHoweverOldItsBestSampleIs() {
+    clock.raiseTime(0, 0);
+    assertThat(clock.raiseTime(3_000 * SECOND_MICROS, 3_600 * SECOND_NANOS)).isZero();
+    assertThat(clock.getTimeMicros(3_600 * SECOND_NANOS)).isEqualTo(3_600 * SECOND_MICROS);
   }
 
   @Test
   void savesSampleAgainAfterReplicaWasDeleted() {
-    clock.addSample(0, 0, true);
+    clock.raiseTime(0, 0);
     clock.clear();
-    clock.addSample(SECOND_MICROS, SECOND_NANOS, true);
+    clock.raiseTime(SECOND_MICROS, SECOND_NANOS);
     assertThat(savedSamples).last().isEqualTo(new ClockSample(SECOND_MICROS, SECOND_NANOS));
   }
 
   @Test
-  void keepsBestSampleWhenLaterOneWasDelayed() {
-    clock.addSample(0, 0, true);
-    clock.addSample(SECOND_MICROS, 10 * SECOND_NANOS, true);
-    assertThat(clock.getLowerBoundMicros(10 * SECOND_NANOS)).isEqualTo(9_980_000);
+  void savesEveryReplacementThatLowersTheSavedTime() {
+    clock.raiseTime(SECOND_MICROS, 0);
+    clock.replaceTime(SECOND_MICROS - 1, 0);
+    assertThat(clock.getTimeMicros(0)).isEqualTo(SECOND_MICROS - 1);
+    assertThat(savedSamples).last().isEqualTo(new ClockSample(SECOND_MICROS - 1, 0));
   }
 
   @Test
-  void dropsSampleStampedOverThirtySecondsBeforeNewest() {
-    clock.addSample(0, 0, true);
-    clock.addSample(31 * SECOND_MICROS, 40 * SECOND_NANOS, true);
-    assertThat(clock.getLowerBoundMicros(40 * SECOND_NANOS)).isEqualTo(31 * SECOND_MICROS);
-  }
-
-  @Test
-  void keepsEarlierEpochUntilRecordSetsDeadline() {
-    clock.addSample(5 * SECOND_MICROS, 0, true);
-    clock.startEpoch(0);
-    clock.addSample(2 * SECOND_MICROS, 0, false);
-    assertThat(clock.getLowerBoundMicros(0)).isEqualTo(5 * SECOND_MICROS);
-
-    clock.addSample(2 * SECOND_MICROS, 0, true);
-    assertThat(clock.getLowerBoundMicros(0)).isEqualTo(2 * SECOND_MICROS);
-    assertThat(savedSamples.getLast()).isEqualTo(new ClockSample(2 * SECOND_MICROS, 0));
-  }
-
-  @Test
-  void savesOnlySamplesThatMoveTheBound() {
-    for (long second = 0; second <= 25; second++) {
-      clock.addSample(second * SECOND_MICROS, second * SECOND_NANOS, true);
+  void savesRaisesOnlyOnceTheyAddUp() {
+    for (long second = 0; second <= 45; second++) {
+      clock.raiseTime(second * (SECOND_MICROS + 1_000), second * SECOND_NANOS);
     }
     assertThat(savedSamples)
-        .extracting(ClockSample::timeMicros)
-        .containsExactly(0L, 11 * SECOND_MICROS, 22 * SECOND_MICROS);
+        .extracting(ClockSample::localNanos)
+        .containsExactly(0L, 21 * SECOND_NANOS, 42 * SECOND_NANOS);
+  }
+
+  @Test
+  void gainsNothingFromExchangingTimesWithoutDelay() {
+    PartitionClock peerClock = new PartitionClock(_ -> {});
+    clock.raiseTime(0, 0);
+    long nowNanos = 0;
+    for (int i = 0; i < 100_000; i++) {
+      nowNanos += 337;
+      peerClock.raiseTime(clock.getTimeMicros(nowNanos), nowNanos + 12_345_678);
+      clock.raiseTime(peerClock.getTimeMicros(nowNanos + 12_345_678), nowNanos);
+    }
+    assertThat(clock.getTimeMicros(nowNanos)).isEqualTo(nowNanos / 1000);
   }
 }

@@ -45,6 +45,7 @@ public final class DiskLogStore implements LogStore, Closeable {
   private final Retention retention;
   private final HistoryBuffer history;
   private final Archiver archiver;
+  private final LostRecordFiles lostRecordFiles;
   private final List<RecoveredLog> recoveredLogs;
 
   /** The logs whose commit index or clock sample joins the next batch. */
@@ -60,7 +61,8 @@ public final class DiskLogStore implements LogStore, Closeable {
   /** 0 until the process has registered. */
   private long incarnation;
 
-  private DiskLogStore(NodeContext context, UUID bootId, DiskSpace space, Recovery recovery) {
+  private DiskLogStore(NodeContext context, UUID bootId, DiskSpace space, Recovery recovery)
+      throws IOException {
     this.context = context;
     this.bootId = bootId;
     this.space = space;
@@ -70,6 +72,7 @@ public final class DiskLogStore implements LogStore, Closeable {
     SegmentPool pool =
         new SegmentPool(context, recovery.directory, space, recovery.segments.getLast());
     journal = new Journal(context, space, pool, recovery.segments, new JournalListener());
+    lostRecordFiles = new LostRecordFiles(context, recovery.directory, space);
     reader = new LogReader(context, recovery.directory, journal, damage);
     retention = new Retention(context, table, space, damage, recovery.archiveFiles);
     history = new HistoryBuffer(context, table, retention);
@@ -125,13 +128,13 @@ public final class DiskLogStore implements LogStore, Closeable {
   @Override
   public long append(int partition, LogRecord record) {
     PartitionLog log = table.getLog(partition);
-    if (record.getIndex() != log.getLastIndex() + 1) {
+    if (record.getPreviousIndex() != log.getLastIndex()) {
       throw new IllegalStateException(
           "partition %d: record index %d does not follow lastIndex %d"
               .formatted(partition, record.getIndex(), log.getLastIndex()));
     }
     record.encode(startEntry(EntryType.RECORD, log));
-    log.journalRecords.addRecord(journal.getPosition() - record.getSize(), record.getBytes());
+    log.addRecord(record, journal.getPosition() - record.getSize());
     changedSinceTick = true;
     return journal.requestSync();
   }
@@ -196,6 +199,22 @@ public final class DiskLogStore implements LogStore, Closeable {
   public long getFirstIndex(int partition) {
     PartitionLog log = table.findLog(partition);
     return log == null ? 1 : log.getFirstIndex();
+  }
+
+  @Override
+  public long countRecords(int partition, long afterIndex, long toIndex) {
+    return table.getLog(partition).countRecords(afterIndex, toIndex);
+  }
+
+  @Override
+  public void saveLostRecords(
+      int partition, LogPosition lastPosition, List<LogRecord> records, Runnable onDurable) {
+    lostRecordFiles.saveRecords(partition, lastPosition, records, onDurable);
+  }
+
+  @Override
+  public int getLostRecordFileCount() {
+    return lostRecordFiles.getFileCount();
   }
 
   @Override
@@ -348,6 +367,7 @@ public final class DiskLogStore implements LogStore, Closeable {
       journal.requestRotation();
     }
     archiver.onTick();
+    lostRecordFiles.onTick();
   }
 
   private final class JournalListener implements Journal.Listener {

@@ -108,14 +108,14 @@ final class JournalReplay {
   private void replayRecord(PartitionLog log, LogRecord record, long position)
       throws DataDamagedException {
     if (!snapshotRestored && log.journalRecords.getCount() == 0) {
-      log.archivedIndex = record.getIndex() - 1;
+      log.archivedIndex = record.getPreviousIndex();
     }
-    if (record.getIndex() != log.getLastIndex() + 1) {
+    if (record.getPreviousIndex() != log.getLastIndex()) {
       throw new DataDamagedException(
           "partition %d: journal record %d does not follow index %d"
               .formatted(log.partition, record.getIndex(), log.getLastIndex()));
     }
-    log.journalRecords.addRecord(position, record.getBytes());
+    log.addRecord(record, position);
   }
 
   private PartitionLog decodeLog(ByteReader reader) {

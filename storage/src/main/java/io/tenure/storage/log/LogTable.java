@@ -70,13 +70,16 @@ final class LogTable {
 
   /**
    * Continues at {@code localNanos} of boot {@code bootId}. No time is provable across boots, so
-   * clock samples then restart from {@code localNanos} (R11).
+   * clock samples then advance to the last reading of the earlier boot, and restart from {@code
+   * localNanos} (R11).
    */
   void advanceClock(UUID bootId, long localNanos) {
     if (!clock.isSameBoot(bootId, localNanos)) {
       for (PartitionLog log : logs) {
         if (log.clockSample != null) {
-          log.clockSample = new ClockSample(log.clockSample.timeMicros(), localNanos);
+          long elapsedNanos = clock.getNanosSince(log.clockSample.localNanos());
+          log.clockSample =
+              new ClockSample(log.clockSample.timeMicros() + elapsedNanos / 1000, localNanos);
         }
       }
     }

@@ -23,6 +23,11 @@ final class StoreClock {
     localNanos = newLocalNanos;
   }
 
+  /** Returns the time from {@code earlierLocalNanos} to the last reading of its boot, if any. */
+  long getNanosSince(long earlierLocalNanos) {
+    return localNanos == Long.MAX_VALUE ? 0 : Math.max(0, localNanos - earlierLocalNanos);
+  }
+
   /** Returns the elapsed time at {@code currentLocalNanos} of the current boot. */
   long getElapsedNanos(long currentLocalNanos) {
     return elapsedNanos + currentLocalNanos - localNanos;

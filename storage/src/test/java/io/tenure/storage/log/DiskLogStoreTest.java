@@ -65,16 +65,21 @@ final class DiskLogStoreTest {
   }
 
   @Test
-  void restartsClockSampleOncePerBoot() throws IOException {
+  void advancesClockSampleToPowerLossAndRestartsItOncePerBoot() throws IOException {
     ClockSample sample = new ClockSample(77, node.machine.getNanos());
     node.openStore().saveClockSample(0, sample);
     // These records move the sample from the journal to the manifest.
     node.appendRecords(1, 1, 100);
     assertThat(node.openStore().getRecoveredLogs().getFirst().clockSample()).isEqualTo(sample);
 
+    node.runForSeconds(100);
+    long poweredMicros = (node.machine.getNanos() - sample.localNanos()) / 1000;
     node.machine.losePower();
+    node.runForSeconds(50);
     ClockSample recoveredSample = node.openStore().getRecoveredLogs().getFirst().clockSample();
-    assertThat(recoveredSample).isEqualTo(new ClockSample(77, node.machine.getNanos()));
+    assertThat(recoveredSample.localNanos()).isEqualTo(node.machine.getNanos());
+    assertThat(recoveredSample.timeMicros() - 77)
+        .isBetween(poweredMicros - 1_100_000, poweredMicros);
     for (long index = 101; index <= 160; index += 3) {
       node.appendRecords(1, index, index + 2);
       node.runForSeconds(index % 2);

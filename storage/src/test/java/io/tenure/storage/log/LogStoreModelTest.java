@@ -29,6 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class LogStoreModelTest {
   private static final int CRASH_COUNT = 12;
 
+  /** Far more than a run lasts, so the uptime that a reboot adds keeps samples apart. */
+  private static final long SAMPLE_STEP_MICROS = 1_000_000_000_000L;
+
   /**
    * One partition: every record since {@code base}, including history that the store has not
    * received or has deleted.
@@ -40,11 +43,23 @@ final class LogStoreModelTest {
       long checkpointedIndex,
       long sampleMicros) {
     long getLastIndex() {
-      return base.index() + records.size();
+      return records.isEmpty() ? base.index() : records.getLast().getIndex();
     }
 
+    /** Returns the highest index up to {@code index} at which a record or the base is. */
+    long roundDown(long index) {
+      return records.stream()
+          .mapToLong(LogRecord::getIndex)
+          .filter(other -> other <= index)
+          .max()
+          .orElse(base.index());
+    }
+
+    /** Returns the records that cover an index in the range. */
     List<LogRecord> getRange(long fromIndex, long toIndex) {
-      return records.subList((int) (fromIndex - base.index() - 1), (int) (toIndex - base.index()));
+      return records.stream()
+          .filter(record -> record.getIndex() >= fromIndex && record.getPreviousIndex() < toIndex)
+          .toList();
     }
 
     ModelLog withRecords(List<LogRecord> newRecords) {
@@ -126,19 +141,20 @@ final class LogStoreModelTest {
     if (choice < 70) {
       appendRecord(partition, log);
     } else if (choice < 78 && log.getLastIndex() > log.commitIndex) {
-      long fromIndex = random.nextLong(log.commitIndex, log.getLastIndex()) + 1;
+      long fromIndex = log.roundDown(random.nextLong(log.commitIndex, log.getLastIndex())) + 1;
       node.store.truncate(partition, fromIndex);
       setLog(partition, log.withRecords(log.getRange(log.base.index() + 1, fromIndex - 1)));
     } else if (choice < 86) {
-      long commitIndex = random.nextLong(log.commitIndex, log.getLastIndex() + 1);
+      long commitIndex = log.roundDown(random.nextLong(log.commitIndex, log.getLastIndex() + 1));
       node.store.markCommitted(partition, commitIndex);
       setLog(partition, log.withMarks(commitIndex, log.checkpointedIndex, log.sampleMicros));
     } else if (choice < 92) {
       node.store.markCheckpointed(partition, log.commitIndex);
       setLog(partition, log.withMarks(log.commitIndex, log.commitIndex, log.sampleMicros));
     } else if (choice < 96) {
+      lastSampleMicros += SAMPLE_STEP_MICROS;
       node.store.saveClockSample(
-          partition, new ClockSample(++lastSampleMicros, node.machine.getNanos()));
+          partition, new ClockSample(lastSampleMicros, node.machine.getNanos()));
       setLog(partition, log.withMarks(log.commitIndex, log.checkpointedIndex, lastSampleMicros));
     } else if (choice < 97) {
       resetLog(partition);
@@ -164,7 +180,13 @@ final class LogStoreModelTest {
     }
   }
 
-  private LogRecord createRecord(long index, long primaryEpoch) {
+  /** Returns the record after {@code previousIndex}, which sometimes skips indexes (R7). */
+  private LogRecord createRecord(long previousIndex, long primaryEpoch) {
+    long index = previousIndex + 1;
+    if (random.nextInt(15) == 0) {
+      return LogRecord.createEpochStart(
+          previousIndex, index + random.nextInt(8), primaryEpoch, random.nextInt(1 << 30));
+    }
     byte[] body = node.createBody(16 + random.nextInt(random.nextInt(100) == 0 ? 40_000 : 600));
     if (random.nextBoolean()) {
       random.nextBytes(body);
@@ -175,8 +197,7 @@ final class LogStoreModelTest {
   private void appendRecord(int partition, ModelLog log) {
     long lastEpoch = log.records.isEmpty() ? 1 : log.records.getLast().getPrimaryEpoch();
     List<LogRecord> records = new ArrayList<>(log.records);
-    records.add(
-        createRecord(log.getLastIndex() + 1, lastEpoch + (random.nextInt(10) == 0 ? 1 : 0)));
+    records.add(createRecord(log.getLastIndex(), lastEpoch + (random.nextInt(10) == 0 ? 1 : 0)));
     setLog(partition, log.withRecords(records));
     stateIndexesBySequence.put(node.store.append(partition, records.getLast()), states.size() - 1);
   }
@@ -184,10 +205,10 @@ final class LogStoreModelTest {
   private void resetLog(int partition) {
     LogPosition base =
         random.nextBoolean() ? LogPosition.ORIGIN : new LogPosition(1, random.nextInt(50));
-    List<LogRecord> history =
-        LongStream.rangeClosed(1, random.nextInt(3) * 15L)
-            .mapToObj(offset -> createRecord(base.index() + offset, 1))
-            .toList();
+    List<LogRecord> history = new ArrayList<>();
+    for (int count = random.nextInt(3) * 15; count > 0; count--) {
+      history.add(createRecord(history.isEmpty() ? base.index() : history.getLast().getIndex(), 1));
+    }
     LogPosition position = history.isEmpty() ? base : history.getLast().getPosition();
     setLog(
         partition,
@@ -215,6 +236,10 @@ final class LogStoreModelTest {
                 log.getLastIndex())
             + 1;
     long toIndex = random.nextLong(startIndex, log.getLastIndex() + 1);
+    if (startIndex >= node.store.getFirstIndex(partition)) {
+      assertThat(node.store.countRecords(partition, startIndex - 1, toIndex))
+          .isEqualTo(log.getRange(startIndex, log.roundDown(toIndex)).size());
+    }
     int maxBytes = 1 << random.nextInt(17);
     boolean backward = random.nextBoolean();
     Consumer<List<LogRecord>> callback =
@@ -227,10 +252,12 @@ final class LogStoreModelTest {
           assertThat(node.store.getFirstIndex(partition))
               .isLessThanOrEqualTo(getLog(partition).checkpointedIndex + 1);
           if (retained) {
-            long firstIndex = backward ? startIndex - records.size() + 1 : startIndex;
             assertThat(records)
-                .isEqualTo(getLog(partition).getRange(firstIndex, firstIndex + records.size() - 1));
-            assertThat(records.getLast().getIndex()).isLessThanOrEqualTo(toIndex);
+                .isEqualTo(
+                    backward
+                        ? getLog(partition).getRange(records.getFirst().getIndex(), startIndex)
+                        : getLog(partition).getRange(startIndex, records.getLast().getIndex()));
+            assertThat(records.getLast().getPreviousIndex()).isLessThan(toIndex);
             assertThat(
                     records.stream().mapToInt(LogRecord::getSize).sum()
                         - (backward ? records.getFirst() : records.getLast()).getSize())
@@ -259,7 +286,7 @@ final class LogStoreModelTest {
       node.machine.losePower();
       openDespitePowerLoss();
       assertThat(getRecoveredLogs())
-          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("clockSample.localNanos")
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("clockSample")
           .isEqualTo(recoveredLogs);
     }
     List<List<LogRecord>> contents =
@@ -312,7 +339,8 @@ final class LogStoreModelTest {
     long baseIndex = log.base().index();
     return log.lastIndex() == model.getLastIndex()
         && log.commitIndex() == model.commitIndex
-        && (log.clockSample() == null ? 0 : log.clockSample().timeMicros()) == model.sampleMicros
+        && (log.clockSample() == null ? 0 : log.clockSample().timeMicros()) / SAMPLE_STEP_MICROS
+            == model.sampleMicros / SAMPLE_STEP_MICROS
         && baseIndex >= model.base.index()
         && baseIndex <= model.checkpointedIndex
         && (log.base().primaryEpoch() == 0
@@ -321,7 +349,9 @@ final class LogStoreModelTest {
                     baseIndex == model.base.index()
                         ? model.base
                         : model.getRange(baseIndex, baseIndex).getFirst().getPosition()))
-        && content.equals(model.getRange(log.lastIndex() - content.size() + 1, log.lastIndex()));
+        && content.size() <= model.records.size()
+        && content.equals(
+            model.records.subList(model.records.size() - content.size(), model.records.size()));
   }
 
   private ModelLog getLog(int partition) {

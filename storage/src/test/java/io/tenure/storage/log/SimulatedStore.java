@@ -120,14 +120,16 @@ final class SimulatedStore {
   /** Returns the retained records up to {@code toIndex}, or fewer if the process ends. */
   List<LogRecord> readRecords(int partition, long toIndex) {
     List<LogRecord> records = new ArrayList<>();
-    while (process.isAlive() && toIndex - records.size() >= store.getFirstIndex(partition)) {
+    long index = toIndex;
+    while (process.isAlive() && index >= store.getFirstIndex(partition)) {
       List<List<LogRecord>> results = new ArrayList<>();
-      store.readBackward(partition, toIndex - records.size(), 16 << 10, results::add);
+      store.readBackward(partition, index, 16 << 10, results::add);
       simulation.runUntil(() -> !results.isEmpty() || !process.isAlive(), TIMEOUT);
       if (results.contains(List.of())) {
-        assertThat(store.getFirstIndex(partition)).isGreaterThan(toIndex - records.size());
+        assertThat(store.getFirstIndex(partition)).isGreaterThan(index);
       }
       results.forEach(result -> records.addAll(0, result));
+      index = records.isEmpty() ? toIndex : records.getFirst().getPreviousIndex();
     }
     return records;
   }

@@ -3,7 +3,10 @@ package io.tenure.verification.simulator;
 import io.tenure.protocol.log.LogRecord;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogMirror {
   private final NavigableMap<Long, LogRecord> recordsByIndex = new TreeMap<>();
+  private final Set<LogRecord> savedRecords = new HashSet<>();
   private long baseIndex;
   private long commitIndex;
   private long durableIndex;
@@ -61,6 +65,15 @@ public final class LogMirror {
   public boolean isDurable(LogRecord record) {
     LogRecord own = findRecord(record.getIndex());
     return record.getIndex() <= durableIndex && (own == null || own.equals(record));
+  }
+
+  /** Returns whether the node has saved {@code record} as lost (R7). */
+  public boolean isSaved(LogRecord record) {
+    return savedRecords.contains(record);
+  }
+
+  void markSaved(List<LogRecord> records) {
+    savedRecords.addAll(records);
   }
 
   void addRecord(LogRecord record) {

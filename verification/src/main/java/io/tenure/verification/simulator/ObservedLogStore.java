@@ -47,7 +47,7 @@ final class ObservedLogStore implements LogStore {
     long sequence = store.append(partition, record);
     LogMirror log = node.getLog(partition);
     log.addRecord(record);
-    log.setDroppedIndex(Math.min(log.getDroppedIndex(), record.getIndex() - 1));
+    log.setDroppedIndex(Math.min(log.getDroppedIndex(), record.getPreviousIndex()));
     unsyncedRecords.add(new UnsyncedRecord(log, record, sequence));
     monitor.reportAppend(node, partition, record);
     return sequence;
@@ -71,13 +71,11 @@ final class ObservedLogStore implements LogStore {
   @Override
   public void markCommitted(int partition, long commitIndex) {
     LogMirror log = node.getLog(partition);
-    for (long index = log.getCommitIndex() + 1;
-        index <= Math.min(commitIndex, log.getLastIndex());
-        index++) {
-      LogRecord record = log.findRecord(index);
-      if (record != null) {
-        monitor.reportCommittedRecord(node, partition, record);
+    for (LogRecord record : log.getRecordsFrom(log.getCommitIndex() + 1)) {
+      if (record.getIndex() > commitIndex) {
+        break;
       }
+      monitor.reportCommittedRecord(node, partition, record);
     }
     log.markCommitted(commitIndex);
     store.markCommitted(partition, commitIndex);
@@ -108,6 +106,29 @@ final class ObservedLogStore implements LogStore {
     LogMirror log = node.getLog(partition);
     log.setDroppedIndex(Math.max(log.getDroppedIndex(), firstIndex - 1));
     return firstIndex;
+  }
+
+  @Override
+  public long countRecords(int partition, long afterIndex, long toIndex) {
+    return store.countRecords(partition, afterIndex, toIndex);
+  }
+
+  @Override
+  public void saveLostRecords(
+      int partition, LogPosition lastPosition, List<LogRecord> records, Runnable onDurable) {
+    store.saveLostRecords(
+        partition,
+        lastPosition,
+        records,
+        () -> {
+          node.getLog(partition).markSaved(records);
+          onDurable.run();
+        });
+  }
+
+  @Override
+  public int getLostRecordFileCount() {
+    return store.getLostRecordFileCount();
   }
 
   @Override

@@ -94,6 +94,7 @@ class InvalidFrameTest {
         last,
         last.index() + 1,
         0,
+        Append.TimeOrder.RAISE,
         List.of(new LogRecord(writer.toByteArray())));
   }
 

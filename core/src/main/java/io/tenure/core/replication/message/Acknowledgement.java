@@ -9,7 +9,9 @@ import io.tenure.runtime.Message;
  * A follower's answer. {@code epoch} and {@code primaryEpoch} are the highest it has seen, so a
  * higher primary epoch deposes the receiver.
  *
- * @param timeMicros the follower's lower bound on the partition time
+ * @param timeMicros the follower's partition time (R11)
+ * @param clockNanos the follower's node clock at that time
+ * @param replacementCount how many {@link Append.TimeOrder#REPLACE} orders this round has brought
  */
 public record Acknowledgement(
     int partition,
@@ -18,7 +20,9 @@ public record Acknowledgement(
     long round,
     Status status,
     long index,
-    long timeMicros)
+    long timeMicros,
+    long clockNanos,
+    long replacementCount)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -30,6 +34,11 @@ public record Acknowledgement(
     SYNCED_WITHOUT_HISTORY,
     /** The follower needs the records after the index, which is its commit index. */
     RESEND
+  }
+
+  /** Returns the follower's partition time at a later reading of its node clock. */
+  public long extrapolateTimeMicros(long laterClockNanos) {
+    return timeMicros + (laterClockNanos - clockNanos) / 1000;
   }
 
   @Override
@@ -46,6 +55,8 @@ public record Acknowledgement(
     writer.writeEnum(status);
     writer.writeVarLong(index);
     writer.writeVarLong(timeMicros);
+    writer.writeLong(clockNanos);
+    writer.writeVarLong(replacementCount);
   }
 
   public static Acknowledgement decode(ByteReader reader) {
@@ -56,6 +67,8 @@ public record Acknowledgement(
         reader.readVarLong(),
         reader.readEnum(STATUSES),
         reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readLong(),
         reader.readVarLong());
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
  * @param previous the position before {@code records}; its primary epoch may be 0 if the follower
  *     reported that index as committed
  * @param timeMicros the partition time when the message was sent (R11)
+ * @param timeOrder what the follower does with that time
  */
 public record Append(
     int partition,
@@ -29,9 +30,21 @@ public record Append(
     LogPosition previous,
     long commitIndex,
     long timeMicros,
+    TimeOrder timeOrder,
     List<LogRecord> records)
     implements Message {
   private static final Order[] ORDERS = Order.values();
+  private static final TimeOrder[] TIME_ORDERS = TimeOrder.values();
+
+  /** The ordinal is the wire value. */
+  public enum TimeOrder {
+    /** Raise the follower's time, if the primary's is later. */
+    RAISE,
+    /** The same, but replace it before appending a record with effects. */
+    REPLACE_BEFORE_EFFECTS,
+    /** Replace it, and count that in the acknowledgements of this round. */
+    REPLACE
+  }
 
   /** What the follower must do. The ordinal is the wire value. */
   public enum Order {
@@ -62,6 +75,7 @@ public record Append(
     previous.encode(writer);
     writer.writeVarLong(commitIndex);
     writer.writeVarLong(timeMicros);
+    writer.writeEnum(timeOrder);
     writer.writeList(records, LogRecord::encode);
   }
 
@@ -76,6 +90,7 @@ public record Append(
             LogPosition.decode(reader),
             reader.readVarLong(),
             reader.readVarLong(),
+            reader.readEnum(TIME_ORDERS),
             reader.readList(LogRecord::decode));
     append.checkFields();
     return append;

@@ -8,8 +8,11 @@ import io.tenure.runtime.Message;
 /**
  * Grants a read lease for every partition that the sender has acknowledged, and not revoked, on
  * this connection.
+ *
+ * @param clockNanos the sender's node clock
  */
-public record Pong(Ping ping, long leaseNanos, long syncLatencyNanos, long syncAllowanceNanos)
+public record Pong(
+    Ping ping, long leaseNanos, long syncLatencyNanos, long syncAllowanceNanos, long clockNanos)
     implements Message {
   @Override
   public int getType() {
@@ -22,10 +25,15 @@ public record Pong(Ping ping, long leaseNanos, long syncLatencyNanos, long syncA
     writer.writeVarLong(leaseNanos);
     writer.writeVarLong(syncLatencyNanos);
     writer.writeVarLong(syncAllowanceNanos);
+    writer.writeLong(clockNanos);
   }
 
   public static Pong decode(ByteReader reader) {
     return new Pong(
-        Ping.decode(reader), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+        Ping.decode(reader),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readLong());
   }
 }

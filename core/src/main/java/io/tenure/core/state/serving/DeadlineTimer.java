@@ -20,6 +20,7 @@ final class DeadlineTimer {
     this.loop = loop;
     this.log = log;
     this.action = action;
+    log.addTimeJumpListener(this::rescheduleTimer);
   }
 
   /**
@@ -38,6 +39,12 @@ final class DeadlineTimer {
                 action.run();
               });
     }
+  }
+
+  private void rescheduleTimer() {
+    long deadlineMicros = scheduledMicros;
+    cancelTimer();
+    scheduleBy(deadlineMicros);
   }
 
   void cancelTimer() {

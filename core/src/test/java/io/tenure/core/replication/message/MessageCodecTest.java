@@ -60,12 +60,22 @@ class MessageCodecTest {
             false);
     return List.of(
         new Example(
-            new Append(4095, 9, 7, 300, Append.Order.APPEND, position, 11, 99, records),
+            new Append(
+                4095,
+                9,
+                7,
+                300,
+                Append.Order.APPEND,
+                position,
+                11,
+                99,
+                Append.TimeOrder.REPLACE,
+                records),
             Append::decode),
         new Example(
-            new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99),
+            new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2),
             Acknowledgement::decode),
-        new Example(new Pong(new Ping(4, 5), 6, 7, 8), Pong::decode),
+        new Example(new Pong(new Ping(4, 5), 6, 7, 8, 9), Pong::decode),
         new Example(new DigestReport(1, 2, -3), DigestReport::decode),
         new Example(
             new TransferRequest(TransferRequest.Content.HISTORY, 1, 2, 3, true),

@@ -68,6 +68,9 @@ final class FakePrimaryLog implements PrimaryLog {
   }
 
   @Override
+  public void addTimeJumpListener(Runnable listener) {}
+
+  @Override
   public long getLastIndex() {
     return state.getAppliedPosition().index() + uncommittedRecords.size();
   }

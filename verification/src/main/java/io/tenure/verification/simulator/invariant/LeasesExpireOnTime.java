@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.core.replication.Replicas;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
@@ -11,14 +12,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P3 and R11, in true time: a lease never expires before its period has passed, and the partition
- * clock reaches its deadline within the skew bound, whatever failovers intervene. Every record
- * during the period tests the second part, so a long lease need not run to its end.
+ * P3 and R11, in true time: a lease never expires before the time that was left at its commit, and
+ * the partition clock reaches its deadline within the skew bound, whatever failovers intervene.
+ * Every record during the period tests the second part, so a long lease need not run to its end.
  *
  * <p>Whether a primary is available to record the expiry is left to the liveness phase and the
  * history checker.
@@ -28,11 +30,15 @@ final class LeasesExpireOnTime extends Invariant {
   private static final long ROUNDING_NANOS = TimeUnit.MICROSECONDS.toNanos(10);
 
   /**
-   * @param lagging whether a primary that had been frozen set the deadline, which shortens the hold
+   * @param earliestEndNanos when the fastest clock uses up the time that was left at the commit
    * @param lostNanos {@link FrozenClocks#getLostNanos} at the start
    */
   private record Period(
-      long startNanos, long durationNanos, long deadlineMicros, boolean lagging, long lostNanos) {}
+      long startNanos,
+      long durationNanos,
+      long deadlineMicros,
+      long earliestEndNanos,
+      long lostNanos) {}
 
   private final List<FrozenClocks> frozenClocks;
 
@@ -43,6 +49,8 @@ final class LeasesExpireOnTime extends Invariant {
    * long its machine was off.
    */
   private final Map<Integer, Long> powerLossNanos = new HashMap<>();
+
+  private @Nullable SimulatedNode committingNode;
 
   LeasesExpireOnTime(SimulatedCluster cluster) {
     super(cluster);
@@ -80,6 +88,11 @@ final class LeasesExpireOnTime extends Invariant {
   }
 
   @Override
+  public void onReplicaCommitted(SimulatedNode node, int partition, LogRecord record) {
+    committingNode = node;
+  }
+
+  @Override
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     if (isFromEarlierGeneration(partition, record)) {
       return;
@@ -96,10 +109,10 @@ final class LeasesExpireOnTime extends Invariant {
         continue;
       }
       Period period = periods.get(change.leaseId());
-      if (change.kind() == EffectKind.LEASE_EXPIRE && period != null && !period.lagging) {
+      if (change.kind() == EffectKind.LEASE_EXPIRE && period != null) {
         long elapsedNanos = creationNanos - period.startNanos;
         checkCondition(
-            elapsedNanos * (1 + MAX_CLOCK_DRIFT) + ROUNDING_NANOS >= period.durationNanos,
+            creationNanos + ROUNDING_NANOS >= period.earliestEndNanos,
             "partition %d: %s expires lease %d after %d of %d ns",
             partition,
             record,
@@ -125,10 +138,21 @@ final class LeasesExpireOnTime extends Invariant {
                 creationNanos,
                 durationMicros * 1000,
                 change.deadlineMicros(),
-                clocks.isLagging(record),
+                creationNanos + computeMinLifetimeNanos(partition, change),
                 clocks.getLostNanos()));
       }
     }
+  }
+
+  /**
+   * A reply states at most the time that the primary has left when the record commits (R11), and
+   * the client counts it from before the record's creation (R13).
+   */
+  private long computeMinLifetimeNanos(int partition, Effect.LeaseChange change) {
+    Replicas replicas =
+        Objects.requireNonNull(Objects.requireNonNull(committingNode).findReplicas());
+    long leftMicros = change.deadlineMicros() - replicas.getTimeMicros(partition);
+    return (long) (1000.0 * leftMicros / (1 + MAX_CLOCK_DRIFT));
   }
 
   private void checkNotLate(

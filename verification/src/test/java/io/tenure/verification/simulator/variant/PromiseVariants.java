@@ -60,19 +60,19 @@ final class PromiseVariants {
                 "Failover restarts lease periods",
                 "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")
             .replaceSource(
-                PRIMARY,
-                "log.getTimeBoundMicros(startNanos)",
-                "log.getLastIndex() > log.getTailBaseIndex() ?"
-                    + " log.getRecord(log.getLastIndex()).getTimeMicros() :"
-                    + " log.getState().getAppliedTimeMicros()")
-            .replaceSource(PRIMARY, "acknowledgement.timeMicros()", "0"),
+                REPLICA,
+                "log.raiseTimeToLastRecord(context.loop.getNanos());",
+                "log.getClock().replaceTime(0, context.loop.getNanos());"
+                    + " log.raiseTimeToLastRecord(context.loop.getNanos());")
+            .replaceSource(PRIMARY, "raiseTime(timeMicros,", "raiseTime(0,"),
         new BrokenVariant(
                 "Failover advances the partition clock",
                 "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")
             .replaceSource(
                 PRIMARY,
-                "log.getTimeBoundMicros(startNanos)",
-                "log.getTimeBoundMicros(startNanos) + 50_000"),
+                "membership.updateConfig(membership.getConfig());",
+                "raiseTime(getTimeMicros() + 50_000);"
+                    + " membership.updateConfig(membership.getConfig());"),
         new BrokenVariant(
                 "Client deadline ignores clock drift",
                 "LockContentionTest.notifiesIsolatedHolderBeforeContenderIsGranted")

@@ -1,0 +1,46 @@
+package io.tenure.core.replication;
+
+import io.tenure.core.replication.message.Acknowledgement;
+import io.tenure.core.replication.message.Append;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What a primary knows of one follower's partition time in the current round (R11).
+ *
+ * <p>A learner's time may be ahead of the deadlines that were set without it, so the primary has it
+ * replaced at intervals, and admits the learner only shortly after a replacement.
+ */
+final class FollowerClock {
+  /** The most by which a joining replica's time may be behind: half of P3's bound. */
+  private static final long MAX_JOIN_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+
+  private long replacementCount;
+  private long replacementNanos;
+
+  void startRound() {
+    replacementCount = 0;
+  }
+
+  /** Returns the order for the next append to a learner. */
+  Append.TimeOrder takeLearnerOrder(long nowNanos, long intervalNanos) {
+    if (replacementCount > 0 && nowNanos - replacementNanos <= intervalNanos) {
+      return Append.TimeOrder.RAISE;
+    }
+    replacementNanos = nowNanos;
+    replacementCount++;
+    return Append.TimeOrder.REPLACE;
+  }
+
+  /** Returns whether the follower has carried out a replacement within {@code intervalNanos}. */
+  boolean isRecentlyReplaced(Acknowledgement acknowledgement, long nowNanos, long intervalNanos) {
+    return replacementCount > 0
+        && acknowledgement.replacementCount() == replacementCount
+        && nowNanos - replacementNanos <= intervalNanos;
+  }
+
+  /** Returns whether the follower's time is neither ahead of the primary's nor far behind it. */
+  static boolean isClose(Acknowledgement acknowledgement, long primaryTimeMicros) {
+    long lagMicros = primaryTimeMicros - acknowledgement.timeMicros();
+    return lagMicros >= 0 && lagMicros <= MAX_JOIN_LAG_MICROS;
+  }
+}
