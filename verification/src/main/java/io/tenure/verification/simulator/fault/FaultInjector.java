@@ -24,6 +24,7 @@ public final class FaultInjector {
           "freeze",
           "client_pause",
           "client_freeze",
+          "client_freeze_before_retry",
           "client_partition",
           "connection_stall",
           "isolation",
@@ -47,12 +48,12 @@ public final class FaultInjector {
     this.cluster = cluster;
     this.choices = context.choices;
     DataLossFaults dataLossFaults = new DataLossFaults(context);
-    ProcessFaults processFaults = new ProcessFaults(context);
+
     List<Fault> faults =
         Stream.of(
                 new NetworkFaults(context).listFaults(),
-                processFaults.listFaults(),
-                processFaults.listFreezes(),
+                new ProcessFaults(context).listFaults(),
+                new FreezeFaults(context).listFaults(),
                 new DiskFaults(context).listFaults(),
                 dataLossFaults.listFaults(),
                 new TopologyFaults(context, dataLossFaults).listFaults())

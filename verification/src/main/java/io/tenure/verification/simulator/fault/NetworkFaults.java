@@ -66,7 +66,7 @@ final class NetworkFaults {
             _ -> blockLinks(List.of(context.drawClient()), drawHosts(), choices.drawBoolean(0.5))));
   }
 
-  private void blockLinks(
+  void blockLinks(
       List<? extends SimulatedHost> firstSide,
       List<? extends SimulatedHost> secondSide,
       boolean bothDirections) {

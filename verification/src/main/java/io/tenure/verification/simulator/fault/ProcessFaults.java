@@ -5,11 +5,10 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedServer;
 import io.tenure.verification.simulator.invariant.Invariant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Pauses, freezes, crashes, power loss, graceful restarts and changes of clock drift. */
+/** Pauses, crashes, power loss, graceful restarts and changes of clock drift. */
 final class ProcessFaults {
   private final FaultContext context;
   private final RandomChoices choices;
@@ -54,48 +53,6 @@ final class ProcessFaults {
                             : -Invariant.MAX_CLOCK_DRIFT)),
         new Fault("client_pause", _ -> pauseHost(context.drawClient())),
         new Fault("client_crash", _ -> context.crashHost(context.drawClient())));
-  }
-
-  List<Fault> listFreezes() {
-    List<Fault> freezes = new ArrayList<>();
-    if (context.spec.freezesServers()) {
-      freezes.add(Fault.createTolerable("freeze", this::freezeHost));
-      freezes.add(new Fault("unnoticed_freeze", this::freezeUnnoticed));
-    }
-    if (context.spec.freezesClients()) {
-      freezes.add(new Fault("client_freeze", _ -> freezeHost(context.drawClient())));
-    }
-    return freezes;
-  }
-
-  private void freezeHost(SimulatedHost host) {
-    host.freeze();
-    context.scheduleRepair(host::unfreeze);
-  }
-
-  /**
-   * Freezes {@code server}, and keeps it and one client from hearing of a failover until after the
-   * freeze.
-   */
-  private void freezeUnnoticed(SimulatedServer server) {
-    List<SimulatedHost> side = List.of(server, context.drawClient());
-    List<SimulatedServer> others =
-        cluster.getServers().stream().filter(other -> !other.equals(server)).toList();
-    cluster.partitionNetwork(side, others);
-    server.freeze();
-    context.scheduleRepair(
-        () -> {
-          server.unfreeze();
-          context.scheduleRepair(
-              () -> {
-                for (SimulatedHost host : side) {
-                  for (SimulatedServer other : others) {
-                    cluster.getNetwork().unblockLink(host.getMachine(), other.getMachine());
-                    cluster.getNetwork().unblockLink(other.getMachine(), host.getMachine());
-                  }
-                }
-              });
-        });
   }
 
   private void pauseHost(SimulatedHost host) {

@@ -53,13 +53,21 @@ abstract class Actor {
     recordingClient.recordClose();
   }
 
+  final boolean isClosed() {
+    return closed;
+  }
+
   final boolean isStopped() {
     return stopped;
   }
 
   final void scheduleStep() {
+    scheduleStep(choices.drawMillis(1, context.spec.maxThinkMillis()));
+  }
+
+  final void scheduleStep(Duration delay) {
     scheduleTask(
-        choices.drawMillis(1, context.spec.maxThinkMillis()),
+        delay,
         () -> {
           stopped = closed || shouldStop();
           if (!stopped && host.getNanos() < context.idleEndNanos) {

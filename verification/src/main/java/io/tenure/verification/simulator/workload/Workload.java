@@ -49,6 +49,11 @@ public final class Workload {
     outsideActors.forEach(Actor::scheduleStep);
   }
 
+  /** Makes every client read and write one key of {@code partition} often, for a few seconds. */
+  public void pollPartition(int partition) {
+    clients.forEach(client -> client.pollPartition(partition));
+  }
+
   /** Starts no step for {@code duration}. Calls in flight and renewals continue. */
   public void suspendSteps(Duration duration) {
     context.idleEndNanos = context.cluster.getNanos() + duration.toNanos();

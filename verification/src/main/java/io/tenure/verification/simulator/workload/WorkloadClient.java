@@ -73,6 +73,13 @@ final class WorkloadClient {
     }
   }
 
+  void pollPartition(int partition) {
+    if (!writers.isEmpty() && !closed) {
+      writers.add(new PollingActor(context, host, partition));
+      writers.getLast().scheduleStep(Duration.ZERO);
+    }
+  }
+
   void terminate() {
     terminated = true;
     host.kill();
