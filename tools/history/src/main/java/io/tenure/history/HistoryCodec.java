@@ -9,6 +9,7 @@ import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.LockLost;
 import io.tenure.history.HistoryEvent.Outcome;
+import io.tenure.history.HistoryEvent.SendOrder;
 import io.tenure.history.HistoryEvent.WritesEnded;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -21,7 +22,7 @@ import java.util.Map;
 final class HistoryCodec {
   static final String FILE_SUFFIX = ".history";
   static final int MAGIC = 0x544E4849;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private enum Tag {
     KEY_CALL,
@@ -33,7 +34,8 @@ final class HistoryCodec {
     FEED_CAUGHT_UP,
     FEED_DIGEST,
     WRITES_ENDED,
-    POWER_OUTAGE
+    POWER_OUTAGE,
+    NODE_FREEZE
   }
 
   private HistoryCodec() {}
@@ -67,6 +69,8 @@ final class HistoryCodec {
         out.writeVarLong(call.ttlMillis());
         out.writeVarLong(call.leaseId());
         out.writeVarInt(call.transactionId());
+        out.writeVarLong(call.sendOrder().threadId());
+        out.writeVarLong(call.sendOrder().sequence());
       }
       case LockCall call -> {
         out.writeEnum(Tag.LOCK_CALL);
@@ -136,6 +140,11 @@ final class HistoryCodec {
         out.writeLong(outage.startNanos());
         out.writeLong(outage.endNanos());
       }
+      case HistoryEvent.NodeFreeze freeze -> {
+        out.writeEnum(Tag.NODE_FREEZE);
+        out.writeLong(freeze.startNanos());
+        out.writeLong(freeze.endNanos());
+      }
     }
   }
 
@@ -147,7 +156,7 @@ final class HistoryCodec {
    * {@code names} interns keys and lock names, which are most of a decoded history's memory
    * otherwise.
    */
-  static HistoryEvent decodeEvent(ByteReader in, Map<String, String> names) {
+  static HistoryEvent decodeEvent(ByteReader in, int formatVersion, Map<String, String> names) {
     return switch (in.readEnum(Tag.values())) {
       case KEY_CALL ->
           new KeyCall(
@@ -164,7 +173,10 @@ final class HistoryCodec {
               in.readVarLong(),
               in.readVarLong(),
               in.readVarLong(),
-              in.readVarInt());
+              in.readVarInt(),
+              formatVersion == 1
+                  ? SendOrder.NONE
+                  : new SendOrder(in.readVarLong(), in.readVarLong()));
       case LOCK_CALL ->
           new LockCall(
               in.readVarInt(),
@@ -209,6 +221,7 @@ final class HistoryCodec {
               in.readLong());
       case WRITES_ENDED -> new WritesEnded(in.readLong());
       case POWER_OUTAGE -> new HistoryEvent.PowerOutage(in.readLong(), in.readLong());
+      case NODE_FREEZE -> new HistoryEvent.NodeFreeze(in.readLong(), in.readLong());
     };
   }
 }

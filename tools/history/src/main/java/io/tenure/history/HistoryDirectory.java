@@ -100,9 +100,10 @@ public final class HistoryDirectory implements History {
         throw new MalformedDataException("the magic number is wrong");
       }
       int version = input.readInt();
-      if (version != HistoryCodec.FORMAT_VERSION) {
+      if (version < 1 || version > HistoryCodec.FORMAT_VERSION) {
         throw new MalformedDataException(
-            "format version is %d; expected %d".formatted(version, HistoryCodec.FORMAT_VERSION));
+            "format version is %d; expected 1 to %d"
+                .formatted(version, HistoryCodec.FORMAT_VERSION));
       }
       HistoryHeader header = HistoryCodec.decodeHeader(readBlock(input));
       if (action != null) {
@@ -111,7 +112,7 @@ public final class HistoryDirectory implements History {
             block.getRemaining() > 0;
             block = readBlock(input)) {
           while (block.getRemaining() > 0) {
-            action.accept(HistoryCodec.decodeEvent(block, names));
+            action.accept(HistoryCodec.decodeEvent(block, version, names));
           }
         }
       }

@@ -39,6 +39,15 @@ public sealed interface HistoryEvent {
   }
 
   /**
+   * One client's writes with the same {@code threadId} were sent in the order of {@code sequence}.
+   * The calls of a transaction share both.
+   */
+  record SendOrder(long threadId, long sequence) {
+    /** For a read, and for every call in a file of format version 1. */
+    public static final SendOrder NONE = new SendOrder(0, 0);
+  }
+
+  /**
    * A call on one key.
    *
    * @param valueId the value that a put sent or a get returned; otherwise {@link #ABSENT}
@@ -51,6 +60,7 @@ public sealed interface HistoryEvent {
    * @param leaseId the lease that a put attaches the key to, or 0
    * @param transactionId 0, or a number that one client's calls share if they are one transaction.
    *     A transaction's delete has the record's {@code version} even if it found no key.
+   * @param sendOrder the position of a write among those of its thread
    */
   record KeyCall(
       int clientId,
@@ -66,7 +76,8 @@ public sealed interface HistoryEvent {
       long fenceToken,
       long ttlMillis,
       long leaseId,
-      int transactionId)
+      int transactionId,
+      SendOrder sendOrder)
       implements HistoryEvent {
     /** The operation. */
     public enum Type {
@@ -194,4 +205,10 @@ public sealed interface HistoryEvent {
    * time towards a lease period.
    */
   record PowerOutage(long startNanos, long endNanos) implements HistoryEvent {}
+
+  /**
+   * A fault injector had frozen a node's machine with its clocks. A period can end that much later,
+   * or earlier if the node started it before it had regained the time (R11).
+   */
+  record NodeFreeze(long startNanos, long endNanos) implements HistoryEvent {}
 }

@@ -8,6 +8,7 @@ import io.tenure.client.Fence;
 import io.tenure.client.PutOptions;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import io.tenure.history.HistoryEvent.SendOrder;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ record KeyRequest(
   KeyCall createCall(
       int clientId,
       int transactionId,
+      SendOrder sendOrder,
       long startNanos,
       long endNanos,
       Outcome outcome,
@@ -66,7 +68,8 @@ record KeyRequest(
         fence == null ? 0 : fence.fencingToken(),
         ttlMillis,
         leaseId,
-        transactionId);
+        transactionId,
+        sendOrder);
   }
 
   private static long convertExpectedVersion(long optionVersion) {

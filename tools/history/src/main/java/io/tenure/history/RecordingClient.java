@@ -16,10 +16,12 @@ import io.tenure.client.Transaction;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import io.tenure.history.HistoryEvent.SendOrder;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The asynchronous client calls that a history can describe. Each behaves as in {@link
@@ -31,6 +33,7 @@ public final class RecordingClient {
   final HistoryClock clock;
   private final TenureClient client;
   private final AtomicInteger lastTransactionId = new AtomicInteger();
+  private final AtomicLong lastWriteSequence = new AtomicLong();
   volatile boolean closing;
 
   RecordingClient(HistoryRecorder recorder, TenureClient client, int clientId, HistoryClock clock) {
@@ -52,6 +55,7 @@ public final class RecordingClient {
           long valueId = entry == null ? ABSENT : Fingerprints.computeValueId(entry.value());
           return createKeyCall(
               KeyRequest.of(KeyCall.Type.GET, key, valueId),
+              SendOrder.NONE,
               startNanos,
               outcome,
               entry == null ? ABSENT : entry.version());
@@ -63,23 +67,27 @@ public final class RecordingClient {
       return client.putAsync(key, value, options);
     }
     KeyRequest request = KeyRequest.ofPut(key, value, options);
+    SendOrder sendOrder = createSendOrder();
     long startNanos = clock.getNanos();
     return recorder.recordCall(
         client.putAsync(key, value, options),
         (outcome, version) ->
-            createKeyCall(request, startNanos, outcome, version == null ? ABSENT : version));
+            createKeyCall(
+                request, sendOrder, startNanos, outcome, version == null ? ABSENT : version));
   }
 
   public CompletableFuture<DeleteResult> deleteAsync(String key, DeleteOptions options) {
     if (!recorder.isRecorded(key)) {
       return client.deleteAsync(key, options);
     }
+    SendOrder sendOrder = createSendOrder();
     long startNanos = clock.getNanos();
     return recorder.recordCall(
         client.deleteAsync(key, options),
         (outcome, result) ->
             createKeyCall(
                 KeyRequest.ofDelete(key, options),
+                sendOrder,
                 startNanos,
                 outcome,
                 result != null && result.existed() ? result.version() : ABSENT));
@@ -151,9 +159,15 @@ public final class RecordingClient {
     closing = true;
   }
 
+  /** Returns the position of the write that the current thread sends next. */
+  SendOrder createSendOrder() {
+    return new SendOrder(Thread.currentThread().threadId(), lastWriteSequence.incrementAndGet());
+  }
+
   private KeyCall createKeyCall(
-      KeyRequest request, long startNanos, Outcome outcome, long version) {
-    return request.createCall(clientId, 0, startNanos, clock.getNanos(), outcome, version);
+      KeyRequest request, SendOrder sendOrder, long startNanos, Outcome outcome, long version) {
+    return request.createCall(
+        clientId, 0, sendOrder, startNanos, clock.getNanos(), outcome, version);
   }
 
   /** Waits for {@code call}, and throws what the client's blocking form would. */

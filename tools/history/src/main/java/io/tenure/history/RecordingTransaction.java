@@ -95,6 +95,7 @@ final class RecordingTransaction implements Transaction {
   @Override
   public CompletableFuture<Long> commitAsync() {
     int transactionId = transactionIds.getAsInt();
+    HistoryEvent.SendOrder sendOrder = client.createSendOrder();
     long startNanos = client.clock.getNanos();
     CompletableFuture<Long> call = transaction.commitAsync();
     for (KeyRequest unconditional : requests.values()) {
@@ -110,6 +111,7 @@ final class RecordingTransaction implements Transaction {
                     request.createCall(
                         client.clientId,
                         transactionId,
+                        sendOrder,
                         startNanos,
                         client.clock.getNanos(),
                         outcome.isRefusal() ? Outcome.REFUSED : outcome,

@@ -13,6 +13,8 @@ import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.LockLost;
 import io.tenure.history.HistoryEvent.Outcome;
 import io.tenure.history.HistoryEvent.WritesEnded;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +44,8 @@ class HistoryDirectoryTest {
               4,
               1_000,
               21,
-              3),
+              3,
+              new HistoryEvent.SendOrder(31, 8)),
           new LockCall(
               2, LockCall.Type.RENEW, "lock", 8, 9, Outcome.UNKNOWN, 4, 10_000, 30, 77, 21),
           new LockLost(2, "lock", 4, 11),
@@ -51,6 +55,7 @@ class HistoryDirectoryTest {
           new FeedCaughtUp(3, 15),
           new FeedDigest(3, 7, 1, 12, 5, -3),
           new HistoryEvent.PowerOutage(2, 3),
+          new HistoryEvent.NodeFreeze(4, 5),
           new WritesEnded(16));
 
   @TempDir Path directory;
@@ -65,6 +70,23 @@ class HistoryDirectoryTest {
     assertThat(readEvents()).isEqualTo(expected);
     assertThat(HistoryDirectory.open(directory).withClockError(Duration.ofNanos(9)).getHeader())
         .isEqualTo(new HistoryHeader(9, false, true, 2));
+  }
+
+  @Test
+  void readsKeyCallOfFormatVersion1() {
+    ByteWriter out = new ByteWriter();
+    HistoryCodec.encodeEvent(EVENTS.getFirst(), out);
+    // Version 1 lacks the last two fields, of one byte each.
+    ByteReader in = new ByteReader(out.toByteArray(), 0, out.getSize() - 2);
+
+    KeyCall call = (KeyCall) HistoryCodec.decodeEvent(in, 1, new HashMap<>());
+
+    assertThat(call.sendOrder()).isEqualTo(HistoryEvent.SendOrder.NONE);
+    assertThat(call)
+        .usingRecursiveComparison()
+        .ignoringFields("sendOrder")
+        .isEqualTo(EVENTS.getFirst());
+    assertThat(in.getRemaining()).isZero();
   }
 
   @Test

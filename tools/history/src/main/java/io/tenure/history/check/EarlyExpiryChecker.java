@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** No lock or key expires before the deadline that its client was given. */
+/** No lock or key expires before its period has passed, or before its holder's deadline. */
 final class EarlyExpiryChecker extends Checker {
   EarlyExpiryChecker() {
     super("P3", "no early expiry", "expiries");
@@ -58,7 +58,7 @@ final class EarlyExpiryChecker extends Checker {
           history,
           lock.name,
           grant.endChange.index(),
-          deadlineCall.deadlineNanos(),
+          getLeaseEndNanos(history, grant.lease),
           deadlineCall,
           report);
     } else if (grant.endChange == null
@@ -66,18 +66,37 @@ final class EarlyExpiryChecker extends Checker {
         && next != null
         && next.acquire != null) {
       checkExpiry(
-          history, lock.name, next.token, deadlineCall.deadlineNanos(), deadlineCall, report);
+          history,
+          lock.name,
+          next.token,
+          getLeaseEndNanos(history, grant.lease),
+          deadlineCall,
+          report);
     }
   }
 
   private static long getKeyDeadlineNanos(IndexedHistory history, KeyCall put) {
     if (put.leaseId() != 0) {
-      LockCall deadlineCall = history.getLease(put.leaseId()).deadlineCall;
-      return deadlineCall == null ? -IndexedHistory.NEVER : deadlineCall.deadlineNanos();
+      return getLeaseEndNanos(history, history.getLease(put.leaseId()));
     }
     return put.ttlMillis() == 0
         ? IndexedHistory.NEVER
-        : put.startNanos() + Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(put.ttlMillis()));
+        : discountFreezes(
+            history,
+            put.startNanos()
+                + Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(put.ttlMillis())));
+  }
+
+  private static long getLeaseEndNanos(IndexedHistory history, LeaseHistory lease) {
+    return lease.deadlineCall == null
+        ? -IndexedHistory.NEVER
+        : Math.max(
+            lease.deadlineCall.deadlineNanos(),
+            discountFreezes(history, lease.getPeriodEndNanos()));
+  }
+
+  private static long discountFreezes(IndexedHistory history, long periodEndNanos) {
+    return periodEndNanos - history.sumFrozenNanos(periodEndNanos);
   }
 
   private static void checkExpiry(

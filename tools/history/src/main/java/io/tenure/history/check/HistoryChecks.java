@@ -14,6 +14,7 @@ public final class HistoryChecks {
           new KeyLinearizabilityChecker(),
           new AtMostOnceChecker(),
           new RefusalChecker(),
+          new WriteOrderChecker(),
           new ExclusionChecker(),
           new TokenOrderChecker(),
           new EarlyExpiryChecker(),

@@ -34,6 +34,7 @@ final class IndexedHistory {
   final Map<String, LockHistory> locks = new LinkedHashMap<>();
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
   final List<PowerOutage> outages = new ArrayList<>();
+  final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
   long originNanos = NEVER;
   private long writesEndNanos = -NEVER;
   private final Map<Long, LeaseHistory> leases = new HashMap<>();
@@ -73,6 +74,14 @@ final class IndexedHistory {
   boolean isCoveredByFeed(String name, long startNanos, long endNanos) {
     return referenceReaders.stream()
         .anyMatch(reader -> reader.isCovering(name, startNanos, endNanos));
+  }
+
+  /** Returns the most by which a node's clock can lack time at {@code timeNanos}. */
+  long sumFrozenNanos(long timeNanos) {
+    return freezes.stream()
+        .mapToLong(
+            freeze -> Math.max(0, Math.min(timeNanos, freeze.endNanos()) - freeze.startNanos()))
+        .sum();
   }
 
   /** Returns a read of {@code key} that started after all writes had ended. */
@@ -145,6 +154,7 @@ final class IndexedHistory {
           getReader(digest.readerId()).digests.put(digest.partition(), digest);
       case WritesEnded ended -> writesEndNanos = Math.max(writesEndNanos, ended.timeNanos());
       case PowerOutage outage -> outages.add(outage);
+      case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);
     }
   }
 

@@ -183,7 +183,9 @@ final class LateExpiryChecker extends Checker {
               long elapsedMillis =
                   TimeUnit.NANOSECONDS.toMillis(
                       availability.measureAvailableNanos(
-                          start.endNanos() + history.clockErrorNanos, witness.timeNanos()));
+                              start.endNanos() + history.clockErrorNanos, witness.timeNanos())
+                          - history.sumFrozenNanos(witness.timeNanos())
+                          + history.sumFrozenNanos(start.endNanos()));
               long limitMillis =
                   period.ttlMillis()
                       + SKEW_MILLIS

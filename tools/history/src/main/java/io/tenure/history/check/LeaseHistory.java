@@ -2,8 +2,10 @@ package io.tenure.history.check;
 
 import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.LockCall;
+import io.tenure.protocol.Limits;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What is known about the deadline of one lease, from its own calls and those of its locks. */
@@ -20,7 +22,28 @@ final class LeaseHistory {
   /** The readers that received {@link #lastPeriodChange}. */
   final Set<Integer> lastPeriodReaderIds = new HashSet<>();
 
+  private long acquirePeriodEndNanos = -IndexedHistory.NEVER;
+  private long leasePeriodEndNanos = -IndexedHistory.NEVER;
+  private boolean shared;
+
+  /**
+   * Returns the time until which a server whose clock was never frozen keeps the lease. The
+   * holder's own deadline is earlier, by its margin for a slewed clock.
+   */
+  long getPeriodEndNanos() {
+    // Acquiring a lock under a shared lease does not start a period.
+    return shared ? leasePeriodEndNanos : Math.max(leasePeriodEndNanos, acquirePeriodEndNanos);
+  }
+
   void addCall(LockCall call) {
+    long periodEndNanos =
+        call.startNanos() + Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(call.ttlMillis()));
+    shared |= call.lock().isEmpty();
+    if (call.type() == LockCall.Type.ACQUIRE && !call.lock().isEmpty()) {
+      acquirePeriodEndNanos = Math.max(acquirePeriodEndNanos, periodEndNanos);
+    } else if (call.type() == LockCall.Type.ACQUIRE || call.type() == LockCall.Type.RENEW) {
+      leasePeriodEndNanos = Math.max(leasePeriodEndNanos, periodEndNanos);
+    }
     if (deadlineCall == null || call.deadlineNanos() > deadlineCall.deadlineNanos()) {
       deadlineCall = call;
     }

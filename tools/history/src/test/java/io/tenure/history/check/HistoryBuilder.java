@@ -72,7 +72,8 @@ final class HistoryBuilder {
             0,
             0,
             0,
-            0));
+            0,
+            HistoryEvent.SendOrder.NONE));
   }
 
   /**
@@ -80,6 +81,28 @@ final class HistoryBuilder {
    */
   void addPut(String key, long start, long end, long version) {
     addCall(KeyCall.Type.PUT, key, start, end, Outcome.OK, version, version, ANY_VERSION);
+  }
+
+  /** Adds a write that {@code threadId} sends at time 1 as its write number {@code sequence}. */
+  void addPipelinedWrite(
+      KeyCall.Type type, String key, long threadId, long sequence, long version) {
+    addEvent(
+        new KeyCall(
+            1,
+            type,
+            key,
+            toNanos(1),
+            toNanos(100),
+            Outcome.OK,
+            type == KeyCall.Type.PUT ? version : 0,
+            version,
+            ANY_VERSION,
+            "",
+            0,
+            0,
+            0,
+            0,
+            new HistoryEvent.SendOrder(threadId, sequence)));
   }
 
   void addFailedPut(long start, Outcome outcome, long valueId) {
@@ -110,7 +133,8 @@ final class HistoryBuilder {
             token,
             0,
             0,
-            0));
+            0,
+            HistoryEvent.SendOrder.NONE));
   }
 
   void addExpiringPut(long start, long version, long ttlMillis, long leaseId) {
@@ -129,7 +153,8 @@ final class HistoryBuilder {
             0,
             ttlMillis,
             leaseId,
-            0));
+            0,
+            HistoryEvent.SendOrder.NONE));
   }
 
   void addUnknownTransactionPut(String key, long valueId) {
@@ -148,7 +173,8 @@ final class HistoryBuilder {
             0,
             0,
             0,
-            1));
+            1,
+            HistoryEvent.SendOrder.NONE));
   }
 
   void addLockCall(

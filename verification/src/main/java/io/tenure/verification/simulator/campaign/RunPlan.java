@@ -36,7 +36,8 @@ record RunPlan(
       // A gateway whose clock is frozen cannot date a request.
       activities.remove(Activity.IDEMPOTENT_WRITES);
     }
-    activities.retainAll(Set.of(Activity.FENCED_UPDATES, Activity.IDEMPOTENT_WRITES));
+    activities.retainAll(
+        Set.of(Activity.FENCED_UPDATES, Activity.PIPELINES, Activity.IDEMPOTENT_WRITES));
     freezesClients = false;
     freezesServers = false;
     WorkloadSpec workload =

@@ -131,7 +131,7 @@ abstract class Actor {
   }
 
   final CompletableFuture<DeleteResult> deleteKey(String key, DeleteOptions options) {
-    return recordingClient.deleteAsync(key, options);
+    return context.order.trackDelete(host, key, recordingClient.deleteAsync(key, options));
   }
 
   /**

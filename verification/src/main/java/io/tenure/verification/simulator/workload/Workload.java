@@ -122,6 +122,7 @@ public final class Workload {
    */
   public History finishHistory() {
     context.recorder.close();
+    context.outages.recordLastFreezes();
     clients.forEach(WorkloadClient::recordCaughtUp);
     context.history.append(new HistoryEvent.WritesEnded(context.cluster.getNanos()));
     runCalls(

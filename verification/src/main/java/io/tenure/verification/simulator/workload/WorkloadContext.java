@@ -28,6 +28,7 @@ final class WorkloadContext {
   final UpdatesAreNotLost updates;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
   final HistoryRecorder recorder;
+  final OutageRecorder outages;
 
   /** Gets only calls on single keys and locks. */
   final KeyNamespace plain;
@@ -54,12 +55,12 @@ final class WorkloadContext {
     writes = cluster.getMonitor().addObserver(new WriteResultsMatchLog(cluster));
     holds = cluster.getMonitor().addObserver(new HoldsAreExclusive(cluster, model));
     losses = cluster.getMonitor().addObserver(new HoldersAreToldFirst(cluster));
-    order = new WritesCommitInOrder(cluster);
+    order = cluster.getMonitor().addObserver(new WritesCommitInOrder(cluster));
     updates = cluster.getMonitor().addObserver(new UpdatesAreNotLost(cluster, model));
     guarded = new KeyNamespace(cluster, choices, "guarded/", 1, 1);
     plain = new KeyNamespace(cluster, choices, "plain/", spec.keyCount(), spec.lockCount());
     mixed = new KeyNamespace(cluster, choices, "mixed/", spec.keyCount(), spec.lockCount());
-    cluster.getMonitor().addObserver(new PowerOutageRecorder(cluster, history));
+    outages = cluster.getMonitor().addObserver(new OutageRecorder(cluster, history));
     // A history cannot describe one write that several clients attempt.
     recorder = new HistoryRecorder(history, key -> !key.startsWith(IdempotentWriteActor.PREFIX));
   }

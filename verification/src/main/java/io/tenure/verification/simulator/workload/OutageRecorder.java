@@ -1,0 +1,68 @@
+package io.tenure.verification.simulator.workload;
+
+import io.tenure.history.HistoryEvent;
+import io.tenure.history.HistorySink;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.verification.simulator.ClusterObserver;
+import io.tenure.verification.simulator.CommittedLog;
+import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedHost;
+import io.tenure.verification.simulator.SimulatedNode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the time that P3 excuses: a replica that R7 promotes after power loss can prove none
+ * since its last record, and a frozen node counts none.
+ */
+final class OutageRecorder implements ClusterObserver {
+  private record FreezeStart(SimulatedHost node, long startNanos, long earlierFrozenNanos) {}
+
+  private final SimulatedCluster cluster;
+  private final HistorySink history;
+  private final Map<SimulatedHost, FreezeStart> lastFreezes = new LinkedHashMap<>();
+
+  OutageRecorder(SimulatedCluster cluster, HistorySink history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  @Override
+  public void onFrozen(SimulatedHost host) {
+    if (host instanceof SimulatedNode) {
+      FreezeStart previous =
+          lastFreezes.put(
+              host, new FreezeStart(host, cluster.getNanos(), host.getMachine().getFrozenNanos()));
+      if (previous != null) {
+        recordFreeze(previous);
+      }
+    }
+  }
+
+  /** Records each node's last freeze. Call it once, after the faults have ended. */
+  void recordLastFreezes() {
+    lastFreezes.values().forEach(this::recordFreeze);
+  }
+
+  private void recordFreeze(FreezeStart freeze) {
+    long durationNanos = freeze.node.getMachine().getFrozenNanos() - freeze.earlierFrozenNanos;
+    history.append(
+        new HistoryEvent.NodeFreeze(freeze.startNanos, freeze.startNanos + durationNanos));
+  }
+
+  @Override
+  public void onConfigChanged(@Nullable PartitionConfig previous, PartitionConfig config) {
+    long powerLossNanos = cluster.getPrimary(config.partition()).getLastPowerLossNanos();
+    CommittedLog log = cluster.getCommittedLog(config.partition());
+    LogRecord lastRecord = log.findLastRecord();
+    if (previous != null
+        && !previous.inSync().contains(config.primary())
+        && powerLossNanos >= 0
+        && lastRecord != null) {
+      history.append(
+          new HistoryEvent.PowerOutage(log.getCreationNanos(lastRecord), cluster.getNanos()));
+    }
+  }
+}
