@@ -78,6 +78,41 @@ class HistoryChecksTest {
   }
 
   @Test
+  void detectsReorderedWritesOfOneThread() {
+    assertDetects(
+        "write order",
+        (history, faulty) -> {
+          history.addPipelinedWrite(KeyCall.Type.PUT, KEY, 1, 1, 6);
+          history.addPipelinedWrite(KeyCall.Type.PUT, OTHER_KEY, faulty ? 1 : 2, 2, 5);
+          history.addPipelinedWrite(KeyCall.Type.DELETE, KEY, 1, 3, 7);
+        });
+  }
+
+  @Test
+  void detectsDeleteThatOvertookEarlierPut() {
+    assertDetects(
+        "write order",
+        (history, faulty) -> {
+          history.addPipelinedWrite(KeyCall.Type.PUT, KEY, 1, 1, 5);
+          history.addPipelinedWrite(KeyCall.Type.DELETE, KEY, 1, 2, faulty ? 0 : 6);
+        });
+  }
+
+  @Test
+  void detectsExpiryBetweenHolderDeadlineAndEndOfPeriodUnlessNodeWasFrozen() {
+    assertDetects(
+        "no early expiry",
+        (history, faulty) -> {
+          history.addReader(0);
+          history.addLockCall(LockCall.Type.ACQUIRE, LOCK, 2_000, 2_001, 5, 10_800);
+          history.addLockChange(FeedChange.Kind.LOCK_GRANT, 2_001, 5, 5);
+          history.addLockChange(FeedChange.Kind.LOCK_EXPIRE, 11_000, 6, 5);
+          history.addEvent(
+              new HistoryEvent.NodeFreeze(0, HistoryBuilder.toNanos(faulty ? 900 : 1_100)));
+        });
+  }
+
+  @Test
   void detectsLostGrant() {
     assertDetects(
         "durability",
@@ -373,7 +408,8 @@ class HistoryChecksTest {
                   0,
                   1_000,
                   0,
-                  0));
+                  0,
+                  HistoryEvent.SendOrder.NONE));
           history.addKeyChange(FeedChange.Kind.KEY_EXPIRE, KEY, faulty ? 900 : 1_100, 7, 0);
         });
   }
