@@ -2,9 +2,12 @@ package io.tenure.runtime;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A TCP endpoint. */
 public record Address(String host, int port) {
+  private static final Pattern PORT_PATTERN = Pattern.compile("[0-9]{1,5}");
+
   public Address {
     if (host.isBlank() || port < 0 || port > 65_535) {
       throw new IllegalArgumentException(
@@ -17,7 +20,7 @@ public record Address(String host, int port) {
     String stripped = text.strip();
     int separatorIndex = stripped.lastIndexOf(':');
     String port = stripped.substring(separatorIndex + 1);
-    if (separatorIndex < 1 || stripped.contains("/") || !port.matches("[0-9]{1,5}")) {
+    if (separatorIndex < 1 || stripped.contains("/") || !PORT_PATTERN.matcher(port).matches()) {
       throw new IllegalArgumentException("address '%s' is not HOST:PORT".formatted(text));
     }
     return new Address(stripped.substring(0, separatorIndex), Integer.parseInt(port));

@@ -237,7 +237,8 @@ class BenchmarkTest {
             0,
             0,
             0,
-            0));
+            0,
+            HistoryEvent.SendOrder.NONE));
     store.fault = fault;
 
     RunVerifier.Verification verification =
