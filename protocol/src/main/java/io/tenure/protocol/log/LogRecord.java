@@ -83,6 +83,12 @@ public final class LogRecord {
     return previousIndex;
   }
 
+  /** Reads only the partition time of an encoded record. */
+  public static long decodeTimeMicros(ByteReader reader) {
+    decodePosition(reader);
+    return reader.readVarLong();
+  }
+
   /** Reads only the position of an encoded record. */
   public static LogPosition decodePosition(ByteReader reader) {
     reader.readEnum(KINDS);

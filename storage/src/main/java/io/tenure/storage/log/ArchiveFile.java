@@ -14,13 +14,13 @@ import java.util.List;
  *
  * @param prepended whether it holds history copied from a peer, and not the records of a journal
  *     segment
- * @param createdNanos the time on the {@link StoreClock}, which is later than the arrival of every
- *     record in the file
+ * @param newestRecordNanos the time of its newest record on the {@link StoreClock}, negative if
+ *     that is older than the store
  */
 record ArchiveFile(
     int id,
     boolean prepended,
-    long createdNanos,
+    long newestRecordNanos,
     int fileBytes,
     int indexOffset,
     int indexChecksum) {
@@ -47,7 +47,7 @@ record ArchiveFile(
   void encode(ByteWriter writer) {
     writer.writeVarInt(id);
     writer.writeBoolean(prepended);
-    writer.writeVarLong(createdNanos);
+    writer.writeVarLong(newestRecordNanos);
     writer.writeVarInt(fileBytes);
     writer.writeVarInt(indexOffset);
     writer.writeInt(indexChecksum);

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 
-/** Writes one archive file, partition by partition. Blocks. */
+/** Writes archive files, partition by partition. Blocks. */
 final class ArchiveWriter {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int PACED_SYNC_BYTES = 256 << 10;
@@ -44,11 +44,6 @@ final class ArchiveWriter {
   private int backoffBlockCount;
   private int remainingSkipCount;
 
-  /** Supplies a file's records. */
-  interface Content {
-    void writeTo(ArchiveWriter writer) throws IOException;
-  }
-
   /** A durable file and its index. */
   record WrittenFile(ArchiveFile file, List<ArchiveBlock> blocks) {}
 
@@ -61,40 +56,54 @@ final class ArchiveWriter {
   }
 
   /**
-   * Durably creates the file {@code fileId}. If the disk is full, it leaves no file. While {@code
-   * isUrgent} is false, it leaves most of the disk's time to the journal.
+   * Durably creates one file for each element of {@code contents}, with consecutive ids. If the
+   * disk is full, it leaves no file. While {@code isUrgent} is false, it leaves most of the disk's
+   * time to the journal.
+   *
+   * @param storeNanos the time on the {@link StoreClock} at which the runs' ages were taken
    */
-  static WrittenFile writeFile(
+  static List<WrittenFile> writeFiles(
       LogDirectory directory,
-      int fileId,
+      int firstFileId,
       boolean prepended,
-      long createdNanos,
+      long storeNanos,
       BooleanSupplier isUrgent,
-      Content content)
+      List<List<RecordRun>> contents)
       throws IOException {
-    String name = ArchiveFile.formatName(fileId);
-    try (DiskFile file = directory.openFile(name)) {
-      ArchiveWriter writer = new ArchiveWriter(directory, file, fileId, isUrgent);
-      byte[] header =
-          FileHeader.encode(ArchiveFile.MAGIC, directory.clusterId(), new ByteWriter(0));
-      writer.output.writeRaw(header, 0, header.length);
-      content.writeTo(writer);
-      return writer.finishFile(prepended, createdNanos);
-    } catch (DiskFullException failure) {
-      directory.directory().deleteFile(name);
-      throw failure;
+    List<WrittenFile> written = new ArrayList<>();
+    for (List<RecordRun> runs : contents) {
+      int fileId = Math.addExact(firstFileId, written.size());
+      try (DiskFile file = directory.openFile(ArchiveFile.formatName(fileId))) {
+        ArchiveWriter writer = new ArchiveWriter(directory, file, fileId, isUrgent);
+        byte[] header =
+            FileHeader.encode(ArchiveFile.MAGIC, directory.clusterId(), new ByteWriter(0));
+        writer.output.writeRaw(header, 0, header.length);
+        for (RecordRun run : runs) {
+          writer.addRun(run);
+        }
+        written.add(writer.finishFile(prepended, storeNanos - AgeSplitter.getNewestAgeNanos(runs)));
+      } catch (DiskFullException failure) {
+        for (int createdId = firstFileId; createdId <= fileId; createdId++) {
+          directory.directory().deleteFile(ArchiveFile.formatName(createdId));
+        }
+        throw failure;
+      }
+    }
+    return written;
+  }
+
+  private void addRun(RecordRun run) throws IOException {
+    finishBlock();
+    partition = run.partition();
+    resetCount = run.resetCount();
+    previousLocation = run.chainLocation();
+    for (int offset = 0; offset < run.count(); offset++) {
+      ByteReader record = run.source().openRecord(offset);
+      addRecord(record.getArray(), record.getOffset(), record.getRemaining());
     }
   }
 
-  /** Starts the records of a partition, whose first block links to {@code chainLocation}. */
-  void startPartition(int newPartition, long newResetCount, long chainLocation) throws IOException {
-    finishBlock();
-    partition = newPartition;
-    resetCount = newResetCount;
-    previousLocation = chainLocation;
-  }
-
-  void addRecord(byte[] array, int offset, int length) throws IOException {
+  private void addRecord(byte[] array, int offset, int length) throws IOException {
     LogPosition position = LogRecord.decodePosition(new ByteReader(array, offset, length));
     // With one epoch per block, retention finds the epoch of a new base in the file's index.
     if (position.primaryEpoch() != primaryEpoch
@@ -177,7 +186,7 @@ final class ArchiveWriter {
     return rawBytes;
   }
 
-  private WrittenFile finishFile(boolean prepended, long createdNanos) throws IOException {
+  private WrittenFile finishFile(boolean prepended, long newestRecordNanos) throws IOException {
     finishBlock();
     int indexStart = output.getSize();
     int indexOffset = writtenBytes + indexStart;
@@ -188,7 +197,8 @@ final class ArchiveWriter {
     file.sync();
     directory.directory().sync();
     return new WrittenFile(
-        new ArchiveFile(fileId, prepended, createdNanos, writtenBytes, indexOffset, indexChecksum),
+        new ArchiveFile(
+            fileId, prepended, newestRecordNanos, writtenBytes, indexOffset, indexChecksum),
         blocks);
   }
 

@@ -2,7 +2,7 @@ package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.store.DataDamagedException;
-import io.tenure.protocol.log.LogRecord;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Worker;
 import io.tenure.storage.FileHeader;
 import java.io.IOException;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
  * Runs the archive's jobs one at a time and in rotation: archive a segment, write prepended
  * history, delete a file, verify a file, drop damaged history. Used on the event loop.
  *
- * <p>A job creates its file, changes the {@link LogTable}, saves the manifest, and only then
+ * <p>A job creates its files, changes the {@link LogTable}, saves the manifest, and only then
  * deletes or recycles a file.
  */
 final class Archiver {
@@ -56,7 +57,11 @@ final class Archiver {
 
   /** One partition's records in the segment that is being archived. */
   private record SegmentPart(
-      int partition, long resetCount, long chainLocation, RecordLocations records) {}
+      int partition,
+      long resetCount,
+      long chainLocation,
+      long nowMicros,
+      RecordLocations records) {}
 
   Archiver(
       NodeContext context,
@@ -145,22 +150,20 @@ final class Archiver {
                 log.partition,
                 log.resetCount,
                 log.archiveIndex.getChainLocation(),
+                log.getTimeMicros(context.loop().getNanos()),
                 log.journalRecords.copyRange(0, count)));
       }
     }
     if (parts.isEmpty()) {
       context.loop().execute(() -> releaseSegment(segment));
     } else {
-      writeFile(
-          false,
-          writer -> copySegment(segment, parts, writer),
-          () -> releaseSegment(segment),
-          this::abortJob);
+      writeFiles(
+          false, () -> readSegment(segment, parts), () -> releaseSegment(segment), this::abortJob);
     }
     return true;
   }
 
-  private void copySegment(JournalSegment segment, List<SegmentPart> parts, ArchiveWriter writer)
+  private List<RecordRun> readSegment(JournalSegment segment, List<SegmentPart> parts)
       throws IOException {
     if (segmentBuffer.length < segment.getUsedBytes()
         || segmentBuffer.length > 2L * segment.fileBytes) {
@@ -172,14 +175,24 @@ final class Archiver {
         segment.getFirstOffset(),
         segmentBuffer,
         segment.getUsedBytes());
+    List<RecordRun> runs = new ArrayList<>();
     for (SegmentPart part : parts) {
-      writer.startPartition(part.partition, part.resetCount, part.chainLocation);
-      for (int index = 0; index < part.records.getCount(); index++) {
-        int offset =
+      int[] offsets = new int[part.records.getCount()];
+      for (int index = 0; index < offsets.length; index++) {
+        offsets[index] =
             part.records.verifyRecord(index, segment, segmentBuffer, segment.startPosition);
-        writer.addRecord(segmentBuffer, offset, part.records.getLength(index));
       }
+      runs.add(
+          new RecordRun(
+              part.partition,
+              part.resetCount,
+              part.chainLocation,
+              part.nowMicros,
+              offsets.length,
+              index ->
+                  new ByteReader(segmentBuffer, offsets[index], part.records.getLength(index))));
     }
+    return runs;
   }
 
   private void releaseSegment(JournalSegment segment) {
@@ -201,9 +214,10 @@ final class Archiver {
       return false;
     }
     List<HistoryBuffer.Chunk> chunks = history.startFlush();
-    writeFile(
+    List<RecordRun> runs = chunks.stream().map(this::toRun).toList();
+    writeFiles(
         true,
-        writer -> copyHistory(chunks, writer),
+        () -> runs,
         () -> {
           history.completeFlush(chunks);
           saveManifest(this::finishJob);
@@ -215,29 +229,46 @@ final class Archiver {
     return true;
   }
 
-  private static void copyHistory(List<HistoryBuffer.Chunk> chunks, ArchiveWriter writer)
-      throws IOException {
-    for (HistoryBuffer.Chunk chunk : chunks) {
-      writer.startPartition(chunk.log().partition, chunk.resetCount(), ArchiveBlock.NO_LOCATION);
-      for (LogRecord record : chunk.records()) {
-        writer.addRecord(record.getBytes(), 0, record.getSize());
-      }
-    }
+  private RecordRun toRun(HistoryBuffer.Chunk chunk) {
+    return new RecordRun(
+        chunk.log().partition,
+        chunk.resetCount(),
+        ArchiveBlock.NO_LOCATION,
+        chunk.log().getTimeMicros(context.loop().getNanos()),
+        chunk.records().size(),
+        index -> new ByteReader(chunk.records().get(index).getBytes()));
   }
 
-  private void writeFile(
-      boolean prepended, ArchiveWriter.Content content, Runnable onIndexed, Runnable onDiskFull) {
-    int fileId = Math.incrementExact(lastFileId);
-    lastFileId = fileId;
-    long createdNanos = table.clock.getElapsedNanos(context.loop().getNanos());
+  /** Writes the runs that {@code runReader} returns on the worker. */
+  private void writeFiles(
+      boolean prepended,
+      Callable<List<RecordRun>> runReader,
+      Runnable onIndexed,
+      Runnable onDiskFull) {
+    int firstFileId = Math.incrementExact(lastFileId);
+    long storeNanos = table.clock.getElapsedNanos(context.loop().getNanos());
+    AgeSplitter splitter =
+        new AgeSplitter(context.settings().retention.toNanos(), retention.getOldestAgeNanos());
     BooleanSupplier isUrgent = () -> prepended || journal.isArchivingUrgent();
     space.submitWrite(
         worker,
-        () ->
-            ArchiveWriter.writeFile(directory, fileId, prepended, createdNanos, isUrgent, content),
-        written -> {
-          retention.addFile(written.file());
-          table.indexBlocks(written.file(), written.blocks());
+        () -> {
+          List<List<RecordRun>> contents = splitter.splitRuns(runReader.call());
+          // Recovery indexes the files in order of id, so each must adjoin the records before it.
+          return ArchiveWriter.writeFiles(
+              directory,
+              firstFileId,
+              prepended,
+              storeNanos,
+              isUrgent,
+              prepended ? contents.reversed() : contents);
+        },
+        writtenFiles -> {
+          for (ArchiveWriter.WrittenFile written : writtenFiles) {
+            lastFileId = written.file().id();
+            retention.addFile(written.file());
+            table.indexBlocks(written.file(), written.blocks());
+          }
           onIndexed.run();
         },
         onDiskFull);

@@ -47,7 +47,13 @@ final class HistoryBuffer {
       expectedIndex = record.getPreviousIndex();
       byteCount += record.getSize();
     }
-    if (!adjoining || !retention.hasCapacityFor(flushingBytes + bufferedBytes + byteCount)) {
+    long ageNanos =
+        records.isEmpty()
+            ? 0
+            : RecordRun.computeAgeNanos(
+                log.getTimeMicros(loop.getNanos()), records.getLast().getTimeMicros());
+    if (!adjoining
+        || !retention.acceptsHistory(flushingBytes + bufferedBytes + byteCount, ageNanos)) {
       loop.execute(() -> callback.accept(false));
       return;
     }

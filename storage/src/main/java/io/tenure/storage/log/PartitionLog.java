@@ -3,6 +3,7 @@ package io.tenure.storage.log;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.LogStore;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * #archivedIndex}, then {@link #journalRecords}.
  */
 final class PartitionLog {
+  /** A partition time at which no record has an age. */
+  static final long UNKNOWN_TIME = 0;
+
   final int partition;
   final RecordLocations journalRecords = new RecordLocations();
   final ArchiveIndex archiveIndex = new ArchiveIndex();
@@ -103,6 +107,16 @@ final class PartitionLog {
       }
     }
     return low;
+  }
+
+  /**
+   * Returns a lower bound on the partition time at {@code localNanos}, or {@link #UNKNOWN_TIME}.
+   */
+  long getTimeMicros(long localNanos) {
+    return clockSample == null
+        ? UNKNOWN_TIME
+        : clockSample.timeMicros()
+            + Limits.discountDrift(localNanos - clockSample.localNanos()) / 1000;
   }
 
   boolean isRetained(long index) {

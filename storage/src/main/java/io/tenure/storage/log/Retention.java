@@ -4,11 +4,14 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.protocol.log.LogPosition;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The archive's files, and which of them to delete. Used on the event loop. */
@@ -18,6 +21,13 @@ final class Retention {
   private final DiskSpace space;
   private final ArchiveDamage damage;
   private final NavigableMap<Integer, ArchiveFile> filesById = new TreeMap<>();
+
+  /** Oldest first. Copied history is older than the files that were written before it. */
+  private final NavigableSet<ArchiveFile> filesByAge =
+      new TreeSet<>(
+          Comparator.comparingLong(ArchiveFile::newestRecordNanos)
+              .thenComparingInt(ArchiveFile::id));
+
   private final Map<Integer, Pin> pinsByFileId = new TreeMap<>();
   private long totalBytes;
 
@@ -46,6 +56,7 @@ final class Retention {
 
   void addFile(ArchiveFile file) {
     filesById.put(file.id(), file);
+    filesByAge.add(file);
     totalBytes += file.fileBytes();
   }
 
@@ -69,6 +80,15 @@ final class Retention {
   }
 
   /**
+   * Returns whether {@code byteCount} bytes of history of {@code ageNanos} fit, if necessary in
+   * place of older history. Otherwise the partitions that a node copies last would get none.
+   */
+  boolean acceptsHistory(long byteCount, long ageNanos) {
+    return hasCapacityFor(byteCount)
+        || (byteCount <= space.getAvailableBytes() && ageNanos < getOldestAgeNanos());
+  }
+
+  /**
    * Extrapolates the archive's age to the size at which {@link #hasCapacityFor} fails, up to the
    * retention time.
    */
@@ -87,12 +107,12 @@ final class Retention {
   }
 
   long getOldestAgeNanos() {
-    return filesById.isEmpty() ? 0 : getAgeNanos(filesById.firstEntry().getValue());
+    return filesById.isEmpty() ? 0 : getAgeNanos(filesByAge.first());
   }
 
   long getAgeNanos(ArchiveFile file) {
     return Math.max(
-        0, table.clock.getElapsedNanos(context.loop().getNanos()) - file.createdNanos());
+        0, table.clock.getElapsedNanos(context.loop().getNanos()) - file.newestRecordNanos());
   }
 
   boolean needsCheckpoint() {
@@ -109,7 +129,7 @@ final class Retention {
    * keeps a stalled partition from filling the disk.
    */
   @Nullable ArchiveFile findExpiredFile() {
-    for (ArchiveFile file : filesById.values()) {
+    for (ArchiveFile file : filesByAge) {
       if (hasCapacityFor(0) && getAgeNanos(file) < context.settings().retention.toNanos()) {
         return null;
       }
@@ -162,6 +182,7 @@ final class Retention {
   void removeFile(ArchiveFile file) {
     pinsByFileId.remove(file.id());
     filesById.remove(file.id());
+    filesByAge.remove(file);
     totalBytes -= file.fileBytes();
   }
 }

@@ -216,17 +216,18 @@ class OldDiskRulesTest extends ScriptedPartition {
     commitWrite();
     nodeA.losePower();
     nodeB.losePower();
-    nodeC.getDisk().setSyncStuck(true);
-    cluster.runFor(COUNTER_STORE_DELAY);
-    stopNodes(nodeC);
-    nodeC.getDisk().setSyncStuck(false);
-    startNodes(nodeC);
-    assertThat(isIntact(nodeC)).isTrue();
+    // A power loss keeps an unsynced batch at random.
+    for (int round = 0; round < 10; round++) {
+      nodeC.getDisk().setSyncStuck(true);
+      cluster.runFor(COUNTER_STORE_DELAY);
+      stopNodes(nodeC);
+      nodeC.getDisk().setSyncStuck(false);
+      startNodes(nodeC);
+      assertThat(isIntact(nodeC)).isTrue();
+    }
   }
 
-  /**
-   * The old copy has every record, so it could join without a sync and then be judged old again.
-   */
+  /** The node has every record, so nothing else makes it sync before it acknowledges. */
   @Test
   void joinsOnlyAfterSyncOfNewIncarnation() {
     evictNodeC();

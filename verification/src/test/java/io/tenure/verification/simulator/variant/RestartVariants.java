@@ -110,13 +110,16 @@ final class RestartVariants {
                 "OldDiskRulesTest.countsReturningVolumeAsNotIntactAfterEmptyDirectoryHasJoined")
             .replaceSource(
                 STORE_RULES,
-                "absent.addAllIncarnations(incarnations);",
-                "absent.addAllIncarnations(incarnations).addIncarnations(node.getIncarnation());"),
+                "present.addAllIncarnations(incarnations);",
+                "present.addAllIncarnations(store.equals(previousStores.getLast()) ? incarnations :"
+                    + " listedIncarnations);"),
         new BrokenVariant(
-                "An absent store loses its counter",
+                "A returning store's counter is not checked",
                 "OldDiskRulesTest.detectsOldCopiesOfVolumesThatReturn")
             .replaceSource(
-                STORE_RULES, ".clearIncarnations()", ".clearIncarnations().clearCounter()"));
+                STORE_RULES,
+                "if (isLatestCopy(",
+                "if (!store.equals(previousStores.getLast()) || isLatestCopy("));
   }
 
   private static List<BrokenVariant> listReportVariants() {
