@@ -70,8 +70,8 @@ public final class PutOptions {
   }
 
   /**
-   * Fences the write. In the lock's partition it commits only while the grant is current. Elsewhere
-   * it never commits after a later holder's write of the key.
+   * Fences the write: it takes effect during that grant or never, in whichever partition the key
+   * is. No call that starts after the lock's next grant can miss it.
    */
   public PutOptions fencedBy(Lock lock) {
     return fencedBy(lock.name(), lock.fencingToken());

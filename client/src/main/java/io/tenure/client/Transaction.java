@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Builds an atomic change of one partition: if every condition holds, all changes commit in one
- * record. Give its keys and locks the same hash tag. Not thread-safe.
+ * record. Give its keys, and the locks that it releases, the same hash tag. Not thread-safe.
  */
 public interface Transaction {
   /** Requires that {@code key} has {@code version}. An absent key has version 0. */
@@ -13,7 +13,10 @@ public interface Transaction {
 
   Transaction ifAbsent(String key);
 
-  /** Requires that {@code lock} is the current grant. */
+  /**
+   * Fences the transaction as {@link PutOptions#fencedBy(Lock)} does. The lock may be in any
+   * partition.
+   */
   default Transaction fencedBy(Lock lock) {
     return fencedBy(lock.name(), lock.fencingToken());
   }

@@ -139,6 +139,22 @@ class AuthorizationTest {
   }
 
   @Test
+  void needsNoReadPermissionForWriteFencedFromAnotherPartition() throws Exception {
+    try (TenureClient writer =
+            cluster.connect(
+                cluster.loadToken(
+                    cluster.createPrincipal("writer", role -> role.write = role.lock = SHOP)));
+        Lock own = writer.acquireLock("shop/writer-lock");
+        Lock foreign = admin.acquireLock("bank/writer-lock")) {
+      for (int index = 0; index < 16; index++) {
+        String key = "shop/written-" + index;
+        assertThat(writer.put(key, "1", PutOptions.defaults().fencedBy(own))).isPositive();
+        assertNotAuthorized(() -> writer.transaction().fencedBy(foreign).put(key, "2").commit());
+      }
+    }
+  }
+
+  @Test
   void protectsAnotherPrincipalsLeaseUnderASharedPrefix() {
     try (Lock lock = admin.acquireLock("shop/{l}/lock");
         Lease own = shop.grantLease("shop/{l}", LeaseOptions.defaults())) {

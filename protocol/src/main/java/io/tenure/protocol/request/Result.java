@@ -121,7 +121,7 @@ public sealed interface Result {
   /**
    * A key's value, as a range of {@code array} so that a node sends it without a copy.
    *
-   * @param readIndex the log index at which the key was read, for {@link Condition.UnchangedSince}
+   * @param readIndex the log index at which the key was read
    * @param leaseId the lease with which the key ends, or 0
    * @param remainingTtlMillis at least 1, or 0 without a TTL
    */

@@ -114,6 +114,20 @@ class DataCommandsTest {
   }
 
   @Test
+  void fencesWritesByLockOfAnotherPartition() throws Exception {
+    assertThat(client.getPartition("{order}")).isNotEqualTo(client.getPartition("{job}"));
+    String token = runJson("lock acquire {job}/remote --ttl 2m").get("token").asText();
+    String fence = " --lock {job}/remote --token " + token;
+    commands.runCommand(0, "txn --put {order}/a 1 --put {order}/b 1" + fence);
+    commands.runCommand(0, "put {order}/a 2" + fence);
+    commands.runCommand(0, "delete {order}/b" + fence);
+    commands.runCommand(2, "txn --put {order}/a 3 --release" + fence);
+    commands.runCommand(0, "lock release {job}/remote --token " + token);
+    commands.runCommand(1, "txn --put {order}/a 4" + fence);
+    assertThat(client.get("{order}/a").orElseThrow().valueAsString()).isEqualTo("2");
+  }
+
+  @Test
   void managesALeaseAcrossCommands() throws Exception {
     String leaseId = commands.runCommand(0, "lease grant {host} --ttl 2m");
     commands.runCommand(0, "put {host}/address a --lease " + leaseId);

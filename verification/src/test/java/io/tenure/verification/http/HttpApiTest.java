@@ -209,12 +209,29 @@ class HttpApiTest {
   }
 
   @Test
+  void fencesTransactionByLockOfAnotherPartition() throws IOException {
+    assertThat(Slots.getPartition(new byte[] {'c'}, 16))
+        .isNotEqualTo(Slots.getPartition(new byte[] {'d'}, 16));
+    JsonNode token = node.expectSuccess("POST", "/v1/locks/c", "{'ttl_ms': 600000}").get("token");
+    String body =
+        "{'conditions': [{'lock': 'c', 'token': %s}], 'operations': [{'put': '{d}/1', 'value': 'v'}, {'delete': '{d}/2'}]}"
+            .formatted(token);
+
+    otherNode.expectSuccess("POST", "/v1/transactions", body);
+    otherNode.expectSuccess("DELETE", "/v1/keys/{d}/1?lock=c&token=" + token, "");
+    node.expectSuccess("DELETE", "/v1/locks/c?token=" + token, "");
+
+    otherNode.expectError(409, "stale_token", "POST", "/v1/transactions", body);
+    assertThat(node.getJson("/v1/keys?prefix={d}/").get("keys")).isEmpty();
+  }
+
+  @Test
   void replaysFencedWriteInAnotherPartitionAfterRelease() throws Exception {
     assertThat(Slots.getPartition(new byte[] {'a'}, 16))
         .isNotEqualTo(Slots.getPartition(new byte[] {'b'}, 16));
     JsonNode token = node.expectSuccess("POST", "/v1/locks/a", "{'ttl_ms': 600000}").get("token");
     String path = "/v1/keys/b?lock=a&token=" + token;
-    // Concurrent writes of one key make each other repeat their rounds.
+
     List<FutureTask<JsonNode>> writes = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
       ApiClient caller = CLUSTER.getNode(i % 3).withIdempotencyKey("write-" + i / 3);

@@ -51,7 +51,7 @@ public final class CommittedState {
     this.resources = resources;
     this.keyspace = keyspace;
     this.leases = new LeaseTable(resources.cache.hashSeed, /* persistent= */ true);
-    this.rows = new RowTable(keyspace, header, resources.cache);
+    this.rows = new RowTable(keyspace, resources.cache);
     this.loads = new LoadQueue(rows, resources.loader);
   }
 
@@ -80,8 +80,7 @@ public final class CommittedState {
   public void rebaseState(LogPosition position, long timeMicros, long lockHoldoffEndMicros) {
     long previousDirtyBytes = rows.getDirtyBytes();
     advancePosition(position.primaryEpoch(), position.index(), timeMicros);
-    header.rebaseIndex = position.index();
-    header.lastRemovalIndex = position.index();
+
     header.lockHoldoffEndMicros = lockHoldoffEndMicros;
     leases
         .getAttachedKeys()
@@ -186,9 +185,7 @@ public final class CommittedState {
       Row row = Row.fromEffect(effects, index);
       rows.commitRow(key, row);
       leases.setKeyLease(key.bytes, row.leaseId());
-      if (!row.isPresent()) {
-        header.lastRemovalIndex = index;
-      } else if (row.deadlineMicros() != 0) {
+      if (row.deadlineMicros() != 0) {
         firstDeadlineMicros = Math.min(firstDeadlineMicros, row.deadlineMicros());
         header.deadlineLimitMicros = Math.max(header.deadlineLimitMicros, row.deadlineMicros() + 1);
       }

@@ -10,15 +10,6 @@ public final class PartitionHeader {
   public long appliedIndex;
   public long appliedTimeMicros;
 
-  /**
-   * The index of the last record that removed a key, which bounds the last change of every absent
-   * key.
-   */
-  public long lastRemovalIndex;
-
-  /** The index of the last forced recovery. Reads below it may have seen history that is lost. */
-  public long rebaseIndex;
-
   public long lockHoldoffEndMicros;
 
   /** No key has a TTL deadline below this. */
@@ -35,8 +26,8 @@ public final class PartitionHeader {
     writer.writeVarLong(appliedPrimaryEpoch);
     writer.writeVarLong(appliedIndex);
     writer.writeVarLong(appliedTimeMicros);
-    writer.writeVarLong(lastRemovalIndex);
-    writer.writeVarLong(rebaseIndex);
+    writer.writeVarLong(0); // Only format version 1 uses these two fields.
+    writer.writeVarLong(0);
     writer.writeVarLong(lockHoldoffEndMicros);
     writer.writeVarLong(sweptMicros);
     writer.writeVarLong(deadlineLimitMicros);
@@ -48,8 +39,8 @@ public final class PartitionHeader {
     appliedPrimaryEpoch = reader.readVarLong();
     appliedIndex = reader.readVarLong();
     appliedTimeMicros = reader.readVarLong();
-    lastRemovalIndex = reader.readVarLong();
-    rebaseIndex = reader.readVarLong();
+    reader.readVarLong();
+    reader.readVarLong();
     lockHoldoffEndMicros = reader.readVarLong();
     sweptMicros = reader.readVarLong();
     deadlineLimitMicros = reader.readVarLong();

@@ -11,7 +11,8 @@ import java.util.Arrays;
  * An immutable state of a key. The value is a range of a log record or of a stored row.
  *
  * @param valueLength -1 if the key is absent
- * @param changeIndex the index of the last change; for an absent key, an upper bound on it
+ * @param changeIndex the index of the last change, or 0 for an absent key that was loaded from the
+ *     store
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Row(

@@ -3,7 +3,6 @@ package io.tenure.core.state.rows;
 import io.tenure.core.state.format.EntryMap;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
-import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.runtime.StateStore;
 import java.util.ArrayList;
@@ -25,15 +24,15 @@ public final class RowTable {
 
   final Keyspace keyspace;
   final EntryMap<CacheEntry> entries;
-  private final PartitionHeader header;
+
   private final RowCache cache;
 
   private List<CacheEntry> dirtyEntries = new ArrayList<>();
   private long dirtyBytes;
 
-  public RowTable(Keyspace keyspace, PartitionHeader header, RowCache cache) {
+  public RowTable(Keyspace keyspace, RowCache cache) {
     this.keyspace = keyspace;
-    this.header = header;
+
     this.cache = cache;
     this.entries = new EntryMap<>(cache.hashSeed);
   }
@@ -114,8 +113,7 @@ public final class RowTable {
   /** Caches what the store returned, unless a record was applied to the key during the load. */
   void completeLoad(CacheEntry entry, byte @Nullable [] stored) {
     if (!entry.isLoaded()) {
-      cache.setCommittedRow(
-          entry, stored == null ? Row.createAbsent(header.lastRemovalIndex) : Row.decode(stored));
+      cache.setCommittedRow(entry, stored == null ? Row.createAbsent(0) : Row.decode(stored));
     }
   }
 

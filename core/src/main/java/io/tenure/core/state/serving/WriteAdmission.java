@@ -172,7 +172,23 @@ final class WriteAdmission {
   }
 
   private static boolean isBulkWrite(Operation part) {
-    return part instanceof Mutation.Put || part instanceof Mutation.Delete || growsLeaseTable(part);
+    return switch (part) {
+      case Mutation.Put _, Mutation.Delete _, Mutation.Acquire _, Operation.GrantLease _ -> true;
+      case Mutation.Release _,
+          Operation.RenewLease _,
+          Operation.RevokeLease _,
+          Operation.CancelWait _ ->
+          false;
+      case Operation.Transaction _,
+          Operation.Get _,
+          Operation.Scan _,
+          Operation.ShowLease _,
+          Operation.AwaitGrant _,
+          Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ ->
+          throw new IllegalStateException(part + " is not a part of a write");
+    };
   }
 
   private static boolean growsLeaseTable(Operation part) {

@@ -3,16 +3,13 @@ package io.tenure.core.state.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.state.format.Keyspace;
-import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.protocol.LeaseIds;
 import org.junit.jupiter.api.Test;
 
 class CacheEntryTest {
   private final CacheEntry entry =
       new CacheEntry(
-          new RowTable(new Keyspace(0, (byte) 0), new PartitionHeader(), new RowCache(1024, 0)),
-          new byte[] {'k'},
-          0);
+          new RowTable(new Keyspace(0, (byte) 0), new RowCache(1024, 0)), new byte[] {'k'}, 0);
 
   @Test
   void sharedRowIsUnaffectedByChangesUntilItsOwnSharingEnds() {
