@@ -74,7 +74,7 @@ paths:
     post:
       operationId: commitTransaction
       summary: Apply all operations atomically if all conditions hold. Keys and locks must share a partition.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Transaction'}}}
@@ -101,7 +101,7 @@ paths:
     post:
       operationId: acquireLock
       summary: Acquire a lock. A waiter that disconnects leaves the queue.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content:
@@ -133,8 +133,9 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Token'
         - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/ReleaseSecret'
       responses:
-        '200': {$ref: '#/components/responses/Empty'}
+        '200': {$ref: '#/components/responses/Release'}
         default: {$ref: '#/components/responses/Error'}
   /v1/grants/{name}:
     parameters: [{$ref: '#/components/parameters/LockName'}]
@@ -151,7 +152,7 @@ paths:
     post:
       operationId: grantLease
       summary: Create a lease, to which the keys and locks of one partition can attach.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content:
@@ -179,9 +180,9 @@ paths:
     delete:
       operationId: releaseLease
       summary: End the caller's own lease now, with its keys and locks.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       responses:
-        '200': {$ref: '#/components/responses/Empty'}
+        '200': {$ref: '#/components/responses/Release'}
         default: {$ref: '#/components/responses/Error'}
   /v1/leases/{lease}/renew:
     parameters: [{$ref: '#/components/parameters/Lease'}]
@@ -299,6 +300,11 @@ components:
       in: header
       description: Identical requests with this key take effect once and get the same result, on any node, for 60 s after the first send.
       schema: {type: string, minLength: 1, maxLength: 256}
+    ReleaseSecret:
+      name: Tenure-Release-Secret
+      in: header
+      description: A lease that is created with a secret, and its locks, end at once only by a request with the same secret. Any other release revokes the lease.
+      schema: {type: string, minLength: 16, maxLength: 256}
     Prefix: {name: prefix, in: query, schema: {type: string}}
     StartAfter: {name: start_after, in: query, description: The previous page's next_start_after., schema: {type: string}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -316,6 +322,9 @@ components:
     Empty:
       description: The request took effect.
       content: {application/json: {schema: {type: object, additionalProperties: false}}}
+    Release:
+      description: The hold has ended, unless it is only revoked.
+      content: {application/json: {schema: {type: object, additionalProperties: false, properties: {revoked: {$ref: '#/components/schemas/Revoked'}}}}}
     Probe:
       description: The check passed.
       content: {application/json: {schema: {type: object, required: [status], properties: {status: {const: ok}}}}}
@@ -329,7 +338,7 @@ components:
             required: [lease, valid_for_ms]
             properties:
               lease: {$ref: '#/components/schemas/LeaseId'}
-              valid_for_ms: {type: integer}
+              valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
     Events:
       description: |
         Events of type `changes` (data: Changes; id: the cursor after them), `failure` (data: Error; ends the stream)
@@ -346,6 +355,8 @@ components:
   schemas:
     LeaseId: {type: string, pattern: '^[0-9]+$'}
     LeasePeriod: {type: integer, minimum: 1000, maximum: 3600000, description: The default is 10000.}
+    ValidFor: {type: integer, minimum: 0, description: 'How long the caller may rely on the hold, from before its first attempt. It is 12% less than the time waited and left.'}
+    Revoked: {const: true, description: 'A release lacked the secret, so the lease ends at its deadline.'}
     FeedStart: {type: string, enum: [earliest, latest, snapshot], default: latest}
     Error:
       type: object
@@ -386,6 +397,7 @@ components:
         key: {type: string}
         existed: {type: boolean, description: For a delete.}
         version: {type: integer, format: int64, description: 'The new version, or 0 if nothing changed.'}
+        revoked: {$ref: '#/components/schemas/Revoked'}
     Transaction:
       type: object
       additionalProperties: false
@@ -432,7 +444,7 @@ components:
         lock: {type: string}
         token: {type: integer, format: int64}
         lease: {$ref: '#/components/schemas/LeaseId'}
-        valid_for_ms: {type: integer}
+        valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
     Lock:
       type: object
       additionalProperties: false

@@ -9,6 +9,7 @@ import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.TenureClient;
 import java.io.IOException;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,14 +60,20 @@ public final class LockCommand {
     long token;
   }
 
-  @Command(name = "release", description = "Release a grant whose holder has stopped using it.")
+  @Command(
+      name = "release",
+      description = {
+        "Release a grant whose holder has stopped using it.",
+        "A grant that its holder renews is only revoked, and ends by its deadline."
+      })
   static final class Release extends ClientCommand {
     @Mixin GrantArguments grant;
 
     @Override
     int runCommand(TenureClient client) throws IOException {
       client.releaseLock(grant.name, grant.token);
-      printResult("released", describeGrant(grant.name, grant.token).put("released", true));
+      ObjectNode json = describeGrant(grant.name, grant.token);
+      printResult(describeRelease(client, grant.name, grant.token, json).orElse("released"), json);
       return ExitCodes.SUCCESS;
     }
   }
@@ -127,6 +134,24 @@ public final class LockCommand {
       }
       return ExitCodes.SUCCESS;
     }
+  }
+
+  /**
+   * Adds the outcome of an acknowledged release to {@code json}. Returns an explanation if the
+   * grant remains, because the release was only a revocation (R20).
+   */
+  static Optional<String> describeRelease(
+      TenureClient client, String name, long token, ObjectNode json) {
+    Optional<Long> timeLeftMillis =
+        client
+            .getLockInfo(name)
+            .filter(lock -> lock.fencingToken() == token)
+            .map(lock -> lock.timeLeft().toMillis());
+    json.put("released", timeLeftMillis.isEmpty());
+    timeLeftMillis.ifPresent(millis -> json.put("revoked", true).put("time_left_ms", millis));
+    return timeLeftMillis.map(
+        "revoked; the holder may still be working, so the lock stays held for up to %d ms"
+            ::formatted);
   }
 
   private static ObjectNode describeGrant(String name, long token) {

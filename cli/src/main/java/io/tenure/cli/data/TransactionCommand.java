@@ -1,10 +1,13 @@
 package io.tenure.cli.data;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +69,23 @@ public final class TransactionCommand extends ClientCommand {
     addPuts(transaction);
     deletedKeys.forEach(transaction::delete);
     long version = transaction.commit();
-    printResult(version, JsonLines.createObject().put("version", version));
+    ObjectNode json = JsonLines.createObject().put("version", version);
+    if (fence != null && release) {
+      reportRevocation(client, fence, json);
+    }
+    printResult(version, json);
     return ExitCodes.SUCCESS;
+  }
+
+  /** The transaction has committed, so a failure here must not fail the command. */
+  private void reportRevocation(TenureClient client, FenceArguments grant, ObjectNode json) {
+    PrintWriter errorWriter = spec.commandLine().getErr();
+    try {
+      LockCommand.describeRelease(client, grant.lockName, grant.token, json)
+          .ifPresent(errorWriter::println);
+    } catch (TenureException exception) {
+      errorWriter.println("cannot tell whether the lock is free: " + exception.getMessage());
+    }
   }
 
   private void addPuts(Transaction transaction) throws IOException {

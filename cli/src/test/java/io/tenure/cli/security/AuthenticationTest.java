@@ -10,6 +10,8 @@ import io.tenure.cli.local.LocalProcess;
 import io.tenure.client.Credentials;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.Role;
@@ -18,6 +20,7 @@ import io.tenure.server.security.AccessTokens;
 import io.tenure.server.security.CertificateKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -125,6 +129,22 @@ class AuthenticationTest {
     assertThat(listAcceptedRoles(loadCertificate("node")))
         .contains(Role.NODE)
         .doesNotContain(Role.MANAGER, Role.BOOTSTRAP);
+  }
+
+  @Test
+  void passesALockOverAWaiterWhosePrincipalIsRevoked() throws Exception {
+    String token = cluster.createPrincipal("waiter", role -> role.lock = List.of("job"));
+    LockOptions options = LockOptions.ttl(Duration.ofHours(1)).waitUpTo(Duration.ofSeconds(60));
+    Lock lock = cluster.admin.acquireLock("job", options);
+    try (TenureClient waiter = cluster.connect(cluster.loadToken(token))) {
+      CompletableFuture<Lock> wait = waiter.acquireLockAsync("job", options);
+      waitUntil(() -> cluster.admin.getLockInfo("job").orElseThrow().waiterCount() == 1);
+      CommandRunner.runCommand(
+          0, "security revoke --principal waiter --security-dir " + cluster.security.path());
+      waitUntil(wait::isCompletedExceptionally);
+      lock.release();
+      cluster.admin.acquireLock("job", options).release();
+    }
   }
 
   @Test

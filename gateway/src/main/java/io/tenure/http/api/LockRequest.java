@@ -100,7 +100,7 @@ final class LockRequest {
           && !(poll.join() instanceof Result.Queued)
           && !Errors.isTransient(poll.join())) {
         timeout.complete(true);
-        return poll.join();
+        return hasOnlyWaitEnded(poll.join(), leaseId) ? createNotGranted() : poll.join();
       }
       // The polls of two copies of a request replace each other, which must not become a busy loop.
       CompletableFuture.anyOf(timeout, exchange.getDisconnection()).join();
@@ -114,13 +114,23 @@ final class LockRequest {
         runOperation(
             new Operation.CancelWait(
                 acquire.name(), leaseId, /* keepGrant= */ true, claimId, acquire.secret()));
-    if (result instanceof Result.Written) {
-      return new Result.Failure(
-          ErrorCode.LOCK_HELD,
-          "lock %s was not granted within wait_ms %d"
-              .formatted(Keys.formatKey(acquire.name()), waitMillis));
-    }
-    return checkOutcomeKnown(result, leaseId);
+    return result instanceof Result.Written
+        ? createNotGranted()
+        : checkOutcomeKnown(result, leaseId);
+  }
+
+  /** A poll's refusal does not tell whether the caller's own lease has ended with the wait. */
+  private boolean hasOnlyWaitEnded(Result pollResult, long leaseId) {
+    return !createsLease
+        && Errors.hasCode(pollResult, ErrorCode.LEASE_NOT_FOUND)
+        && runOperation(new Operation.ShowLease(leaseId)) instanceof Result.LeaseStatus;
+  }
+
+  private Result createNotGranted() {
+    return new Result.Failure(
+        ErrorCode.LOCK_HELD,
+        "lock %s was not granted within wait_ms %d"
+            .formatted(Keys.formatKey(acquire.name()), waitMillis));
   }
 
   /**

@@ -1,0 +1,116 @@
+package io.tenure.verification.http;
+
+import static io.tenure.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Release secrets (R20) and repeated acquisitions over HTTP. */
+@Timeout(120)
+class HttpHoldTest {
+  private static final String SECRET_HEADER = "Tenure-Release-Secret";
+
+  @RegisterExtension
+  static final HttpCluster CLUSTER = new HttpCluster(4, Map.of(), /* secure= */ false);
+
+  private final ApiClient node = CLUSTER.getNode(0);
+  private final ApiClient holder = CLUSTER.getNode(1).withHeader(SECRET_HEADER, "0123456789abcdef");
+
+  @Test
+  void releasesALockAtOnceOnlyWithItsSecret() throws IOException {
+    JsonNode grant = holder.expectSuccess("POST", "/v1/locks/secret", "{'ttl_ms': 600000}");
+    String lease = "/v1/leases/" + grant.get("lease").asText();
+    String release = "/v1/locks/secret?token=" + grant.get("token");
+    String transaction =
+        "{'operations': [{'release': 'secret', 'token': " + grant.get("token") + "}]}";
+
+    assertThat(node.expectSuccess("DELETE", release, "").path("revoked").asBoolean()).isTrue();
+    assertThat(node.expectSuccess("DELETE", lease, "").path("revoked").asBoolean()).isTrue();
+    assertThat(
+            node.withHeader(SECRET_HEADER, "fedcba9876543210")
+                .expectSuccess("POST", "/v1/transactions", transaction)
+                .path("revoked")
+                .asBoolean())
+        .isTrue();
+    holder.expectError(404, "lease_not_found", "POST", lease + "/renew", "{}");
+    assertThat(node.getJson("/v1/locks/secret").get("token")).isEqualTo(grant.get("token"));
+
+    assertThat(holder.expectSuccess("POST", "/v1/transactions", transaction).has("revoked"))
+        .isFalse();
+    node.expectError(404, "not_found", "GET", "/v1/locks/secret", "");
+  }
+
+  @Test
+  void endsALeaseAtOnceOnlyWithItsSecret() throws IOException {
+    String lease = "/v1/leases/" + grantLease(holder, "leased");
+    node.expectSuccess("DELETE", lease, "");
+    assertThat(node.getJson(lease).get("revoked").asBoolean()).isTrue();
+    assertThat(holder.expectSuccess("DELETE", lease, "")).isEmpty();
+    node.expectError(404, "lease_not_found", "GET", lease, "");
+  }
+
+  @Test
+  void refusesAShortSecretWithoutRepeatingIt() throws IOException {
+    assertThat(
+            node.withHeader(SECRET_HEADER, "hunter2")
+                .expectError(400, "invalid_argument", "POST", "/v1/locks/short", "{}")
+                .get("message")
+                .asText())
+        .contains(SECRET_HEADER, "16")
+        .doesNotContain("hunter2");
+  }
+
+  @Test
+  void givesARepeatedWaitNoGrantOfAnotherRequest() throws IOException {
+    String lease = "{'lease': '" + grantLease(node, "shared") + "'";
+    JsonNode token =
+        node.expectSuccess("POST", "/v1/locks/shared", "{'ttl_ms': 600000}").get("token");
+    ApiClient waiter = node.withIdempotencyKey("wait");
+    waiter.expectError(409, "lock_held", "POST", "/v1/locks/shared", lease + ", 'wait_ms': 100}");
+    node.expectSuccess("DELETE", "/v1/locks/shared?token=" + token, "");
+    JsonNode otherToken = node.expectSuccess("POST", "/v1/locks/shared", lease + "}").get("token");
+
+    waiter.expectError(409, "lock_held", "POST", "/v1/locks/shared", lease + ", 'wait_ms': 100}");
+    assertThat(node.getJson("/v1/locks/shared").get("token")).isEqualTo(otherToken);
+  }
+
+  @Test
+  void statesTheTimeLeftToARepeatedAcquisition() throws Exception {
+    ApiClient caller = node.withIdempotencyKey("acquire");
+    JsonNode grant = caller.expectSuccess("POST", "/v1/locks/repeated", "{'ttl_ms': 600000}");
+    assertThat(grant.get("valid_for_ms").asLong()).isBetween(500_000L, 528_000L);
+    waitUntil(
+        () ->
+            caller
+                    .expectSuccess("POST", "/v1/locks/repeated", "{'ttl_ms': 600000}")
+                    .get("valid_for_ms")
+                    .asLong()
+                < grant.get("valid_for_ms").asLong());
+
+    node.expectSuccess("DELETE", "/v1/locks/repeated?token=" + grant.get("token"), "");
+    JsonNode ended = caller.expectSuccess("POST", "/v1/locks/repeated", "{'ttl_ms': 600000}");
+    assertThat(ended.get("token")).isEqualTo(grant.get("token"));
+    assertThat(ended.get("valid_for_ms").asLong()).isZero();
+  }
+
+  @Test
+  void refusesARepeatedAcquisitionWhoseGrantEndedBeforeItsLease() throws IOException {
+    String body = "{'lease': '" + grantLease(node, "ended") + "'}";
+    ApiClient caller = node.withIdempotencyKey("ended");
+    JsonNode token = caller.expectSuccess("POST", "/v1/locks/ended", body).get("token");
+    node.expectSuccess("DELETE", "/v1/locks/ended?token=" + token, "");
+    caller.expectError(409, "stale_token", "POST", "/v1/locks/ended", body);
+  }
+
+  private static String grantLease(ApiClient caller, String key) throws IOException {
+    return caller
+        .expectSuccess("POST", "/v1/leases", "{'partition_key': '" + key + "', 'ttl_ms': 600000}")
+        .get("lease")
+        .asText();
+  }
+}
