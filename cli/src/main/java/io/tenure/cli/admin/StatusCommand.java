@@ -57,6 +57,9 @@ public final class StatusCommand extends AdminCommand {
   }
 
   private List<String> fetchConsumerWarnings(ClusterHealth health) {
+    if (health.getMap().getMode().isRestoring()) {
+      return List.of("the cluster serves no application until 'tenure restore' has completed");
+    }
     if (health.computeState() == HealthState.UNAVAILABLE) {
       return List.of("consumer lag is unknown while a partition is unavailable");
     }

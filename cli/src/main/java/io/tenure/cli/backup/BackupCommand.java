@@ -1,6 +1,8 @@
 package io.tenure.cli.backup;
 
+import io.tenure.cli.admin.AdminClient;
 import io.tenure.cli.common.ClientArguments;
+import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.Change;
@@ -56,7 +58,7 @@ public final class BackupCommand implements Callable<Integer> {
         DataDirectory output = DataDirectory.lockDirectory(directory)) {
       // Another backup may have completed before the lock was taken.
       checkDirectoryReusable();
-      // First, because it needs the admin permission.
+      checkRestoreComplete(client);
       Map<String, String> consumers = new Consumers(client).exportDefinitions();
       for (int partIndex = 0; partIndex < MAX_PART_COUNT; partIndex++) {
         new PartFile(directory, partIndex).deleteFile();
@@ -90,6 +92,17 @@ public final class BackupCommand implements Callable<Integer> {
                 : "backed up %d keys and changes to %s (%d bytes)"
                     .formatted(manifest.countChanges(), directory, manifest.countBytes()));
     return ExitCodes.SUCCESS;
+  }
+
+  private void checkRestoreComplete(TenureClient client) throws InterruptedException {
+    try (AdminClient admin = AdminClient.connect(arguments)) {
+      if (admin.fetchMap().getMode().isRestoring()
+          || client.get(RestoreCommand.MARKER_KEY).isPresent()) {
+        throw new CommandException(
+            ExitCodes.CONDITION_FAILED,
+            "the cluster's restore is incomplete, so a backup would lack keys");
+      }
+    }
   }
 
   private void checkDirectoryReusable() throws IOException {

@@ -1,15 +1,21 @@
 package io.tenure.cli.backup;
 
+import com.google.protobuf.ByteString;
+import io.tenure.cli.admin.AdminClient;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.RestoreChange;
+import io.tenure.runtime.Sha256;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,7 +31,7 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description = "Load a backup into an empty cluster that was created with --for-restore.")
 public final class RestoreCommand implements Callable<Integer> {
-  /** Exists while a restore is incomplete, which allows the same restore to run again. */
+  /** Release 0.1.0 kept this key in a cluster whose restore was incomplete, and in its backups. */
   static final String MARKER_KEY = "tenure/restore-in-progress";
 
   @Parameters(paramLabel = "DIR", description = "The backup.")
@@ -45,6 +51,11 @@ public final class RestoreCommand implements Callable<Integer> {
     Manifest manifest = Manifest.readManifest(directory);
     if (verifyOnly) {
       verifyParts(manifest);
+      PartTasks.runTasks(
+          manifest.parts().size(),
+          (partIndex, progress) -> readPart(manifest, partIndex, progress, _ -> {}),
+          spec.commandLine().getErr(),
+          count -> "read %d of %d keys and changes".formatted(count, manifest.countChanges()));
     } else {
       restoreKeys(manifest);
     }
@@ -67,24 +78,41 @@ public final class RestoreCommand implements Callable<Integer> {
           "this cluster would repeat fencing tokens of the backup's cluster; create a new one with 'tenure init --for-restore %s'"
               .formatted(directory));
     }
-    byte[] marker = manifest.toBytes();
-    try (TenureClient client = arguments.connect()) {
-      boolean interrupted =
-          client.get(MARKER_KEY).filter(entry -> Arrays.equals(entry.value(), marker)).isPresent();
-      if (!interrupted && client.scan("").iterator().hasNext()) {
-        throw new CommandException(
-            ExitCodes.CONDITION_FAILED,
-            "the cluster already has keys, which a restore would overwrite");
-      }
-      verifyParts(manifest);
-      client.put(MARKER_KEY, marker);
+    long previousId;
+    try (AdminClient admin = AdminClient.connect(arguments)) {
+      previousId = admin.fetchMap().getMode().restoreId();
+    }
+    if (previousId == 0) {
+      throw new CommandException(
+          ExitCodes.CONDITION_FAILED,
+          "the cluster already serves applications, whose writes a restore would overwrite; create a new one with 'tenure init --for-restore %s'"
+              .formatted(directory));
+    }
+    verifyParts(manifest);
+    long restoreId = previousId + new SecureRandom().nextLong(1, 1L << 32);
+    changeRestoreId(manifest, previousId, restoreId);
+    try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
       new Consumers(client).importDefinitions(manifest.consumers());
-      PartTasks.runTasks(
-          manifest.parts().size(),
-          (partIndex, progress) -> loadPart(partIndex, manifest.parts().get(partIndex), progress),
-          spec.commandLine().getErr(),
-          count -> "restored %d of %d keys and changes".formatted(count, manifest.countChanges()));
-      client.delete(MARKER_KEY);
+    }
+    PartTasks.runTasks(
+        manifest.parts().size(),
+        (partIndex, progress) -> loadPart(manifest, partIndex, restoreId, progress),
+        spec.commandLine().getErr(),
+        count -> "restored %d of %d keys and changes".formatted(count, manifest.countChanges()));
+    changeRestoreId(manifest, restoreId, 0);
+  }
+
+  void changeRestoreId(Manifest manifest, long expectedId, long nextId)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = AdminClient.connect(arguments)) {
+      admin.sendRequest(
+          AdminRequest.newBuilder()
+              .setRestore(
+                  RestoreChange.newBuilder()
+                      .setExpectedId(expectedId)
+                      .setNextId(nextId)
+                      .setManifestHash(
+                          ByteString.copyFrom(Sha256.createDigest().digest(manifest.toBytes())))));
     }
   }
 
@@ -101,16 +129,36 @@ public final class RestoreCommand implements Callable<Integer> {
         count -> "verified %d of %d bytes".formatted(count, manifest.countBytes()));
   }
 
-  private Manifest.Part loadPart(int partIndex, Manifest.Part part, LongAdder progress)
+  private Manifest.Part loadPart(
+      Manifest manifest, int partIndex, long restoreId, LongAdder progress)
       throws IOException, InterruptedException {
-    try (TenureClient client = arguments.connect();
-        DataInputStream input = new PartFile(directory, partIndex).openChanges()) {
+    try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
       ChangeLoader loader = new ChangeLoader(client);
+      Manifest.Part part = readPart(manifest, partIndex, progress, loader::addChange);
+      loader.flushChanges();
+      return part;
+    }
+  }
+
+  private interface ChangeHandler {
+    void handleChange(KeyChange change) throws InterruptedException;
+  }
+
+  private Manifest.Part readPart(
+      Manifest manifest, int partIndex, LongAdder progress, ChangeHandler handler)
+      throws IOException, InterruptedException {
+    Manifest.Part part = manifest.parts().get(partIndex);
+    try (DataInputStream input = new PartFile(directory, partIndex).openChanges()) {
       for (long i = 0; i < part.changes(); i++) {
-        loader.addChange(KeyChange.readChange(input));
+        KeyChange change = KeyChange.readChange(input);
+        if (change.key().equals(MARKER_KEY)) {
+          throw new IllegalArgumentException(
+              "backup %s has the key %s: it was taken during an incomplete restore, and lacks keys"
+                  .formatted(directory, MARKER_KEY));
+        }
+        handler.handleChange(change);
         progress.increment();
       }
-      loader.flushChanges();
     }
     return part;
   }

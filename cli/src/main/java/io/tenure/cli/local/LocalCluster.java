@@ -220,7 +220,7 @@ public final class LocalCluster implements AutoCloseable {
       try (TenureClient client = TenureClient.connect(options)) {
         CompletableFuture.allOf(
                 pendingKeys.stream()
-                    .map(key -> client.getAsync(key).thenRun(() -> pendingKeys.remove(key)))
+                    .map(key -> client.getLockInfoAsync(key).thenRun(() -> pendingKeys.remove(key)))
                     .toArray(CompletableFuture[]::new))
             .join();
       } catch (TenureException | CompletionException exception) {

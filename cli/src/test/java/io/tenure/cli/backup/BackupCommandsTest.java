@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.TenureCommand;
+import io.tenure.cli.admin.AdminClient;
+import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
@@ -20,6 +22,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.testing.CommandResult;
 import java.io.IOException;
@@ -36,6 +39,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,9 +114,6 @@ class BackupCommandsTest {
 
     try (LocalCluster target = startCluster("target", 4, 37, createOptions(backup, true));
         TenureClient client = TenureClient.connect(target.getEndpoints())) {
-      // An interrupted restore leaves its marker and some of the keys.
-      client.put(RestoreCommand.MARKER_KEY, Manifest.readManifest(backup).toBytes());
-      client.put("large", VALUE);
       assertOutput(target, ExitCodes.SUCCESS, "restored", "restore", backup);
 
       Map<String, byte[]> restored =
@@ -151,7 +152,7 @@ class BackupCommandsTest {
       assertThat(consumers.listStatuses().getFirst().findWarning()).isPresent();
       assertThat(consumers.deleteConsumer("billing")).isTrue();
       consumers.openInstance("billing", CONSUMER_OPTIONS).close();
-      assertOutput(target, ExitCodes.CONDITION_FAILED, "already has keys", "restore", backup);
+      assertOutput(target, ExitCodes.CONDITION_FAILED, "already serves", "restore", backup);
     }
 
     try (LocalCluster target = startCluster("unconfirmed", 3, 2, createOptions(backup, false));
@@ -159,15 +160,81 @@ class BackupCommandsTest {
             TenureClient.connect(
                 ClientOptions.endpoints(target.getEndpoints())
                     .callTimeout(Duration.ofSeconds(3)))) {
-      assertThatThrownBy(() -> client.acquireLock("lock", LockOptions.ttl(Duration.ofSeconds(10))))
-          .isInstanceOf(TenureException.class);
+
+      Path intactBackup = Files.createDirectory(directory.resolve("intact"));
+      try (Stream<Path> files = Files.list(backup)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, intactBackup.resolve(file.getFileName()));
+        }
+      }
       flipBit(backup.resolve("part-3.lz4"));
       assertOutput(target, ExitCodes.INVALID_INPUT, "part-3.lz4 is damaged", "restore", backup);
       flipBit(backup.resolve(Manifest.FILE_NAME));
       assertOutput(target, ExitCodes.INVALID_INPUT, "manifest.json is damaged", "restore", backup);
       assertOutput(target, ExitCodes.INVALID_INPUT, "not a complete backup", "restore", directory);
-      assertThat(client.scan("").nextPage()).isEmpty();
+      assertThat(fetchRestoreId(target)).as("restore id, which rises before a write").isEqualTo(1);
+      assertOutput(target, ExitCodes.SUCCESS, "restored", "restore", intactBackup);
+      client.put("key", VALUE);
+      assertThatThrownBy(() -> client.acquireLock("lock", LockOptions.ttl(Duration.ofSeconds(10))))
+          .isInstanceOf(TenureException.class);
     }
+  }
+
+  @Test
+  void refusesApplicationsAndBackupsUntilRestoreCompletes() throws Exception {
+    Path backup = directory.resolve("backup");
+    Path otherBackup = directory.resolve("other");
+    try (LocalCluster source = startCluster("source", 3, 2, new RestoreOptions());
+        TenureClient client = TenureClient.connect(source.getEndpoints())) {
+      assertOutput(source, ExitCodes.SUCCESS, "backed up", "backup", otherBackup);
+      client.put("key", "restored");
+      assertOutput(source, ExitCodes.SUCCESS, "backed up", "backup", backup);
+      client.put(RestoreCommand.MARKER_KEY, "left by release 0.1.0");
+      assertOutput(
+          source, ExitCodes.CONDITION_FAILED, "incomplete", "backup", directory.resolve("a"));
+    }
+
+    try (LocalCluster target = startCluster("target", 3, 2, createOptions(backup, true));
+        TenureClient client =
+            TenureClient.connect(
+                ClientOptions.endpoints(target.getEndpoints()).callTimeout(Duration.ofSeconds(2)));
+        TenureClient pausedRun = startRestore(target, backup)) {
+      pausedRun.put("key", "partial");
+      assertThatThrownBy(() -> client.put("key", "new")).hasMessageContaining("tenure restore");
+      assertThatThrownBy(() -> client.get("key")).hasMessageContaining("tenure restore");
+      assertThatThrownBy(() -> client.openFeed(FeedOptions.fromLatest()))
+          .isInstanceOf(TenureException.class);
+      assertOutput(
+          target, ExitCodes.CONDITION_FAILED, "incomplete", "backup", directory.resolve("b"));
+      assertOutput(target, ExitCodes.CONDITION_FAILED, "another backup", "restore", otherBackup);
+
+      assertOutput(target, ExitCodes.SUCCESS, "restored", "restore", backup);
+      try (TenureClient application = TenureClient.connect(target.getEndpoints())) {
+        assertThat(application.get("key").orElseThrow().valueAsString()).isEqualTo("restored");
+        application.put("key", "new");
+        assertThatThrownBy(() -> pausedRun.put("key", "late")).hasMessageContaining("replaced");
+        assertOutput(target, ExitCodes.CONDITION_FAILED, "already serves", "restore", backup);
+        assertThat(application.get("key").orElseThrow().valueAsString()).isEqualTo("new");
+      }
+    }
+  }
+
+  private static ClientArguments createArguments(LocalCluster cluster) {
+    return ClientArguments.of(cluster.getEndpoints(), Duration.ofSeconds(30));
+  }
+
+  private static long fetchRestoreId(LocalCluster cluster) throws InterruptedException {
+    try (AdminClient admin = AdminClient.connect(createArguments(cluster))) {
+      return admin.fetchMap().getMode().restoreId();
+    }
+  }
+
+  /** Returns the client of a run that has started. */
+  private static TenureClient startRestore(LocalCluster cluster, Path backup) throws Exception {
+    RestoreCommand command = new RestoreCommand();
+    command.arguments = createArguments(cluster);
+    command.changeRestoreId(Manifest.readManifest(backup), 1, 2);
+    return Clients.connectForRestore(command.arguments.createOptions(), 2);
   }
 
   private static void writeRound(TenureClient client, AtomicInteger round) {

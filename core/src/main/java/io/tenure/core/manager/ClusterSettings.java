@@ -49,7 +49,8 @@ public record ClusterSettings(
             .setInitialNodeCount(initialNodeCount)
             .setScatterWidth(scatterWidth)
             .setBaseIndex(baseIndex)
-            .setHoldersStopped(holdersStopped);
+            .setHoldersStopped(holdersStopped)
+            .setAwaitsRestore(baseIndex > 0);
     return Command.newBuilder()
         .addChanges(Change.newBuilder().setBootstrap(bootstrap))
         .build()

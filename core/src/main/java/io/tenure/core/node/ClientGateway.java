@@ -80,7 +80,8 @@ final class ClientGateway implements Acceptor.Service {
         mapRequests,
         routeWatches,
         manager,
-        connection);
+        connection,
+        hello.restoreId());
   }
 
   long getRequestCount(int partition) {
@@ -195,10 +196,13 @@ final class ClientGateway implements Acceptor.Service {
     Request request = call.getRequest();
     PartitionState state = replicas.findServingState(request.partition(), request.primaryEpoch());
     if (state != null) {
+      Result refusal = RestoreGuard.findRefusal(map, call.getRestoreId(), request.operation());
       if (call.wasEvaluated()) {
         // The primary resumed after a refused handover. A refusal now would hide the first
         // evaluation's effect.
         refuseCall(call);
+      } else if (refusal != null) {
+        call.sendResult(refusal);
       } else {
         state.handleCall(call);
       }

@@ -38,6 +38,7 @@ final class ClientSession implements ConnectionHandler {
   private final ManagerLink manager;
   private final Connection connection;
   private final Principal principal;
+  private final long restoreId;
   private final OperationAuthorizer authorizer;
   private long lastRequestTick;
   private long lastClientId;
@@ -50,7 +51,9 @@ final class ClientSession implements ConnectionHandler {
       MapRequests mapRequests,
       RouteWatches routeWatches,
       ManagerLink manager,
-      Connection connection) {
+      Connection connection,
+      long restoreId) {
+    this.restoreId = restoreId;
     this.loop = loop;
     this.gateway = gateway;
     this.queue = queue;
@@ -123,7 +126,7 @@ final class ClientSession implements ConnectionHandler {
       }
       gateway.admitCall(
           new PendingCall(
-              loop, gateway, connection, principal, scopeRequestId(request), frameBytes),
+              loop, gateway, connection, principal, scopeRequestId(request), frameBytes, restoreId),
           queue,
           relayed);
     } else {

@@ -143,18 +143,20 @@ public final class Node {
     @Override
     public void onRegistered(Member self, ClusterMap map) {
       LOGGER.info("Registered as node {} with incarnation {}", self.nodeId(), self.incarnation());
+      map.getMode().checkSupported();
       Services started = new Services(self, map);
       services = started;
       partitionCount = map.getPartitionCount();
       acceptor.setIdentity(self);
       started.replicas.start(acceptor);
       acceptor.addService(Role.CLIENT, started.gateway);
-      acceptor.addService(Role.FEED, started.feed);
+      acceptor.addService(Role.FEED, RestoreGuard.guardService(map, started.feed));
       handleTick();
     }
 
     @Override
     public void onMapUpdated(MapUpdate update) {
+      update.mode().checkSupported();
       getServices().replicas.handleMapUpdate(update);
       getServices().gateway.handleMapUpdate(update);
     }

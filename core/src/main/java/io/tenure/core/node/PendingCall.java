@@ -33,6 +33,7 @@ final class PendingCall implements ClientCall {
   private final Principal principal;
   private final Request request;
   private final int frameBytes;
+  private final long restoreId;
   private boolean evaluated;
   private boolean answered;
 
@@ -45,7 +46,9 @@ final class PendingCall implements ClientCall {
       Connection connection,
       Principal principal,
       Request request,
-      int frameBytes) {
+      int frameBytes,
+      long restoreId) {
+    this.restoreId = restoreId;
     this.principal = principal;
     this.loop = loop;
     this.gateway = gateway;
@@ -100,6 +103,10 @@ final class PendingCall implements ClientCall {
             request.attempt(),
             refused ? UNREAD_RESULTS : result,
             loop.getNanos()));
+  }
+
+  long getRestoreId() {
+    return restoreId;
   }
 
   int getMemoryBytes() {

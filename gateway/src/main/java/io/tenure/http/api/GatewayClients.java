@@ -65,8 +65,15 @@ public final class GatewayClients {
             (name, client) ->
                 client == null || client.isCompletedExceptionally()
                     ? TenureClient.connectAsync(createOptions(name))
+                        .thenApply(GatewayClients::requireConfirmedReads)
                     : client)
         .join();
+  }
+
+  /** These clients freeze together with their node, so their clock cannot reveal that (R21). */
+  private static TenureClient requireConfirmedReads(TenureClient client) {
+    OperationClient.of(client).requireConfirmedReads();
+    return client;
   }
 
   private ClientOptions createOptions(String principalName) {

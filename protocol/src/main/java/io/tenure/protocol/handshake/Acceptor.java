@@ -32,6 +32,11 @@ public final class Acceptor {
      * Returns the handler for the frames after {@code hello}. The {@link Welcome} has been sent.
      */
     ConnectionHandler acceptConnection(Connection connection, Hello hello);
+
+    /** Returns why the service takes no connection now, or null. */
+    default @Nullable Refusal findRefusal() {
+      return null;
+    }
   }
 
   private final EventLoop loop;
@@ -130,6 +135,10 @@ public final class Acceptor {
           ErrorCode.UNAVAILABLE,
           "target node id is %d; this server is node %d"
               .formatted(hello.targetNodeId(), identity.nodeId()));
+    }
+    Refusal refusal = service.findRefusal();
+    if (refusal != null) {
+      return refusal;
     }
     connection.setMaxInboundFrameBytes(Connection.MAX_FRAME_BYTES);
     connection.send(

@@ -16,13 +16,19 @@ import java.util.UUID;
  * @param clusterId the expected cluster, or {@link #ANY_CLUSTER}
  * @param sender the connecting node, or {@link Member#NONE}
  * @param targetNodeId the expected node, or {@link PartitionConfig#NO_NODE} for any
+ * @param restoreId the run of a restore that this connection belongs to, or 0
  */
-public record Hello(UUID clusterId, Role role, Member sender, WireSupport support, int targetNodeId)
+public record Hello(
+    UUID clusterId, Role role, Member sender, WireSupport support, int targetNodeId, long restoreId)
     implements Message {
   public static final UUID ANY_CLUSTER = new UUID(0, 0);
 
   public Hello(UUID clusterId, Role role, Member sender) {
-    this(clusterId, role, sender, WireSupport.CURRENT, PartitionConfig.NO_NODE);
+    this(clusterId, role, sender, WireSupport.CURRENT, PartitionConfig.NO_NODE, 0);
+  }
+
+  public Hello withRestoreId(long newRestoreId) {
+    return new Hello(clusterId, role, sender, support, targetNodeId, newRestoreId);
   }
 
   @Override
@@ -39,6 +45,7 @@ public record Hello(UUID clusterId, Role role, Member sender, WireSupport suppor
     writer.writeVarInt(support.minVersion());
     writer.writeVarLong(support.features());
     writer.writeVarInt(targetNodeId + 1);
+    writer.writeVarLong(restoreId);
   }
 
   /** Decodes the frame of any version. That of version 1 ends after the sender. */
@@ -48,9 +55,11 @@ public record Hello(UUID clusterId, Role role, Member sender, WireSupport suppor
     Role role = reader.readEnum(Role.values());
     Member sender = Member.decode(reader);
     if (maxVersion == 1) {
-      return new Hello(clusterId, role, sender, new WireSupport(1, 1, 0), PartitionConfig.NO_NODE);
+      return new Hello(
+          clusterId, role, sender, new WireSupport(1, 1, 0), PartitionConfig.NO_NODE, 0);
     }
     WireSupport support = new WireSupport(reader.readVarInt(), maxVersion, reader.readVarLong());
-    return new Hello(clusterId, role, sender, support, reader.readVarInt() - 1);
+    return new Hello(
+        clusterId, role, sender, support, reader.readVarInt() - 1, reader.readVarLong());
   }
 }

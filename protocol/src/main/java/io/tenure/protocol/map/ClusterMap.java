@@ -17,6 +17,7 @@ public final class ClusterMap {
   private final @Nullable PartitionConfig[] configs;
   private final long[] configVersions;
   private long version;
+  private ClusterMode mode = ClusterMode.SERVING;
 
   public ClusterMap(int partitionCount) {
     configs = new PartitionConfig[partitionCount];
@@ -25,6 +26,10 @@ public final class ClusterMap {
 
   public long getVersion() {
     return version;
+  }
+
+  public ClusterMode getMode() {
+    return mode;
   }
 
   public int getPartitionCount() {
@@ -76,6 +81,7 @@ public final class ClusterMap {
       return false;
     }
     version = update.version();
+    mode = update.mode();
     for (NodeInfo node : update.nodes()) {
       nodesById.put(node.id(), node);
       nodeVersions.put(node.id(), version);
@@ -100,6 +106,6 @@ public final class ClusterMap {
         changedConfigs.add(config);
       }
     }
-    return new MapUpdate(baseVersion, version, configs.length, changedNodes, changedConfigs);
+    return new MapUpdate(baseVersion, version, configs.length, changedNodes, changedConfigs, mode);
   }
 }

@@ -17,8 +17,18 @@ public record MapUpdate(
     long version,
     int partitionCount,
     List<NodeInfo> nodes,
-    List<PartitionConfig> configs)
+    List<PartitionConfig> configs,
+    ClusterMode mode)
     implements Message {
+  public MapUpdate(
+      long baseVersion,
+      long version,
+      int partitionCount,
+      List<NodeInfo> nodes,
+      List<PartitionConfig> configs) {
+    this(baseVersion, version, partitionCount, nodes, configs, ClusterMode.SERVING);
+  }
+
   @Override
   public int getType() {
     return FrameTypes.MAP_UPDATE;
@@ -31,6 +41,7 @@ public record MapUpdate(
     writer.writeVarInt(partitionCount);
     writer.writeStructures(nodes, NodeInfo::encode);
     writer.writeStructures(configs, PartitionConfig::encode);
+    writer.writeStructure(mode, ClusterMode::encode);
   }
 
   public static MapUpdate decode(ByteReader reader) {
@@ -40,7 +51,8 @@ public record MapUpdate(
             reader.readVarLong(),
             reader.readVarInt(),
             reader.readStructures(NodeInfo::decode),
-            reader.readStructures(PartitionConfig::decode));
+            reader.readStructures(PartitionConfig::decode),
+            ClusterMode.decode(reader.readStructure()));
     if (update.partitionCount < 1
         || update.partitionCount > Limits.MAX_PARTITIONS
         || update.configs.stream()

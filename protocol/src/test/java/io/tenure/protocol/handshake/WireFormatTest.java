@@ -16,6 +16,7 @@ import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
@@ -105,7 +106,7 @@ class WireFormatTest {
 
   private void addConnectionFrames() {
     addFrame(
-        new Hello(CLUSTER_ID, Role.CLIENT, MEMBER, new WireSupport(2, 3, 5), 6), Hello::decode);
+        new Hello(CLUSTER_ID, Role.CLIENT, MEMBER, new WireSupport(2, 3, 5), 6, 7), Hello::decode);
     addFrame(new Welcome(CLUSTER_ID, MEMBER, 300, 2, 5), Welcome::decode);
     addFrame(new Refusal(ErrorCode.WRONG_CLUSTER, "reason"), Refusal::decode);
     addFrame(new Authenticate("token", "principal"), Authenticate::decode);
@@ -120,7 +121,9 @@ class WireFormatTest {
             2,
             true,
             NodeInfo.Lifecycle.ACTIVE);
-    addFrame(new MapUpdate(1, 2, 4, List.of(node), List.of(CONFIG)), MapUpdate::decode);
+    addFrame(
+        new MapUpdate(1, 2, 4, List.of(node), List.of(CONFIG), new ClusterMode(5, 6)),
+        MapUpdate::decode);
     addFrame(new RouteWatch(3, 8), RouteWatch::decode);
     addFrame(new RouteNotice(CONFIG, node), RouteNotice::decode);
     addFrame(new RelayHint(KEY, 3), RelayHint::decode);

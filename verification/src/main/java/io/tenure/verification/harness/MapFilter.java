@@ -56,7 +56,8 @@ final class MapFilter {
             update.version(),
             update.partitionCount(),
             update.nodes(),
-            configs)
+            configs,
+            update.mode())
         .encode(writer);
     return new ByteReader(writer.toByteArray());
   }

@@ -102,7 +102,7 @@ class WireCompatibilityTest {
   }
 
   private static Hello createHello(WireSupport support, int targetNodeId) {
-    return new Hello(Hello.ANY_CLUSTER, Role.CLIENT, Member.NONE, support, targetNodeId);
+    return new Hello(Hello.ANY_CLUSTER, Role.CLIENT, Member.NONE, support, targetNodeId, 0);
   }
 
   private RawConnection connect(Message hello) {

@@ -220,6 +220,11 @@ public final class ClientEngine {
     }
   }
 
+  /** Makes this the client of one run of a restore. Call it before {@link #connect}. */
+  public void setRestoreId(long restoreId) {
+    links.setRestoreId(restoreId);
+  }
+
   /** Fetches the first map. Thread-safe. */
   public CompletableFuture<Void> connect() {
     loop.execute(

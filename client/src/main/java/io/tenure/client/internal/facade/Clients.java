@@ -20,6 +20,14 @@ public final class Clients {
             new ClientEngine(SharedRuntimes.selectRuntime(options.getCredentials()), options)));
   }
 
+  /** Creates the only kind of client that a cluster serves during the restore with that id. */
+  public static TenureClient connectForRestore(ClientOptions options, long restoreId) {
+    ClientEngine engine =
+        new ClientEngine(SharedRuntimes.selectRuntime(options.getCredentials()), options);
+    engine.setRestoreId(restoreId);
+    return Futures.await(startClient(engine));
+  }
+
   public static CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
     return connectAsync(SharedRuntimes.selectRuntime(options.getCredentials()), options);
   }

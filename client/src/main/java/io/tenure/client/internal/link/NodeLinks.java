@@ -31,6 +31,7 @@ public final class NodeLinks {
   private final Set<NodeLink> linksAwaitingHandshake = new LinkedHashSet<>();
   private volatile UUID clusterId = Hello.ANY_CLUSTER;
   private @Nullable ScheduledTask idleTimer;
+  private long restoreId;
 
   public NodeLinks(
       ClientRuntime runtime,
@@ -124,6 +125,10 @@ public final class NodeLinks {
         .toList();
   }
 
+  public void setRestoreId(long restoreId) {
+    this.restoreId = restoreId;
+  }
+
   public UUID getClusterId() {
     return clusterId;
   }
@@ -139,7 +144,7 @@ public final class NodeLinks {
   Connection openConnection(NodeLink link) {
     counters.connectionAttempts.incrementAndGet();
     Connection connection = network.connect(link.getAddress(), link);
-    connection.send(new Hello(clusterId, Role.CLIENT, Member.NONE));
+    connection.send(new Hello(clusterId, Role.CLIENT, Member.NONE).withRestoreId(restoreId));
     scheduleIdleCheck(idleTimeoutNanos);
     return connection;
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.manager.cluster;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Bootstrap;
 import io.tenure.core.manager.proto.FailoverRecord;
@@ -7,8 +8,10 @@ import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.NodeRecord;
+import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -38,18 +41,24 @@ public final class ClusterState {
   /** The state as of the last complete command. */
   private final ClusterMap map;
 
+  private ClusterMode mode;
+  private ByteString restoreManifestHash = ByteString.EMPTY;
   private final BitSet changedNodeIds = new BitSet();
   private final BitSet changedPartitions = new BitSet();
 
   ClusterState(Bootstrap settings) {
     this.settings = settings;
+    this.mode = new ClusterMode(0, settings.getAwaitsRestore() ? 1 : 0);
     this.configs = new PartitionConfig[settings.getPartitionCount()];
     this.map = new ClusterMap(settings.getPartitionCount());
   }
 
   static ClusterState fromSnapshot(StateSnapshot snapshot) {
     ClusterState state = new ClusterState(snapshot.getBootstrap());
-    MapUpdate update = StoredMap.decodeMap(snapshot.getMap());
+    state.mode = new ClusterMode(snapshot.getFeatureLevel(), snapshot.getRestoreId());
+    state.mode.checkSupported();
+    state.restoreManifestHash = snapshot.getRestoreManifestHash();
+    MapUpdate update = StoredMap.decodeMap(snapshot.getMap(), state.mode);
     state.nodes.addAll(snapshot.getNodesList());
     state.failovers.addAll(snapshot.getFailoversList());
     state.leaderHistory.restoreRecords(snapshot.getLeadersList());
@@ -68,6 +77,9 @@ public final class ClusterState {
         .addAllNodes(nodes)
         .setMap(StoredMap.encodeMap(map.createUpdate(0)))
         .addAllFailovers(failovers)
+        .setFeatureLevel(mode.featureLevel())
+        .setRestoreId(mode.restoreId())
+        .setRestoreManifestHash(restoreManifestHash)
         .build();
   }
 
@@ -222,6 +234,20 @@ public final class ClusterState {
     nodes.set(nodeId, node);
   }
 
+  /** Returns whether no restore has started, or one of the backup with {@code manifestHash}. */
+  public boolean acceptsBackup(ByteString manifestHash) {
+    return restoreManifestHash.isEmpty() || restoreManifestHash.equals(manifestHash);
+  }
+
+  void applyRestoreChange(RestoreChange change) {
+    if (mode.isRestoring()
+        && mode.restoreId() == change.getExpectedId()
+        && acceptsBackup(change.getManifestHash())) {
+      mode = new ClusterMode(mode.featureLevel(), change.getNextId());
+      restoreManifestHash = change.getManifestHash();
+    }
+  }
+
   /** Replaces a node, or adds one if {@code nodeId} is the node count. */
   void putNode(int nodeId, NodeRecord node) {
     if (nodeId == nodes.size()) {
@@ -296,7 +322,8 @@ public final class ClusterState {
         new MapChange(
             previousNodes,
             partitions,
-            partitions.stream().map(map::findConfig).filter(Objects::nonNull).toList());
+            partitions.stream().map(map::findConfig).filter(Objects::nonNull).toList(),
+            !mode.equals(map.getMode()));
     if (!change.isEmpty()) {
       map.applyUpdate(
           new MapUpdate(
@@ -304,7 +331,8 @@ public final class ClusterState {
               map.getVersion() + 1,
               configs.length,
               newNodes,
-              partitions.stream().map(this::getConfig).toList()));
+              partitions.stream().map(this::getConfig).toList(),
+              mode));
     }
     changedNodeIds.clear();
     changedPartitions.clear();

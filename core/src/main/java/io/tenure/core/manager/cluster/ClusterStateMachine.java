@@ -46,6 +46,7 @@ public final class ClusterStateMachine {
         case RESTART_PROMOTION ->
             promotionRules.applyRestartPromotion(change.getRestartPromotion());
         case FORCED_RECOVERY -> promotionRules.applyForcedRecovery(change.getForcedRecovery());
+        case RESTORE -> state.applyRestoreChange(change.getRestore());
         case BOOTSTRAP -> {}
         case LOST_HISTORY -> haltOnLostHistory(change.getLostHistory(), state.getVersion());
         case KIND_NOT_SET ->

@@ -12,8 +12,11 @@ import java.util.List;
  * @param previousConfigs their earlier configurations, which the first placement does not have
  */
 public record MapChange(
-    List<NodeInfo> previousNodes, List<Integer> partitions, List<PartitionConfig> previousConfigs) {
+    List<NodeInfo> previousNodes,
+    List<Integer> partitions,
+    List<PartitionConfig> previousConfigs,
+    boolean modeChanged) {
   public boolean isEmpty() {
-    return previousNodes.isEmpty() && partitions.isEmpty();
+    return previousNodes.isEmpty() && partitions.isEmpty() && !modeChanged;
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.core.manager.cluster;
 
 import com.google.protobuf.ByteString;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -26,14 +27,15 @@ final class StoredMap {
     return ByteString.copyFrom(writer.getArray(), 0, writer.getSize());
   }
 
-  static MapUpdate decodeMap(ByteString bytes) {
+  static MapUpdate decodeMap(ByteString bytes, ClusterMode mode) {
     ByteReader reader = new ByteReader(bytes.toByteArray());
     return new MapUpdate(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readList(StoredMap::decodeNode),
-        reader.readList(StoredMap::decodeConfig));
+        reader.readList(StoredMap::decodeConfig),
+        mode);
   }
 
   private static void encodeNode(NodeInfo node, ByteWriter writer) {

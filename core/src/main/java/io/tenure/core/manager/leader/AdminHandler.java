@@ -15,6 +15,7 @@ import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RecoveryCandidates;
+import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
@@ -80,6 +81,7 @@ final class AdminHandler {
           resolveNode(request.getDeclareLost(), callback, nodeId -> declareLost(nodeId, callback));
       case LIST_CANDIDATES -> listCandidates(request.getListCandidates(), callback);
       case RECOVER -> forceRecovery(request.getRecover(), callback);
+      case RESTORE -> changeRestoreId(request.getRestore(), callback);
       case KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }
@@ -139,6 +141,23 @@ final class AdminHandler {
         Change.newBuilder()
             .setLifecycle(LifecycleChange.newBuilder().setNodeId(nodeId).setLifecycle(lifecycle)),
         () -> state.getNode(nodeId).getLifecycle() == lifecycle,
+        callback);
+  }
+
+  private void changeRestoreId(RestoreChange change, Consumer<AdminReply> callback) {
+    if (!state.acceptsBackup(change.getManifestHash())) {
+      replyError(
+          callback,
+          ErrorCode.CONDITION_FAILED,
+          "a restore of another backup has started in this cluster; complete that, or create a new"
+              + " cluster");
+      return;
+    }
+    // Only the run with the current id can have completed the restore.
+    boolean current = state.getMap().getMode().restoreId() == change.getExpectedId();
+    submitChange(
+        Change.newBuilder().setRestore(change),
+        () -> current && state.getMap().getMode().restoreId() == change.getNextId(),
         callback);
   }
 

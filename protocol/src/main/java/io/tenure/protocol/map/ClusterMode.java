@@ -1,0 +1,39 @@
+package io.tenure.protocol.map;
+
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+
+/**
+ * The part of the map that concerns the whole cluster.
+ *
+ * @param featureLevel gates the effects, stored formats and operations that later releases add. A
+ *     process stops rather than run at a level above {@link #MAX_FEATURE_LEVEL}
+ * @param restoreId 0 while the cluster serves applications. Otherwise only the connections that
+ *     name this id are served. It rises with each run of a restore, which fences the earlier runs
+ */
+public record ClusterMode(int featureLevel, long restoreId) {
+  public static final int MAX_FEATURE_LEVEL = 0;
+  public static final ClusterMode SERVING = new ClusterMode(0, 0);
+
+  public boolean isRestoring() {
+    return restoreId != 0;
+  }
+
+  /** Throws if this release cannot be a node or a manager of the cluster. */
+  public void checkSupported() {
+    if (featureLevel > MAX_FEATURE_LEVEL) {
+      throw new IllegalStateException(
+          "the cluster's feature level is %d; this release supports up to %d, so upgrade it"
+              .formatted(featureLevel, MAX_FEATURE_LEVEL));
+    }
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarInt(featureLevel);
+    writer.writeVarLong(restoreId);
+  }
+
+  static ClusterMode decode(ByteReader reader) {
+    return new ClusterMode(reader.readVarInt(), reader.readVarLong());
+  }
+}
