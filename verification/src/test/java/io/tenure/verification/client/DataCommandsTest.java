@@ -128,6 +128,23 @@ class DataCommandsTest {
   }
 
   @Test
+  void saysWhetherAReleaseFreedTheLock() throws Exception {
+    String token = commands.runCommand(0, "lock acquire unrenewed --ttl 2m");
+    assertThat(commands.runCommand(0, "lock release unrenewed --token " + token))
+        .isEqualTo("released");
+
+    long renewedToken =
+        client.acquireLock("working", LockOptions.ttl(Duration.ofMinutes(10))).fencingToken();
+    assertThat(commands.runCommand(0, "lock release working --token " + renewedToken))
+        .startsWith("revoked");
+    assertThat(runJson("lock release working --token " + renewedToken).toString())
+        .contains("\"released\":false", "\"revoked\":true");
+    assertThat(commands.runCommand(0, "txn --release --lock working --token " + renewedToken))
+        .contains("revoked");
+    assertThat(client.checkToken("working", renewedToken)).isTrue();
+  }
+
+  @Test
   void managesALeaseAcrossCommands() throws Exception {
     String leaseId = commands.runCommand(0, "lease grant {host} --ttl 2m");
     commands.runCommand(0, "put {host}/address a --lease " + leaseId);

@@ -167,7 +167,7 @@ class HttpApiTest {
     Thread.sleep(3_500);
     node.expectSuccess("DELETE", "/v1/locks/queue?token=" + token, "");
     long validMillis = waiter.get().get("valid_for_ms").asLong();
-    assertThat(validMillis).isGreaterThan(5_000);
+    assertThat(validMillis).isGreaterThan(5_500);
     node.expectSuccess("POST", "/v1/locks/queue", "{'wait_ms': 60000}");
     assertThat(Duration.ofNanos(System.nanoTime() - firstSendNanos))
         .isGreaterThan(Duration.ofMillis(validMillis));
