@@ -13,6 +13,7 @@ final class VariantCatalog {
             CommitVariants.listVariants(),
             HoldVariants.listVariants(),
             JoinVariants.listVariants(),
+            ManagerVariants.listVariants(),
             OrderVariants.listVariants(),
             FencingVariants.listVariants(),
             FencedWriteVariants.listVariants(),
