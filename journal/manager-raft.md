@@ -19,7 +19,7 @@ newest majority starts. X is the member with the old disk.
 
 Removing one addition fails its test and no other. The last two tests check the mechanism, not a complete double election. All four
 came from reasoning, and 300 random schedules found none of them. The same 300 do catch coarse errors: 40 fail without any start-up
-recovery, and 15 with reports from only a majority. Nothing here is model-checked.
+recovery, and 15 with reports from only a majority. A later model check found three more faults: see [old manager disks](manager-old-disks.md).
 
 A rollback is detected when a follower rejects an index that it acknowledged to the same leader. It then takes a new id, which needs no
 leadership transfer. A rollback that no leader can detect keeps its id, and the four rules cover it.
