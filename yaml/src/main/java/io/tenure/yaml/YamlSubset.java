@@ -43,7 +43,8 @@ final class YamlSubset {
         }
       }
     } catch (MarkedYAMLException e) {
-      throw new IllegalArgumentException(e.getProblem() + describeLine(e.getProblemMark()), e);
+      throw new IllegalArgumentException(
+          e.getProblem() + describeLine(e.getProblemMark()) + describeNoBreakSpace(text), e);
     } catch (YAMLException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -69,6 +70,14 @@ final class YamlSubset {
       return "the YAML merge key << is not supported; write each key out";
     }
     return null;
+  }
+
+  /** Text that was copied from a web page can hold one in place of a space. */
+  private static String describeNoBreakSpace(String text) {
+    int index = text.indexOf('\u00a0');
+    return index < 0
+        ? ""
+        : "; line %d has a no-break space".formatted(text.substring(0, index + 1).lines().count());
   }
 
   private static String describeLine(Mark mark) {

@@ -44,6 +44,7 @@ class StrictYamlTest {
           rate: 1%nrate: 2 | Duplicate field 'rate' (line 2)
           labels: {a: b, "a": c} | Duplicate field 'a'
           names:%n\t- a | (TAB)
+          rate:\u00a01%nenabled: no | line 1 has a no-break space
           row_count: 010 | row_count is '010'; expected an integer
           row_count: 0x10 | row_count is '0x10'; expected an integer
           row_count: 1:30 | row_count is '1:30'; expected an integer

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,8 +68,8 @@ class AccessFileUpdateTest {
     AccessFile access = new AccessFile();
     access.roles.put("worker", new AccessFile.RoleEntry());
     var principal = new AccessFile.PrincipalEntry();
-    principal.tokens.add(createEntry("old", Instant.EPOCH));
-    principal.tokens.add(createEntry("new", DISTANT_EXPIRY));
+    principal.tokens.add(createEntry("old", "2020-01-31 00:00:00+0100"));
+    principal.tokens.add(createEntry("new", DISTANT_EXPIRY.toString()));
     access.principals.put("shop", principal);
     Files.write(security.getAccessFile(), access.toBytes());
     runCommand(0, "role reader --read a");
@@ -92,8 +91,8 @@ class AccessFileUpdateTest {
         .isEqualTo(AccessFile.computeHash(Files.readAllBytes(security.getAccessFile())));
   }
 
-  private static AccessFile.TokenEntry createEntry(String token, Instant expiry) {
-    return new AccessFile.TokenEntry(AccessTokens.hashToken(token), expiry.toString());
+  private static AccessFile.TokenEntry createEntry(String token, String expiry) {
+    return new AccessFile.TokenEntry(AccessTokens.hashToken(token), expiry);
   }
 
   private String runCommand(int expectedExitCode, String commandLine) {

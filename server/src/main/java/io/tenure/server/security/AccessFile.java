@@ -56,7 +56,13 @@ public final class AccessFile {
   }
 
   /** A token's hash, and its expiry as an ISO 8601 instant. */
-  public record TokenEntry(String sha256, String expires) {}
+  public record TokenEntry(String sha256, String expires) {
+    /** Also accepts a space for the T, and an offset without a colon. */
+    Instant parseExpiry() {
+      return Instant.parse(
+          expires.replace(' ', 'T').replaceFirst("([+-]\\d\\d)(\\d\\d)$", "$1:$2"));
+    }
+  }
 
   /** Parses the {@code content} of {@code file}, or throws {@link IllegalArgumentException}. */
   public static AccessFile parse(Path file, byte[] content) {
@@ -88,7 +94,7 @@ public final class AccessFile {
   /** Removes the tokens that expired before {@code now}. Their expiries must be valid. */
   public void removeExpiredTokens(Instant now) {
     for (PrincipalEntry principal : principals.values()) {
-      principal.tokens.removeIf(token -> now.isAfter(Instant.parse(token.expires())));
+      principal.tokens.removeIf(token -> now.isAfter(token.parseExpiry()));
     }
   }
 

@@ -177,8 +177,7 @@ public final class AccessPolicy {
     }
     try {
       if (tokensByHash.put(
-              token.sha256().toLowerCase(Locale.ROOT),
-              new Token(principal, Instant.parse(token.expires())))
+              token.sha256().toLowerCase(Locale.ROOT), new Token(principal, token.parseExpiry()))
           != null) {
         throw new IllegalArgumentException(subject + " appears twice");
       }

@@ -30,7 +30,7 @@ final class RaftFaultSimulationTest {
   void keepsCommittedCommandsAndRecoversAfterFaults() {
     long firstSeed = Long.getLong("tenure.raft.firstSeed", 0);
     Map<Long, Throwable> failuresBySeed = Collections.synchronizedMap(new TreeMap<>());
-    LongStream.range(firstSeed, firstSeed + Long.getLong("tenure.raft.seedCount", 60))
+    LongStream.range(firstSeed, firstSeed + Long.getLong("tenure.raft.seedCount", 100))
         .parallel()
         .forEach(
             seed -> {

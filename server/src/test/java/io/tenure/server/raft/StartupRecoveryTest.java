@@ -99,6 +99,7 @@ final class StartupRecoveryTest {
     Manager replaced = group.getFollowers().getLast();
     SimulatedDisk.Image oldImage = faulty.machine.getDisk().copyImage();
     lagging.process.kill();
+    group.simulation.runFor(ofSeconds(2));
     Manager intact = group.replaceManager(replaced);
     group.commitCommands(10);
     group.simulation.runFor(ofSeconds(2));

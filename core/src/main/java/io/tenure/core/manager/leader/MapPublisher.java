@@ -123,8 +123,8 @@ final class MapPublisher {
     int byteCount = 0;
     if (session.sentMapVersion < state.getVersion()) {
       MapUpdateCache.EncodedUpdate delta = getDelta(session);
-      Long leaderId = state.getLeaderHistory().getLastLeaderId();
-      if (!leaderId.equals(session.sentMapLeaderId)) {
+      long leaderId = state.getLeaderHistory().getLastLeaderId();
+      if (leaderId != session.sentMapLeaderId) {
         session.sentMapLeaderId = leaderId;
         session.sendMessage(LinkMessage.newBuilder().setMapLeaderId(leaderId));
       }

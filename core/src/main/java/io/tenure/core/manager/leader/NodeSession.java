@@ -26,7 +26,7 @@ public final class NodeSession {
   boolean attachPending;
   long lastFrameNanos;
   long sentMapVersion;
-  @Nullable Long sentMapLeaderId;
+  long sentMapLeaderId;
   SecurityStatus security = SecurityStatus.getDefaultInstance();
   List<MemberId> suspects = List.of();
   boolean stopping;

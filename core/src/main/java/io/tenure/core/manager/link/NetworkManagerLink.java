@@ -371,6 +371,7 @@ public final class NetworkManagerLink implements ManagerLink {
   private final class LeaderListener implements LeaderConnector.Listener {
     @Override
     public void onLeaderConnected() {
+      announcedLeaderId = 0;
       sendAttachRequest(0);
     }
 

@@ -55,7 +55,8 @@ final class ManagerVariants {
         new BrokenVariant(
                 "Cold start raises no term",
                 GROUP_TEST + "fencesAPausedLeaderThatHoldsAForgottenAcknowledgement")
-            .replaceSource(RECOVERY, "1 + reports.stream()", "reports.stream()"),
+            .replaceSource(RECOVERY, "return fenceTerm;", "return 0;")
+            .replaceSource(RECOVERY, ">= fenceTerm", ">= 0"),
         new BrokenVariant(
                 "Cold starter votes below the floor",
                 GROUP_TEST + "refusesToElectARunningManagerBelowTheVoteFloor")
