@@ -101,8 +101,28 @@ class FeedFanOutTest {
     assertThat(getCount(Event.FEED_BACKLOG_READS)).isZero();
   }
 
+  /** The second reader catches up in the cold partition at once, from the first one's frames. */
   @Test
-  void dropsFramesOfStuckReaderWithoutDelayingOthers() {
+  void sendsNoRangeTwiceToReadersThatLeaveTheWindowInTurn() {
+    FeedConsumer first = cluster.startConsumer(FeedOptions.fromLatest());
+    FeedConsumer second = cluster.startConsumer(FeedOptions.fromLatest());
+    first.setPaused(true);
+    for (int i = 0; i < 320; i++) {
+      cluster.commitPut(0, "hot", 256 << 10);
+      if (i == 176 || i == 180) {
+        cluster.commitPut(3, "cold", 1);
+      }
+      second.setPaused(i >= 56);
+      cluster.runForMillis(75);
+    }
+    assertThat(getCount(Event.FEED_WINDOW_OVERRUNS)).isGreaterThan(1);
+    first.setPaused(false);
+    second.setPaused(false);
+    cluster.runForMillis(2_000);
+    assertCaughtUp(List.of(first, second));
+  }
+
+  @Test void dropsFramesOfStuckReaderWithoutDelayingOthers() {
     FeedConsumer stuck = cluster.startConsumer(FeedOptions.fromLatest());
     FeedConsumer healthy = cluster.startConsumer(FeedOptions.fromLatest());
     cluster.runForMillis(100);

@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.protocol.Keys;
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.protocol.log.Effect;
@@ -125,7 +126,7 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
             .anyMatch(node -> node.getFirstRetainedIndex(partition) <= neededIndex);
   }
 
-  private static Change.Kind toChangeKind(Effect effect) {
+  static Change.Kind toChangeKind(Effect effect) {
     return effect.kind() == EffectKind.KEY_EXPIRE
         ? Change.Kind.DELETE
         : Change.Kind.valueOf(effect.kind().name());
@@ -156,7 +157,7 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
     List<Effect> effects = CommittedLog.decodeEffects(record);
     effects.removeIf(
         effect ->
-            !options.getKinds().contains(toChangeKind(effect))
+            Keys.isInternal(effect.key()) || !options.getKinds().contains(toChangeKind(effect))
                 || !CommittedModel.decodeKey(effect).startsWith(options.getPrefix()));
     return effects;
   }

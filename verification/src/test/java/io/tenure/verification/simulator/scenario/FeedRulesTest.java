@@ -1,0 +1,120 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedLag;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.Lock;
+import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.invariant.MirrorEqualsScan;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R15's clauses on starts, filters, snapshots and ids, and the lag of a cursor. */
+class FeedRulesTest extends FeedScenario {
+  private final FeedOptions snapshot = FeedOptions.fromSnapshot().prefix("order/");
+
+  @Test
+  void deliversRemovalsOfRowsThatWereAppliedButNotSaved() {
+    putOrders(10);
+    Lock lock = cluster.awaitResult(client.acquireLockAsync("order/lock"));
+    MirrorEqualsScan mirror = new MirrorEqualsScan(cluster, snapshot, MirrorEqualsScan.Policy.APPLY_ALL);
+    FeedOptions resumed = FeedOptions.from(resolveStart(snapshot)).prefix("order/");
+    List<Change> rows = readChanges(resumed);
+    assertThat(rows).hasSize(11);
+    rows.forEach(mirror::applyChange);
+
+    cluster.awaitResult(client.deleteAsync("order/3"));
+    cluster.awaitResult(lock.releaseAsync());
+
+    Runnable comparison = mirror.beginCatchUp();
+    readChanges(resumed).forEach(mirror::applyChange);
+    comparison.run();
+    cluster.throwReportedFailure();
+  }
+
+  @Test
+  void givesSnapshotRowTheIdOfTheChangeThatWroteIt() {
+    cluster.awaitResult(client.transaction().put("order/{1}b", "").put("order/{1}a", "").commitAsync());
+    cluster.awaitResult(client.acquireLockAsync("order/{1}a"));
+    List<String> changeIds = readChanges(FeedOptions.fromEarliest().prefix("order/")).stream().map(Change::id).toList();
+
+    assertThat(changeIds).hasSize(3).doesNotHaveDuplicates();
+    assertThat(readChanges(snapshot)).map(Change::id).containsExactlyInAnyOrderElementsOf(changeIds);
+  }
+
+  @Test
+  void expiresStartThatWasSavedBeforeAnyChange() {
+    FeedCursor earliestStart = resolveStart(FeedOptions.fromEarliest());
+    FeedCursor snapshotStart = resolveStart(FeedOptions.fromSnapshot());
+    putOrders(10);
+    expireHistory();
+
+    assertExpired(FeedOptions.from(earliestStart));
+    assertExpired(FeedOptions.from(snapshotStart));
+    assertThat(readChanges(snapshot)).hasSize(10);
+  }
+
+  @Test
+  void resumesOnlyWithTheSameOrNarrowerFilter() {
+    FeedOptions resumed =
+        FeedOptions.from(resolveStart(FeedOptions.fromLatest().prefix("order/").kinds(Change.Kind.PUT, Change.Kind.DELETE)));
+    putOrders(3);
+    FeedOptions puts = resumed.kinds(Change.Kind.PUT);
+
+    for (FeedOptions wider : List.of(puts, puts.prefix("order"), puts.prefix("parcel/"), resumed.prefix("order/"))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.openFeedAsync(wider))
+          .withMessageContainingAll("prefix 'order/' and kinds put,delete", "'%s'".formatted(wider.getPrefix()));
+    }
+    assertThat(readChanges(puts.prefix("order/1"))).map(Change::key).containsExactly("order/1");
+    FeedOptions narrowed = FeedOptions.from(resolveStart(puts.prefix("order/1"))).kinds(Change.Kind.PUT);
+    assertThatIllegalArgumentException().isThrownBy(() -> client.openFeedAsync(narrowed.prefix("order/")));
+  }
+
+  @Test
+  void reportsExpiryOnlyWhenNoReplicaHasTheHistory() {
+    FeedCursor cursor = resolveStart(FeedOptions.fromLatest());
+    for (int i = 0; i < 200; i++) {
+      cluster.awaitResult(client.putAsync("order/" + i, new byte[2_000]));
+    }
+    SimulatedNode primary = cluster.getPrimary(0);
+    List<SimulatedNode> secondaries = cluster.getSecondaries(0);
+    cluster.runFor(Duration.ofSeconds(3));
+    primary.setFreeBytes(1 << 20);
+    cluster.runUntil(() -> primary.getFirstRetainedIndex(0) > 100);
+    assertThat(cluster.getPrimary(0)).isEqualTo(primary);
+
+    FeedLag lag = measureLag(cursor);
+    assertThat(lag).isEqualTo(new FeedLag(200, lag.age(), Duration.ofSeconds(60), 0, 0));
+    assertThat(lag.isAtRisk()).isFalse();
+
+    secondaries.forEach(cluster::isolateHost);
+    assertThat(measureLag(cursor)).extracting(FeedLag::expiredPartitionCount, FeedLag::unavailablePartitionCount).containsExactly(0, 1);
+
+    cluster.healNetwork();
+    expireHistory();
+    assertThat(measureLag(cursor).expiredPartitionCount()).isOne();
+  }
+
+  @Test
+  void countsUnfinishedSnapshotAsLag() {
+    putOrders(10);
+    FeedReader reader = cluster.awaitResult(client.openFeedAsync(snapshot.untilCaughtUp()));
+    assertThat(measureLag(reader.cursor())).extracting(FeedLag::recordCount, FeedLag::snapshotPartitionCount).containsExactly(1L, 1);
+
+    while (!reader.isFinished()) {
+      cluster.awaitResult(reader.pollAsync(POLL_TIMEOUT));
+    }
+    assertThat(measureLag(reader.cursor())).extracting(FeedLag::recordCount, FeedLag::snapshotPartitionCount).containsExactly(0L, 0);
+  }
+
+  private FeedLag measureLag(FeedCursor cursor) {
+    return cluster.awaitResult(client.measureLagAsync(List.of(cursor))).getFirst();
+  }
+}
