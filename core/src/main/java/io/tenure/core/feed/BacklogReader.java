@@ -74,7 +74,8 @@ final class BacklogReader {
 
   private boolean tryAdvanceWithoutRead(Subscription subscription) {
     PartitionFeed feed = subscription.feed;
-    if (subscription.queuedIndex == subscription.lastIndex) {
+    if (subscription.unverifiedRecord != null) { return false; }
+ if (subscription.queuedIndex == subscription.lastIndex) {
       subscriptions.removeSubscription(subscription);
     } else if (subscription.isUnbounded()
         && subscription.queuedIndex == feed.getPublishedIndex(logs)) {
@@ -143,6 +144,10 @@ final class BacklogReader {
 
   /** Returns true if cached frames served {@code subscription}, so that it needed no read. */
   private boolean serveSubscription(Subscription subscription) {
+    if (subscription.unverifiedRecord != null) {
+      startVerification(subscription, subscription.unverifiedRecord.index());
+      return false;
+    }
     long readLimit = getReadLimit(subscription);
     if (!subscription.isUnbounded()) {
       startRead(subscription, readLimit, null);
@@ -166,6 +171,20 @@ final class BacklogReader {
       startRead(subscription, newChunk.lastIndex, newChunk);
     }
     return false;
+  }
+
+  private void startVerification(Subscription subscription, long index) {
+    reserveBytes(subscription.stream, MIN_READ_BYTES);
+    store.read(subscription.feed.partition, index, index, 1,
+        stored -> {
+          if (!subscription.ended) {
+            subscriptions.verifyLastRecord(subscription, stored);
+          }
+          if (!subscription.ended) {
+            catchUp(subscription);
+          }
+          releaseBytes(subscription.stream, MIN_READ_BYTES);
+        });
   }
 
   private void startRead(
@@ -236,8 +255,7 @@ final class BacklogReader {
   private List<OutputFrame> sendRecords(Subscription subscription, List<LogRecord> stored) {
     PartitionFeed feed = subscription.feed;
     if (stored.isEmpty()) {
-      subscriptions.endSubscription(
-          subscription, FeedNotice.Kind.HISTORY_MISSING, store.getFirstIndex(feed.partition) - 1);
+      subscriptions.endForMissingHistory(subscription);
       return List.of();
     }
     expectedRecordBytes =

@@ -97,7 +97,10 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   @Override
   public void onCommitted(int partition, LogRecord record) {
     PartitionFeed feed = subscriptions.findFeed(partition);
-    if (feed != null) {
+    if (feed != null && record.getPreviousIndex() != record.getIndex() - 1) {
+      // A reader that waits ahead of this replica may have records that the recovery lost (R7).
+      subscriptions.redirectAll(feed);
+    } else if (feed != null) {
       publisher.addRecord(feed, record);
     }
   }

@@ -40,8 +40,8 @@ final class LagResponder {
     LagReply.Status status =
         config == null ? LagReply.Status.NOT_CURRENT : classifyIndex(config, request.afterIndex());
     long afterIndex = Math.max(request.afterIndex(), store.getFirstIndex(partition) - 1);
-    long recordCount =
-        logs.isCurrent(partition) ? Math.max(0, logs.getAppliedIndex(partition) - afterIndex) : 0;
+    long appliedIndex = logs.getAppliedIndex(partition);
+    long recordCount = logs.isCurrent(partition) && afterIndex < appliedIndex ? store.countRecords(partition, afterIndex, appliedIndex) : 0;
     if (recordCount == 0) {
       sendReply(request, status, 0, 0);
     } else if (!request.exactAge()) {
@@ -78,7 +78,11 @@ final class LagResponder {
     if (index < store.getFirstIndex(partition) - 1) {
       return LagReply.Status.HISTORY_MISSING;
     }
-    return logs.isCurrent(partition) ? LagReply.Status.RETAINED : LagReply.Status.NOT_CURRENT;
+    if (!logs.isCurrent(partition)) {
+      return LagReply.Status.NOT_CURRENT;
+    }
+    boolean inGap = index >= store.getFirstIndex(partition) && index < logs.getAppliedIndex(partition) && store.countRecords(partition, index - 1, index) == 0;
+    return inGap ? LagReply.Status.HISTORY_REPLACED : LagReply.Status.RETAINED;
   }
 
   private void sendReply(

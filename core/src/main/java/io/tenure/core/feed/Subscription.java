@@ -1,5 +1,7 @@
 package io.tenure.core.feed;
 
+import io.tenure.protocol.log.LogPosition;
+import org.jspecify.annotations.Nullable;
 import io.tenure.protocol.feed.FeedSubscribe;
 
 /**
@@ -14,6 +16,9 @@ final class Subscription {
 
   /** The last index queued for the reader. Not maintained while the subscription is live. */
   long queuedIndex;
+
+  /** The reader's last record, until the log is known to contain it (R7). */
+  @Nullable LogPosition unverifiedRecord;
 
   boolean ended;
 

@@ -1,5 +1,8 @@
 package io.tenure.core.feed;
 
+import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.LogRecord;
+import java.util.Objects;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
@@ -46,11 +49,41 @@ final class Subscriptions {
       sendNotice(stream, partition, FeedNotice.Kind.SUBSCRIBED, logs.getAppliedIndex(partition));
       Subscription subscription =
           new Subscription(stream, getOrCreateFeed(partition), request, nowNanos);
+      if (mayBeLost(partition, request.lastRecord().index())) {
+        subscription.unverifiedRecord = request.lastRecord();
+      }
       subscription.feed.subscriptions.add(subscription);
       stream.subscriptionsByPartition.put(partition, subscription);
       return subscription;
     }
     return null;
+  }
+
+  /**
+   * Only a recovery loses committed records, and it leaves a gap after those that it keeps (R7). So
+   * a record needs no check unless the retained log skips an index from that record on.
+   */
+  private boolean mayBeLost(int partition, long index) {
+    long appliedIndex = logs.getAppliedIndex(partition);
+    return index >= store.getFirstIndex(partition)
+        && index <= appliedIndex
+        && store.countRecords(partition, index - 1, appliedIndex) <= appliedIndex - index;
+  }
+
+  /** Ends {@code subscription} unless {@code stored} starts with its unverified record. */
+  void verifyLastRecord(Subscription subscription, List<LogRecord> stored) {
+    LogPosition expected = Objects.requireNonNull(subscription.unverifiedRecord);
+    subscription.unverifiedRecord = null;
+    if (stored.isEmpty()) {
+      endForMissingHistory(subscription);
+    } else if (stored.getFirst().getIndex() != expected.index()
+        || (expected.primaryEpoch() != 0 && stored.getFirst().getPrimaryEpoch() != expected.primaryEpoch())) {
+      endSubscription(subscription, FeedNotice.Kind.HISTORY_REPLACED, 0);
+    }
+  }
+
+  void endForMissingHistory(Subscription subscription) {
+    endSubscription(subscription, FeedNotice.Kind.HISTORY_MISSING, store.getFirstIndex(subscription.feed.partition) - 1);
   }
 
   private PartitionFeed getOrCreateFeed(int partition) {

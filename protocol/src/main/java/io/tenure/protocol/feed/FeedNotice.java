@@ -27,8 +27,8 @@ public record FeedNotice(
     /** This node retains only the records after index {@code value}. */
     HISTORY_MISSING,
     /**
-     * The partition's history lacks the reader's last record. The current generation starts after
-     * index {@code value}.
+     * The partition's history lacks the reader's last record. If that precedes the current
+ * generation, {@code value} is the index after which the generation starts.
      */
     HISTORY_REPLACED,
     /** Node {@code value} should serve this reader, to balance the load. */

@@ -40,7 +40,7 @@ final class FakeCluster {
   final ClusterMap map;
   final List<FakeNode> nodes = new ArrayList<>();
 
-  private final List<List<LogRecord>> logs = new ArrayList<>();
+  private final List<NavigableMap<Long, LogRecord>> logs = new ArrayList<>();
   private int clientCount;
 
   FakeCluster(long seed, int partitionCount) {
@@ -48,7 +48,7 @@ final class FakeCluster {
     clusterId = new UUID(1, seed);
     map = new ClusterMap(partitionCount);
     IntStream.range(0, 3).forEach(id -> nodes.add(new FakeNode(this, id)));
-    IntStream.range(0, partitionCount).forEach(_ -> logs.add(new ArrayList<>()));
+    IntStream.range(0, partitionCount).forEach(_ -> logs.add(new TreeMap<>()));
     map.applyUpdate(
         new MapUpdate(
             0,
@@ -130,23 +130,44 @@ final class FakeCluster {
 
   void commitRecord(int partition, List<Effect> effects) {
     ByteWriter writer = new ByteWriter();
-    LogRecord.writeHeader(writer, LogRecord.Kind.EFFECTS, getLastIndex(partition) + 1, 1, 0);
+    LogRecord.writeHeader(writer, LogRecord.Kind.EFFECTS, getLastIndex(partition) + 1, Math.max(1, getLastEpoch(partition)), 0);
     new RecordBody.Expiry(0).encode(writer);
     effects.forEach(effect -> effect.encode(writer));
-    logs.get(partition).add(new LogRecord(writer.toByteArray()));
+    appendRecord(partition, new LogRecord(writer.toByteArray()));
+  }
+
+  /** Acts like a promotion. One under R7 skips indexes. */
+  void startEpoch(int partition, long primaryEpoch, long skippedCount) {
+    long lastIndex = getLastIndex(partition);
+    appendRecord(partition, LogRecord.createEpochStart(lastIndex, lastIndex + skippedCount + 1, primaryEpoch, 0));
+  }
+
+  /** Acts like old disks on every node, which end at {@code lastIndex}. */
+  void rollBackLog(int partition, long lastIndex) {
+    logs.get(partition).tailMap(lastIndex, false).clear();
+    nodes.forEach(node -> node.rollBackLog(partition, lastIndex));
+  }
+
+  private void appendRecord(int partition, LogRecord record) {
+    logs.get(partition).put(record.getIndex(), record);
     nodes.forEach(node -> node.applyRecords(partition));
   }
 
   long getLastIndex(int partition) {
-    return map.findConfig(partition).baseIndex() + logs.get(partition).size();
+    return logs.get(partition).isEmpty() ? map.findConfig(partition).baseIndex() : logs.get(partition).lastKey();
   }
 
   long getLastEpoch(int partition) {
-    return getLastIndex(partition) == 0 ? 0 : 1;
+    return logs.get(partition).isEmpty() ? 0 : logs.get(partition).lastEntry().getValue().getPrimaryEpoch();
   }
 
+  /** Returns the record that covers {@code index}. */
   LogRecord getRecord(int partition, long index) {
-    return logs.get(partition).get((int) (index - map.findConfig(partition).baseIndex() - 1));
+    return logs.get(partition).ceilingEntry(index).getValue();
+  }
+
+  long countRecords(int partition, long afterIndex, long toIndex) {
+    return logs.get(partition).subMap(afterIndex, false, toIndex, true).size();
   }
 
   /**
@@ -156,7 +177,7 @@ final class FakeCluster {
   List<String> getChangePositions(Predicate<Effect> filter) {
     List<String> positions = new ArrayList<>();
     for (int partition = 0; partition < logs.size(); partition++) {
-      for (LogRecord record : logs.get(partition)) {
+      for (LogRecord record : logs.get(partition).values()) {
         EffectReader effects = RecordBody.openEffects(record);
         for (int ordinal = 0; effects.readNext(); ordinal++) {
           if (filter.test(effects.toEffect())) {
@@ -200,7 +221,7 @@ final class FakeCluster {
   }
 
   private void replayLog(int partition, BiConsumer<Long, Effect> visitor) {
-    for (LogRecord record : logs.get(partition)) {
+    for (LogRecord record : logs.get(partition).values()) {
       for (EffectReader effects = RecordBody.openEffects(record); effects.readNext(); ) {
         visitor.accept(record.getIndex(), effects.toEffect());
       }

@@ -137,8 +137,15 @@ final class FakeNode implements CommittedLogs {
 
   void applyRecords(int partition) {
     while (applying && appliedIndexes[partition] < cluster.getLastIndex(partition)) {
-      service.onCommitted(partition, cluster.getRecord(partition, ++appliedIndexes[partition]));
+      LogRecord record = cluster.getRecord(partition, appliedIndexes[partition] + 1);
+      appliedIndexes[partition] = record.getIndex();
+      service.onCommitted(partition, record);
     }
+  }
+
+  void rollBackLog(int partition, long lastIndex) {
+    appliedIndexes[partition] = lastIndex;
+    service.onLogReset(partition);
   }
 
   void resetLog(int partition, long baseIndex) {
@@ -159,7 +166,7 @@ final class FakeNode implements CommittedLogs {
 
   @Override
   public long getTimeMicros(int partition) {
-    throw new UnsupportedOperationException("a fake node has no partition clock");
+    return 0;
   }
 
   @Override
@@ -194,7 +201,10 @@ final class FakeNode implements CommittedLogs {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getFirstIndex" -> retainedAfterIndexes[(int) arguments[0]] + 1;
-                  case "read" -> {
+                  case "countRecords" -> cluster.countRecords((int) arguments[0], (long) arguments[1], (long) arguments[2]);
+ case "getAgeBound" -> Duration.ZERO;
+ case "estimateRetention" -> Duration.ofDays(1);
+ case "read" -> {
                     readRecords(
                         (int) arguments[0],
                         (long) arguments[1],
@@ -232,8 +242,7 @@ final class FakeNode implements CommittedLogs {
                   fromIndex > retainedAfterIndexes[partition]
                       && index <= toIndex
                       && byteCount < maxBytes;
-                  index++) {
-                records.add(cluster.getRecord(partition, index));
+                  index = records.getLast().getIndex() + 1) { records.add(cluster.getRecord(partition, index));
                 byteCount += records.getLast().getSize();
               }
               callback.accept(records);

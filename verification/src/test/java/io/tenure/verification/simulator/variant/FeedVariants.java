@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Defects in the clauses of R14 and R15, and in R7's rule for cursors. */
 final class FeedVariants {
-  private static final String FOLLOWER = "client.internal.feed.PartitionFollower";
+  private static final String SUBSCRIPTIONS = "core.feed.Subscriptions";
   private static final String CONSUMER = "client.consumer.FeedConsumer";
 
   private FeedVariants() {}
@@ -26,6 +26,12 @@ final class FeedVariants {
             .replaceSource("client.internal.feed.LagAnswer", "historyMissingNodeIds.containsAll(bestReply.assignedNodeIds())", "true"),
         new BrokenVariant("Slow reader is rewound once per dropped frame", "feed.FeedFanOutTest.sendsNoRangeTwiceToReadersThatLeaveTheWindowInTurn")
             .replaceSource("core.feed.LivePublisher", "afterIndexes.putIfAbsent(", "rewindSubscription("),
+        new BrokenVariant("Cursor is not checked against the history", "feed.FeedGapTest.refusesCursorWhoseIndexLiesInGap")
+            .replaceSource(SUBSCRIPTIONS, "if (mayBeLost(", "if (false && mayBeLost("),
+        new BrokenVariant("Cursor is checked by index alone", "feed.FeedGapTest.refusesCursorWhoseIndexHasRecordOfAnotherEpoch")
+            .replaceSource(SUBSCRIPTIONS, "expected.primaryEpoch() != 0", "false"),
+        new BrokenVariant("Waiting cursor is not checked when a gap commits", "feed.FeedGapTest.refusesReaderThatWaitsAheadOfReplicaWhenGapCommits")
+            .replaceSource("core.feed.FeedService", "record.getPreviousIndex() != record.getIndex() - 1", "false"),
         new BrokenVariant("Interrupted poll counts as delivered", "ConsumerRulesTest.acknowledgesNothingAfterInterruptedPoll")
             .replaceSource(CONSUMER, "|| lastPoll.result.getNow(List.of()).isEmpty()", "")
             .replaceSource(CONSUMER, "if (result.isDone()) {", "if (result.isDone() && batch.isEmpty()) {"),
