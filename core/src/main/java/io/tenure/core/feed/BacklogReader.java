@@ -3,7 +3,6 @@ package io.tenure.core.feed;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.store.LogStore;
-import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,8 +73,10 @@ final class BacklogReader {
 
   private boolean tryAdvanceWithoutRead(Subscription subscription) {
     PartitionFeed feed = subscription.feed;
-    if (subscription.unverifiedRecord != null) { return false; }
- if (subscription.queuedIndex == subscription.lastIndex) {
+    if (subscription.unverifiedRecord != null) {
+      return false;
+    }
+    if (subscription.queuedIndex == subscription.lastIndex) {
       subscriptions.removeSubscription(subscription);
     } else if (subscription.isUnbounded()
         && subscription.queuedIndex == feed.getPublishedIndex(logs)) {
@@ -175,7 +176,11 @@ final class BacklogReader {
 
   private void startVerification(Subscription subscription, long index) {
     reserveBytes(subscription.stream, MIN_READ_BYTES);
-    store.read(subscription.feed.partition, index, index, 1,
+    store.read(
+        subscription.feed.partition,
+        index,
+        index,
+        1,
         stored -> {
           if (!subscription.ended) {
             subscriptions.verifyLastRecord(subscription, stored);

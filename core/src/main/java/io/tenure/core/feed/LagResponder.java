@@ -41,7 +41,10 @@ final class LagResponder {
         config == null ? LagReply.Status.NOT_CURRENT : classifyIndex(config, request.afterIndex());
     long afterIndex = Math.max(request.afterIndex(), store.getFirstIndex(partition) - 1);
     long appliedIndex = logs.getAppliedIndex(partition);
-    long recordCount = logs.isCurrent(partition) && afterIndex < appliedIndex ? store.countRecords(partition, afterIndex, appliedIndex) : 0;
+    long recordCount =
+        logs.isCurrent(partition) && afterIndex < appliedIndex
+            ? store.countRecords(partition, afterIndex, appliedIndex)
+            : 0;
     if (recordCount == 0) {
       sendReply(request, status, 0, 0);
     } else if (!request.exactAge()) {
@@ -81,7 +84,10 @@ final class LagResponder {
     if (!logs.isCurrent(partition)) {
       return LagReply.Status.NOT_CURRENT;
     }
-    boolean inGap = index >= store.getFirstIndex(partition) && index < logs.getAppliedIndex(partition) && store.countRecords(partition, index - 1, index) == 0;
+    boolean inGap =
+        index >= store.getFirstIndex(partition)
+            && index < logs.getAppliedIndex(partition)
+            && store.countRecords(partition, index - 1, index) == 0;
     return inGap ? LagReply.Status.HISTORY_REPLACED : LagReply.Status.RETAINED;
   }
 

@@ -1,8 +1,8 @@
 package io.tenure.core.feed;
 
+import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.log.LogPosition;
 import org.jspecify.annotations.Nullable;
-import io.tenure.protocol.feed.FeedSubscribe;
 
 /**
  * One stream's subscription to one partition. It is either live or served by the {@link

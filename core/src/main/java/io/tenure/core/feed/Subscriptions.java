@@ -1,14 +1,14 @@
 package io.tenure.core.feed;
 
-import io.tenure.protocol.log.LogPosition;
-import io.tenure.protocol.log.LogRecord;
-import java.util.Objects;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
+import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -77,13 +77,17 @@ final class Subscriptions {
     if (stored.isEmpty()) {
       endForMissingHistory(subscription);
     } else if (stored.getFirst().getIndex() != expected.index()
-        || (expected.primaryEpoch() != 0 && stored.getFirst().getPrimaryEpoch() != expected.primaryEpoch())) {
+        || (expected.primaryEpoch() != 0
+            && stored.getFirst().getPrimaryEpoch() != expected.primaryEpoch())) {
       endSubscription(subscription, FeedNotice.Kind.HISTORY_REPLACED, 0);
     }
   }
 
   void endForMissingHistory(Subscription subscription) {
-    endSubscription(subscription, FeedNotice.Kind.HISTORY_MISSING, store.getFirstIndex(subscription.feed.partition) - 1);
+    endSubscription(
+        subscription,
+        FeedNotice.Kind.HISTORY_MISSING,
+        store.getFirstIndex(subscription.feed.partition) - 1);
   }
 
   private PartitionFeed getOrCreateFeed(int partition) {

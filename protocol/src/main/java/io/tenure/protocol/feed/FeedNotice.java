@@ -28,7 +28,7 @@ public record FeedNotice(
     HISTORY_MISSING,
     /**
      * The partition's history lacks the reader's last record. If that precedes the current
- * generation, {@code value} is the index after which the generation starts.
+     * generation, {@code value} is the index after which the generation starts.
      */
     HISTORY_REPLACED,
     /** Node {@code value} should serve this reader, to balance the load. */

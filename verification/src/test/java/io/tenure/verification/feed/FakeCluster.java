@@ -130,7 +130,12 @@ final class FakeCluster {
 
   void commitRecord(int partition, List<Effect> effects) {
     ByteWriter writer = new ByteWriter();
-    LogRecord.writeHeader(writer, LogRecord.Kind.EFFECTS, getLastIndex(partition) + 1, Math.max(1, getLastEpoch(partition)), 0);
+    LogRecord.writeHeader(
+        writer,
+        LogRecord.Kind.EFFECTS,
+        getLastIndex(partition) + 1,
+        Math.max(1, getLastEpoch(partition)),
+        0);
     new RecordBody.Expiry(0).encode(writer);
     effects.forEach(effect -> effect.encode(writer));
     appendRecord(partition, new LogRecord(writer.toByteArray()));
@@ -139,7 +144,9 @@ final class FakeCluster {
   /** Acts like a promotion. One under R7 skips indexes. */
   void startEpoch(int partition, long primaryEpoch, long skippedCount) {
     long lastIndex = getLastIndex(partition);
-    appendRecord(partition, LogRecord.createEpochStart(lastIndex, lastIndex + skippedCount + 1, primaryEpoch, 0));
+    appendRecord(
+        partition,
+        LogRecord.createEpochStart(lastIndex, lastIndex + skippedCount + 1, primaryEpoch, 0));
   }
 
   /** Acts like old disks on every node, which end at {@code lastIndex}. */
@@ -154,11 +161,15 @@ final class FakeCluster {
   }
 
   long getLastIndex(int partition) {
-    return logs.get(partition).isEmpty() ? map.findConfig(partition).baseIndex() : logs.get(partition).lastKey();
+    return logs.get(partition).isEmpty()
+        ? map.findConfig(partition).baseIndex()
+        : logs.get(partition).lastKey();
   }
 
   long getLastEpoch(int partition) {
-    return logs.get(partition).isEmpty() ? 0 : logs.get(partition).lastEntry().getValue().getPrimaryEpoch();
+    return logs.get(partition).isEmpty()
+        ? 0
+        : logs.get(partition).lastEntry().getValue().getPrimaryEpoch();
   }
 
   /** Returns the record that covers {@code index}. */

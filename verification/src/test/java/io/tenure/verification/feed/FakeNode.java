@@ -201,10 +201,12 @@ final class FakeNode implements CommittedLogs {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getFirstIndex" -> retainedAfterIndexes[(int) arguments[0]] + 1;
-                  case "countRecords" -> cluster.countRecords((int) arguments[0], (long) arguments[1], (long) arguments[2]);
- case "getAgeBound" -> Duration.ZERO;
- case "estimateRetention" -> Duration.ofDays(1);
- case "read" -> {
+                  case "countRecords" ->
+                      cluster.countRecords(
+                          (int) arguments[0], (long) arguments[1], (long) arguments[2]);
+                  case "getAgeBound" -> Duration.ZERO;
+                  case "estimateRetention" -> Duration.ofDays(1);
+                  case "read" -> {
                     readRecords(
                         (int) arguments[0],
                         (long) arguments[1],
@@ -242,7 +244,8 @@ final class FakeNode implements CommittedLogs {
                   fromIndex > retainedAfterIndexes[partition]
                       && index <= toIndex
                       && byteCount < maxBytes;
-                  index = records.getLast().getIndex() + 1) { records.add(cluster.getRecord(partition, index));
+                  index = records.getLast().getIndex() + 1) {
+                records.add(cluster.getRecord(partition, index));
                 byteCount += records.getLast().getSize();
               }
               callback.accept(records);

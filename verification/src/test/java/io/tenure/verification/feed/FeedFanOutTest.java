@@ -122,7 +122,8 @@ class FeedFanOutTest {
     assertCaughtUp(List.of(first, second));
   }
 
-  @Test void dropsFramesOfStuckReaderWithoutDelayingOthers() {
+  @Test
+  void dropsFramesOfStuckReaderWithoutDelayingOthers() {
     FeedConsumer stuck = cluster.startConsumer(FeedOptions.fromLatest());
     FeedConsumer healthy = cluster.startConsumer(FeedOptions.fromLatest());
     cluster.runForMillis(100);

@@ -2,6 +2,7 @@ package io.tenure.verification.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
@@ -30,12 +31,17 @@ class FeedGapTest {
     List<String> positions = cluster.getChangePositions(_ -> true);
     assertThat(live.getChangePositions()).hasSize(10).isEqualTo(positions);
 
-    assertThat(backlogged.batches).hasSize(1);
-    for (int count = 0; count <= positions.size(); count++) {
-      FeedConsumer resumed = resumeReader(FeedOptions.from(backlogged.batches.getFirst().cursorAfter(count)));
-      assertThat(resumed.failure).isNull();
-      assertThat(resumed.getChangePositions()).isEqualTo(positions.subList(count, positions.size()));
+    int earlierCount = 0;
+    for (FeedBatch batch : backlogged.batches) {
+      for (int count = 0; count <= batch.changes().size(); count++) {
+        FeedConsumer resumed = resumeReader(FeedOptions.from(batch.cursorAfter(count)));
+        assertThat(resumed.failure).isNull();
+        assertThat(resumed.getChangePositions())
+            .isEqualTo(positions.subList(earlierCount + count, positions.size()));
+      }
+      earlierCount += batch.changes().size();
     }
+    assertThat(earlierCount).isEqualTo(positions.size());
     assertThat(measureLag(backlogged.batches.getFirst().cursorAfter(0)).recordCount()).isEqualTo(7);
   }
 
@@ -57,7 +63,8 @@ class FeedGapTest {
     cluster.startEpoch(0, 2, 0);
     commitTransactions(1);
     FeedCursor latest = getLatestCursor();
-    FeedCursor insideLostRecord = resumeReader(FeedOptions.fromEarliest()).batches.getFirst().cursorAfter(5);
+    FeedCursor insideLostRecord =
+        resumeReader(FeedOptions.fromEarliest()).batches.getFirst().cursorAfter(5);
     cluster.rollBackLog(0, 2);
     commitTransactions(3);
     cluster.startEpoch(0, 3, GAP_INDEX_COUNT);
@@ -81,7 +88,11 @@ class FeedGapTest {
   }
 
   private void commitTransactions(int count) {
-    IntStream.range(0, count).forEach(_ -> cluster.commitRecord(0, List.of(cluster.createPut("a", 1), cluster.createPut("b", 1))));
+    IntStream.range(0, count)
+        .forEach(
+            _ ->
+                cluster.commitRecord(
+                    0, List.of(cluster.createPut("a", 1), cluster.createPut("b", 1))));
   }
 
   private FeedCursor getLatestCursor() {
@@ -103,6 +114,9 @@ class FeedGapTest {
   private static void assertExpired(FeedConsumer consumer) {
     assertThat(consumer.changes).isEmpty();
     assertThat(consumer.failure)
-        .isInstanceOfSatisfying(TenureException.class, failure -> assertThat(failure.getCode()).isEqualTo(TenureException.Code.CURSOR_EXPIRED));
+        .isInstanceOfSatisfying(
+            TenureException.class,
+            failure ->
+                assertThat(failure.getCode()).isEqualTo(TenureException.Code.CURSOR_EXPIRED));
   }
 }

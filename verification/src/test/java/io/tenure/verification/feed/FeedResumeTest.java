@@ -32,7 +32,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * fail.
  */
 class FeedResumeTest {
-  private static final int PARTITION_COUNT = 5; private static final long GAP_INDEX_COUNT = 1L << 32;
+  private static final int PARTITION_COUNT = 5;
+  private static final long GAP_INDEX_COUNT = 1L << 32;
 
   private FakeCluster cluster;
   private RandomGenerator random;
@@ -130,7 +131,9 @@ class FeedResumeTest {
   private List<Long> getIndexesFrom(Change first) {
     List<Long> indexes = new ArrayList<>();
     byte[] key = first.key().getBytes(StandardCharsets.UTF_8);
-    for (long index = first.index(); index <= cluster.getLastIndex(first.partition()); index++) { index = cluster.getRecord(first.partition(), index).getIndex(); for (EffectReader effects =
+    for (long index = first.index(); index <= cluster.getLastIndex(first.partition()); index++) {
+      index = cluster.getRecord(first.partition(), index).getIndex();
+      for (EffectReader effects =
               RecordBody.openEffects(cluster.getRecord(first.partition(), index));
           effects.readNext(); ) {
         if (Arrays.equals(effects.copyKey(), key)) {
@@ -203,7 +206,10 @@ class FeedResumeTest {
   private void commitRandomRecord() {
     int partition = random.nextInt(PARTITION_COUNT);
     if (random.nextInt(100) == 0) {
-      cluster.startEpoch(partition, cluster.getLastEpoch(partition) + 1, random.nextBoolean() ? 0 : GAP_INDEX_COUNT);
+      cluster.startEpoch(
+          partition,
+          cluster.getLastEpoch(partition) + 1,
+          random.nextBoolean() ? 0 : GAP_INDEX_COUNT);
     }
     cluster.commitRecord(
         partition,

@@ -37,7 +37,11 @@ record RunPlan(
       activities.remove(Activity.IDEMPOTENT_WRITES);
     }
     activities.retainAll(
-        Set.of(Activity.FENCED_UPDATES, Activity.PIPELINES, Activity.IDEMPOTENT_WRITES));
+        Set.of(
+            Activity.FEED_MIRRORS,
+            Activity.FENCED_UPDATES,
+            Activity.PIPELINES,
+            Activity.IDEMPOTENT_WRITES));
     freezesClients = false;
     freezesServers = false;
     WorkloadSpec workload =

@@ -1,8 +1,8 @@
 package io.tenure.verification.simulator.invariant;
 
-import io.tenure.protocol.Keys;
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
@@ -157,7 +157,8 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
     List<Effect> effects = CommittedLog.decodeEffects(record);
     effects.removeIf(
         effect ->
-            Keys.isInternal(effect.key()) || !options.getKinds().contains(toChangeKind(effect))
+            Keys.isInternal(effect.key())
+                || !options.getKinds().contains(toChangeKind(effect))
                 || !CommittedModel.decodeKey(effect).startsWith(options.getPrefix()));
     return effects;
   }

@@ -61,7 +61,8 @@ public final class MirrorEqualsScan extends Invariant {
 
   public void applyChange(Change change) {
     SnapshotReproducesState.checkCommitted(this, change);
-    RowChange applied = toRowChange(change.partition(), change.index(), change.kind(), change.key());
+    RowChange applied =
+        toRowChange(change.partition(), change.index(), change.kind(), change.key());
     if (applied == null) {
       return;
     }
@@ -109,7 +110,11 @@ public final class MirrorEqualsScan extends Invariant {
     for (LogRecord record : cluster.getCommittedLog(partition).getRecordsFrom(0)) {
       for (Effect effect : CommittedLog.decodeEffects(record)) {
         RowChange change =
-            toRowChange(partition, record.getIndex(), FeedMatchesLog.toChangeKind(effect), CommittedModel.decodeKey(effect));
+            toRowChange(
+                partition,
+                record.getIndex(),
+                FeedMatchesLog.toChangeKind(effect),
+                CommittedModel.decodeKey(effect));
         if (change == null || !change.row.name.startsWith(options.getPrefix())) {
           continue;
         }
@@ -143,9 +148,11 @@ public final class MirrorEqualsScan extends Invariant {
         .toArray();
   }
 
-  private static @Nullable RowChange toRowChange(int partition, long index, Change.Kind kind, String name) {
+  private static @Nullable RowChange toRowChange(
+      int partition, long index, Change.Kind kind, String name) {
     return switch (kind) {
-      case PUT, DELETE -> new RowChange(partition, index, new RowName(false, name), kind == Change.Kind.PUT);
+      case PUT, DELETE ->
+          new RowChange(partition, index, new RowName(false, name), kind == Change.Kind.PUT);
       case LOCK_GRANT, LOCK_RELEASE, LOCK_EXPIRE ->
           new RowChange(partition, index, new RowName(true, name), kind == Change.Kind.LOCK_GRANT);
       default -> null;

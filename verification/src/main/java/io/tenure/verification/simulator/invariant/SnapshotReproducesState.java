@@ -26,17 +26,24 @@ public final class SnapshotReproducesState extends Invariant implements FeedChec
 
   /** Fails {@code invariant} unless {@code change} is part of a committed record. */
   static void checkCommitted(Invariant invariant, Change change) {
-    LogRecord record = invariant.cluster.getCommittedLog(change.partition()).findRecord(change.index());
+    LogRecord record =
+        invariant.cluster.getCommittedLog(change.partition()).findRecord(change.index());
     invariant.checkCondition(
-        record != null && CommittedLog.decodeEffects(record).stream().anyMatch(effect -> FeedMatchesLog.isDeliveryOf(change, effect)),
-        "%s is not part of the committed record %s", change, record);
+        record != null
+            && CommittedLog.decodeEffects(record).stream()
+                .anyMatch(effect -> FeedMatchesLog.isDeliveryOf(change, effect)),
+        "%s is not part of the committed record %s",
+        change,
+        record);
   }
 
   /** Fails {@code invariant} if no cursor can have expired. */
   static void checkHistoryDiscarded(Invariant invariant) {
     SimulatedCluster cluster = invariant.cluster;
     invariant.checkCondition(
-        IntStream.range(0, cluster.getSpec().partitionCount).anyMatch(partition -> cluster.getCommittedLog(partition).getHighestDiscardedIndex() > 0),
+        IntStream.range(0, cluster.getSpec().partitionCount)
+            .anyMatch(
+                partition -> cluster.getCommittedLog(partition).getHighestDiscardedIndex() > 0),
         "a cursor expired, but no replica has discarded a record");
   }
 
@@ -59,7 +66,8 @@ public final class SnapshotReproducesState extends Invariant implements FeedChec
   }
 
   @Override
-  public void checkExpiry() { checkHistoryDiscarded(this);
+  public void checkExpiry() {
+    checkHistoryDiscarded(this);
   }
 
   @Override

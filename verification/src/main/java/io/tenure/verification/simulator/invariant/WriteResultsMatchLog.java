@@ -2,6 +2,7 @@ package io.tenure.verification.simulator.invariant;
 
 import io.tenure.history.HistoryEvent;
 import io.tenure.history.HistoryRecorder;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -64,7 +65,7 @@ public final class WriteResultsMatchLog extends Invariant {
   @Override
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     for (Effect effect : effects) {
-      if (effect instanceof Effect.Put put) {
+      if (effect instanceof Effect.Put put && !Keys.isInternal(put.key())) {
         long valueId = getValueId(put.value());
         Long earlierIndex = indexesByValueId.put(valueId, record.getIndex());
         Throwable refusal = refusalsByValueId.get(valueId);

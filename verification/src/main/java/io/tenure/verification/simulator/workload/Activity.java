@@ -6,6 +6,8 @@ public enum Activity {
   FENCED_UPDATES,
   /** Deep pipelines of writes. */
   PIPELINES,
+  /** Named consumers and snapshot readers that apply more than they have saved. */
+  FEED_MIRRORS,
   /** Locks with periods of up to an hour. */
   LONG_HOLDS,
   /** Releases and revocations by a client that is not the holder. */

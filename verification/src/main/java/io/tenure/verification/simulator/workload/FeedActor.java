@@ -187,11 +187,14 @@ final class FeedActor extends Actor {
     }
   }
 
+  static boolean isCursorExpired(Throwable failure) {
+    return unwrapFailure(failure) instanceof TenureException error
+        && error.getCode() == TenureException.Code.CURSOR_EXPIRED;
+  }
+
   private void handleFailure(Throwable failure) {
     context.cluster.addTraceLine("the feed reader fails with %s", failure);
-    if (failure instanceof TenureException error
-        && error.getCode() == TenureException.Code.CURSOR_EXPIRED
-        && saved != null) {
+    if (isCursorExpired(failure) && saved != null) {
       (open == null ? saved.check : open.check).checkExpiry();
       saved = null;
     }

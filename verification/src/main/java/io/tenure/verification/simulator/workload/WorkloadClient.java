@@ -18,6 +18,7 @@ final class WorkloadClient {
   private final List<Actor> writers = new ArrayList<>();
   private SimulatedClient host;
   private @Nullable FeedActor feedActor;
+  private @Nullable MirrorActor mirrorActor;
   private boolean terminated;
   private boolean closed;
 
@@ -128,6 +129,11 @@ final class WorkloadClient {
     }
     if (context.isEnabled(Activity.PIPELINES)) {
       writers.add(new PipelineActor(context, host));
+    }
+    if (context.isEnabled(Activity.FEED_MIRRORS)) {
+      mirrorActor = new MirrorActor(context, host, mirrorActor);
+      writers.add(mirrorActor);
+      writers.add(new ConsumerActor(context, host));
     }
     if (context.isEnabled(Activity.LONG_HOLDS)) {
       writers.add(new LongHoldActor(context, host));

@@ -13,6 +13,7 @@ import io.tenure.verification.simulator.invariant.UpdatesAreNotLost;
 import io.tenure.verification.simulator.invariant.WriteResultsMatchLog;
 import io.tenure.verification.simulator.invariant.WritesCommitInOrder;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What all clients of a workload share: the keys, the history and the invariants on results. */
 final class WorkloadContext {
@@ -45,6 +46,8 @@ final class WorkloadContext {
   long idleEndNanos;
 
   int lastHistoryId;
+
+  ConsumerActor.@Nullable Group consumerGroup;
 
   WorkloadContext(SimulatedCluster cluster, WorkloadSpec spec) {
     this.cluster = cluster;

@@ -28,7 +28,8 @@ class ConsumerRulesTest extends FeedScenario {
   private static final String NAME = "billing";
   private static final String KEY_PREFIX = Keys.getConsumerPrefix(NAME) + "{" + NAME + "}/";
 
-  private final ConsumerOptions options = ConsumerOptions.of(FeedOptions.fromEarliest().prefix("order/").kinds(Change.Kind.PUT));
+  private final ConsumerOptions options =
+      ConsumerOptions.of(FeedOptions.fromEarliest().prefix("order/").kinds(Change.Kind.PUT));
 
   @Test
   void acknowledgesNothingAfterInterruptedPoll() {
@@ -52,7 +53,8 @@ class ConsumerRulesTest extends FeedScenario {
   @Test
   void commitsEveryBatchOfSlowInstance() {
     List<String> keys = putOrders(1_000);
-    FeedConsumer consumer = openInstance(options.ttl(Duration.ofSeconds(1)).processingTimeout(Duration.ofSeconds(3)));
+    FeedConsumer consumer =
+        openInstance(options.ttl(Duration.ofSeconds(1)).processingTimeout(Duration.ofSeconds(3)));
     List<String> deliveredKeys = new ArrayList<>();
     while (deliveredKeys.size() < keys.size()) {
       List<String> batch = pollKeys(consumer);
@@ -70,7 +72,13 @@ class ConsumerRulesTest extends FeedScenario {
     List<String> keys = putOrders(50);
     FeedConsumer consumer = openInstance(options);
     assertThat(pollKeys(consumer)).isEqualTo(keys);
-    FrameRules.Rule requests = cluster.getFrameRules().countFrames(frame -> frame.type() == FrameTypes.REQUEST || frame.type() == FrameTypes.FEED_SUBSCRIBE);
+    FrameRules.Rule requests =
+        cluster
+            .getFrameRules()
+            .countFrames(
+                frame ->
+                    frame.type() == FrameTypes.REQUEST
+                        || frame.type() == FrameTypes.FEED_SUBSCRIBE);
 
     for (int offset = 1; offset < keys.size(); offset++) {
       consumer.acknowledge(1);
@@ -83,7 +91,13 @@ class ConsumerRulesTest extends FeedScenario {
   void endsBatchWithWholeTransaction() {
     FeedConsumer consumer = openInstance(options.maxBatchChanges(2));
     putOrders(1);
-    cluster.awaitResult(client.transaction().put("order/{1}a", "").put("order/{1}b", "").put("order/{1}c", "").commitAsync());
+    cluster.awaitResult(
+        client
+            .transaction()
+            .put("order/{1}a", "")
+            .put("order/{1}b", "")
+            .put("order/{1}c", "")
+            .commitAsync());
 
     assertThat(pollKeys(consumer)).containsExactly("order/0");
     consumer.acknowledge();
@@ -105,11 +119,13 @@ class ConsumerRulesTest extends FeedScenario {
   void savesUnresolvedStartOfFormatVersion1BeforeDelivering() {
     Transaction transaction = client.transaction();
     String definition = String.join("\n", "1", encodeVersion1Earliest(), "PUT", "order/");
-    InternalWrites.addPut(transaction, KEY_PREFIX + "definition", definition.getBytes(StandardCharsets.UTF_8));
+    InternalWrites.addPut(
+        transaction, KEY_PREFIX + "definition", definition.getBytes(StandardCharsets.UTF_8));
     cluster.awaitResult(transaction.commitAsync());
     List<String> keys = putOrders(3);
     var crashing = cluster.connectClient();
-    FeedConsumer consumer = cluster.awaitResult(new Consumers(crashing.getApi()).openInstanceAsync(NAME, options));
+    FeedConsumer consumer =
+        cluster.awaitResult(new Consumers(crashing.getApi()).openInstanceAsync(NAME, options));
     assertThat(pollKeys(consumer)).isEqualTo(keys);
     crashing.kill();
     expireHistory();

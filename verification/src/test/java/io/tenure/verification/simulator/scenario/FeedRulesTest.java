@@ -23,7 +23,8 @@ class FeedRulesTest extends FeedScenario {
   void deliversRemovalsOfRowsThatWereAppliedButNotSaved() {
     putOrders(10);
     Lock lock = cluster.awaitResult(client.acquireLockAsync("order/lock"));
-    MirrorEqualsScan mirror = new MirrorEqualsScan(cluster, snapshot, MirrorEqualsScan.Policy.APPLY_ALL);
+    MirrorEqualsScan mirror =
+        new MirrorEqualsScan(cluster, snapshot, MirrorEqualsScan.Policy.APPLY_ALL);
     FeedOptions resumed = FeedOptions.from(resolveStart(snapshot)).prefix("order/");
     List<Change> rows = readChanges(resumed);
     assertThat(rows).hasSize(11);
@@ -40,12 +41,16 @@ class FeedRulesTest extends FeedScenario {
 
   @Test
   void givesSnapshotRowTheIdOfTheChangeThatWroteIt() {
-    cluster.awaitResult(client.transaction().put("order/{1}b", "").put("order/{1}a", "").commitAsync());
+    cluster.awaitResult(
+        client.transaction().put("order/{1}b", "").put("order/{1}a", "").commitAsync());
     cluster.awaitResult(client.acquireLockAsync("order/{1}a"));
-    List<String> changeIds = readChanges(FeedOptions.fromEarliest().prefix("order/")).stream().map(Change::id).toList();
+    List<String> changeIds =
+        readChanges(FeedOptions.fromEarliest().prefix("order/")).stream().map(Change::id).toList();
 
     assertThat(changeIds).hasSize(3).doesNotHaveDuplicates();
-    assertThat(readChanges(snapshot)).map(Change::id).containsExactlyInAnyOrderElementsOf(changeIds);
+    assertThat(readChanges(snapshot))
+        .map(Change::id)
+        .containsExactlyInAnyOrderElementsOf(changeIds);
   }
 
   @Test
@@ -63,18 +68,26 @@ class FeedRulesTest extends FeedScenario {
   @Test
   void resumesOnlyWithTheSameOrNarrowerFilter() {
     FeedOptions resumed =
-        FeedOptions.from(resolveStart(FeedOptions.fromLatest().prefix("order/").kinds(Change.Kind.PUT, Change.Kind.DELETE)));
+        FeedOptions.from(
+            resolveStart(
+                FeedOptions.fromLatest()
+                    .prefix("order/")
+                    .kinds(Change.Kind.PUT, Change.Kind.DELETE)));
     putOrders(3);
     FeedOptions puts = resumed.kinds(Change.Kind.PUT);
 
-    for (FeedOptions wider : List.of(puts, puts.prefix("order"), puts.prefix("parcel/"), resumed.prefix("order/"))) {
+    for (FeedOptions wider :
+        List.of(puts, puts.prefix("order"), puts.prefix("parcel/"), resumed.prefix("order/"))) {
       assertThatIllegalArgumentException()
           .isThrownBy(() -> client.openFeedAsync(wider))
-          .withMessageContainingAll("prefix 'order/' and kinds put,delete", "'%s'".formatted(wider.getPrefix()));
+          .withMessageContainingAll(
+              "prefix 'order/' and kinds put,delete", "'%s'".formatted(wider.getPrefix()));
     }
     assertThat(readChanges(puts.prefix("order/1"))).map(Change::key).containsExactly("order/1");
-    FeedOptions narrowed = FeedOptions.from(resolveStart(puts.prefix("order/1"))).kinds(Change.Kind.PUT);
-    assertThatIllegalArgumentException().isThrownBy(() -> client.openFeedAsync(narrowed.prefix("order/")));
+    FeedOptions narrowed =
+        FeedOptions.from(resolveStart(puts.prefix("order/1"))).kinds(Change.Kind.PUT);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.openFeedAsync(narrowed.prefix("order/")));
   }
 
   @Test
@@ -95,7 +108,9 @@ class FeedRulesTest extends FeedScenario {
     assertThat(lag.isAtRisk()).isFalse();
 
     secondaries.forEach(cluster::isolateHost);
-    assertThat(measureLag(cursor)).extracting(FeedLag::expiredPartitionCount, FeedLag::unavailablePartitionCount).containsExactly(0, 1);
+    assertThat(measureLag(cursor))
+        .extracting(FeedLag::expiredPartitionCount, FeedLag::unavailablePartitionCount)
+        .containsExactly(0, 1);
 
     cluster.healNetwork();
     expireHistory();
@@ -106,12 +121,16 @@ class FeedRulesTest extends FeedScenario {
   void countsUnfinishedSnapshotAsLag() {
     putOrders(10);
     FeedReader reader = cluster.awaitResult(client.openFeedAsync(snapshot.untilCaughtUp()));
-    assertThat(measureLag(reader.cursor())).extracting(FeedLag::recordCount, FeedLag::snapshotPartitionCount).containsExactly(1L, 1);
+    assertThat(measureLag(reader.cursor()))
+        .extracting(FeedLag::recordCount, FeedLag::snapshotPartitionCount)
+        .containsExactly(1L, 1);
 
     while (!reader.isFinished()) {
       cluster.awaitResult(reader.pollAsync(POLL_TIMEOUT));
     }
-    assertThat(measureLag(reader.cursor())).extracting(FeedLag::recordCount, FeedLag::snapshotPartitionCount).containsExactly(0L, 0);
+    assertThat(measureLag(reader.cursor()))
+        .extracting(FeedLag::recordCount, FeedLag::snapshotPartitionCount)
+        .containsExactly(0L, 0);
   }
 
   private FeedLag measureLag(FeedCursor cursor) {

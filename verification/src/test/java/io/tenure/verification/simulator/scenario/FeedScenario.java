@@ -54,7 +54,9 @@ abstract class FeedScenario {
   void assertExpired(FeedOptions options) {
     List<Change> changes = new ArrayList<>();
     assertCode(
-        client.openFeedAsync(options.untilCaughtUp()).thenCompose(reader -> drainReader(reader, changes)),
+        client
+            .openFeedAsync(options.untilCaughtUp())
+            .thenCompose(reader -> drainReader(reader, changes)),
         TenureException.Code.CURSOR_EXPIRED);
     assertThat(changes).isEmpty();
   }
@@ -63,14 +65,18 @@ abstract class FeedScenario {
     cluster.runUntil(call::isDone);
     assertThat(call).isCompletedExceptionally();
     assertThat(call.exceptionNow())
-        .isInstanceOfSatisfying(TenureException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+        .isInstanceOfSatisfying(
+            TenureException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 
   /** Lets every replica delete the records that are committed by now. */
   void expireHistory() {
     long lastIndex = cluster.getCommittedLog(0).getLastIndex();
     cluster.runUntil(
-        () -> cluster.getNodes().stream().allMatch(node -> node.getFirstRetainedIndex(0) > lastIndex), Duration.ofMinutes(5));
+        () ->
+            cluster.getNodes().stream().allMatch(node -> node.getFirstRetainedIndex(0) > lastIndex),
+        Duration.ofMinutes(5));
   }
 
   private static CompletableFuture<Boolean> drainReader(FeedReader reader, List<Change> changes) {
@@ -79,7 +85,9 @@ abstract class FeedScenario {
         .thenCompose(
             batch -> {
               batch.ifPresent(present -> changes.addAll(present.changes()));
-              return reader.isFinished() ? CompletableFuture.completedFuture(true) : drainReader(reader, changes);
+              return reader.isFinished()
+                  ? CompletableFuture.completedFuture(true)
+                  : drainReader(reader, changes);
             });
   }
 }

@@ -11,35 +11,88 @@ final class FeedVariants {
 
   static List<BrokenVariant> listVariants() {
     return List.of(
-        new BrokenVariant("Snapshot hides removals beyond its last page", "FeedRulesTest.deliversRemovalsOfRowsThatWereAppliedButNotSaved")
-            .replaceSource("client.internal.feed.SnapshotBound", "writesRow(change) && of(change)", "of(change)")
-            .replaceSource("client.internal.feed.SnapshotBound", "new SnapshotBound(change.getEffectKind() == EffectKind.PUT,",
-                 "new SnapshotBound(change.getEffectKind().ordinal() <= EffectKind.KEY_EXPIRE.ordinal(),"),
-        new BrokenVariant("Start is resolved again at each resume", "FeedRulesTest.expiresStartThatWasSavedBeforeAnyChange")
-            .replaceSource("client.internal.feed.FeedEngine", "reader.setStart(start.withPositions(positions));",
-                "if (options.getStart() == FeedOptions.Start.LATEST) reader.setStart(start.withPositions(positions));"),
-        new BrokenVariant("Snapshot row has an id of its own", "FeedRulesTest.givesSnapshotRowTheIdOfTheChangeThatWroteIt")
-            .replaceSource("client.internal.feed.DecodedChange", "SnapshotBound.writesRow(this)", "snapshot"),
-        new BrokenVariant("Cursor resumes with any filter", "FeedRulesTest.resumesOnlyWithTheSameOrNarrowerFilter")
-            .replaceSource("client.internal.feed.PositionCursor", "!filter.includesFilter(newFilter)", "false"),
-        new BrokenVariant("One replica's missing history counts as expiry", "FeedRulesTest.reportsExpiryOnlyWhenNoReplicaHasTheHistory")
-            .replaceSource("client.internal.feed.LagAnswer", "historyMissingNodeIds.containsAll(bestReply.assignedNodeIds())", "true"),
-        new BrokenVariant("Slow reader is rewound once per dropped frame", "feed.FeedFanOutTest.sendsNoRangeTwiceToReadersThatLeaveTheWindowInTurn")
-            .replaceSource("core.feed.LivePublisher", "afterIndexes.putIfAbsent(", "rewindSubscription("),
-        new BrokenVariant("Cursor is not checked against the history", "feed.FeedGapTest.refusesCursorWhoseIndexLiesInGap")
+        new BrokenVariant(
+                "Snapshot hides removals beyond its last page",
+                "FeedRulesTest.deliversRemovalsOfRowsThatWereAppliedButNotSaved")
+            .replaceSource(
+                "client.internal.feed.SnapshotBound",
+                "writesRow(change) && of(change)",
+                "of(change)")
+            .replaceSource(
+                "client.internal.feed.SnapshotBound",
+                "new SnapshotBound(change.getEffectKind() == EffectKind.PUT,",
+                "new SnapshotBound(change.getEffectKind().ordinal() <="
+                    + " EffectKind.KEY_EXPIRE.ordinal(),"),
+        new BrokenVariant(
+                "Start is resolved again at each resume",
+                "FeedRulesTest.expiresStartThatWasSavedBeforeAnyChange")
+            .replaceSource(
+                "client.internal.feed.FeedEngine",
+                "reader.setStart(start.withPositions(positions));",
+                "if (options.getStart() == FeedOptions.Start.LATEST)"
+                    + " reader.setStart(start.withPositions(positions));"),
+        new BrokenVariant(
+                "Snapshot row has an id of its own",
+                "FeedRulesTest.givesSnapshotRowTheIdOfTheChangeThatWroteIt")
+            .replaceSource(
+                "client.internal.feed.DecodedChange", "SnapshotBound.writesRow(this)", "snapshot"),
+        new BrokenVariant(
+                "Cursor resumes with any filter",
+                "FeedRulesTest.resumesOnlyWithTheSameOrNarrowerFilter")
+            .replaceSource(
+                "client.internal.feed.PositionCursor",
+                "!filter.includesFilter(newFilter)",
+                "false"),
+        new BrokenVariant(
+                "One replica's missing history counts as expiry",
+                "FeedRulesTest.reportsExpiryOnlyWhenNoReplicaHasTheHistory")
+            .replaceSource(
+                "client.internal.feed.LagAnswer",
+                "historyMissingNodeIds.containsAll(bestReply.assignedNodeIds())",
+                "true"),
+        new BrokenVariant(
+                "Slow reader is rewound once per dropped frame",
+                "verification.feed.FeedFanOutTest.sendsNoRangeTwiceToReadersThatLeaveTheWindowInTurn")
+            .replaceSource(
+                "core.feed.LivePublisher", "afterIndexes.putIfAbsent(", "rewindSubscription("),
+        new BrokenVariant(
+                "Cursor is not checked against the history",
+                "verification.feed.FeedGapTest.refusesCursorWhoseIndexLiesInGap")
             .replaceSource(SUBSCRIPTIONS, "if (mayBeLost(", "if (false && mayBeLost("),
-        new BrokenVariant("Cursor is checked by index alone", "feed.FeedGapTest.refusesCursorWhoseIndexHasRecordOfAnotherEpoch")
+        new BrokenVariant(
+                "Cursor is checked by index alone",
+                "verification.feed.FeedGapTest.refusesCursorWhoseIndexHasRecordOfAnotherEpoch")
             .replaceSource(SUBSCRIPTIONS, "expected.primaryEpoch() != 0", "false"),
-        new BrokenVariant("Waiting cursor is not checked when a gap commits", "feed.FeedGapTest.refusesReaderThatWaitsAheadOfReplicaWhenGapCommits")
-            .replaceSource("core.feed.FeedService", "record.getPreviousIndex() != record.getIndex() - 1", "false"),
-        new BrokenVariant("Interrupted poll counts as delivered", "ConsumerRulesTest.acknowledgesNothingAfterInterruptedPoll")
+        new BrokenVariant(
+                "Waiting cursor is not checked when a gap commits",
+                "verification.feed.FeedGapTest.refusesReaderThatWaitsAheadOfReplicaWhenGapCommits")
+            .replaceSource(
+                "core.feed.FeedService",
+                "record.getPreviousIndex() != record.getIndex() - 1",
+                "false"),
+        new BrokenVariant(
+                "Interrupted poll counts as delivered",
+                "ConsumerRulesTest.acknowledgesNothingAfterInterruptedPoll")
             .replaceSource(CONSUMER, "|| lastPoll.result.getNow(List.of()).isEmpty()", "")
-            .replaceSource(CONSUMER, "if (result.isDone()) {", "if (result.isDone() && batch.isEmpty()) {"),
-        new BrokenVariant("Consumer's batch ignores the processing timeout", "ConsumerRulesTest.commitsEveryBatchOfSlowInstance")
+            .replaceSource(
+                CONSUMER, "if (result.isDone()) {", "if (result.isDone() && batch.isEmpty()) {"),
+        new BrokenVariant(
+                "Consumer's batch ignores the processing timeout",
+                "ConsumerRulesTest.commitsEveryBatchOfSlowInstance")
             .replaceSource(CONSUMER, "batchLimit.getChangeCount()", "500"),
-        new BrokenVariant("Consumer keeps its partitions after its reader ends", "ConsumerRulesTest.releasesPartitionsWhenItsReaderEnds")
-            .replaceSource("client.consumer.ConsumerInstance", "runThenLeave(CompletableFuture.failedFuture(cause))", "CompletableFuture.failedFuture(cause)"),
-        new BrokenVariant("Consumer delivers before its start is saved", "ConsumerRulesTest.savesUnresolvedStartOfFormatVersion1BeforeDelivering")
-            .replaceSource("client.consumer.ConsumerSession", "saveCursor(opened.cursor())", "completedFuture(true)"));
+        new BrokenVariant(
+                "Consumer keeps its partitions after its reader ends",
+                "ConsumerRulesTest.releasesPartitionsWhenItsReaderEnds")
+            .replaceSource(
+                "client.consumer.ConsumerInstance",
+                "runThenLeave(CompletableFuture.failedFuture(cause))",
+                "CompletableFuture.failedFuture(cause)"),
+        new BrokenVariant(
+                "Consumer delivers before its start is saved",
+                "ConsumerRulesTest.savesUnresolvedStartOfFormatVersion1BeforeDelivering")
+            .replaceSource(
+                "client.consumer.ConsumerSession",
+                "saveCursor(opened.cursor())",
+                "completedFuture(true)"));
   }
 }
