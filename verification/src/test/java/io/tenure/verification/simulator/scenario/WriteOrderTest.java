@@ -161,7 +161,7 @@ class WriteOrderTest {
     // An acquisition outlasts its timeout, and keeps firstIncompleteSequence below the put.
     cluster
         .getFrameRules()
-        .holdFrames(selectFrames(writerHost, cluster.getPrimary(1), FrameTypes.RESPONSE));
+        .holdFrames(selectFrames(cluster.getPrimary(1), writerHost, FrameTypes.RESPONSE));
     var _ = writer.tryAcquireLockAsync(cluster.findHashTag(1), LockOptions.defaults());
     cluster.runFor(ofMillis(50));
     FrameRules.Rule delayedPut =
