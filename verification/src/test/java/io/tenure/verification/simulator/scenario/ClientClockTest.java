@@ -74,7 +74,11 @@ class ClientClockTest {
   void readsNoStaleValueFromDeposedPrimaryThatWasFrozen() {
     TenureClient writer = cluster.connectClient().getApi();
     cluster.awaitResult(client.putAsync(KEY, "old"));
-    countConfirmedReads();
+    // The lease at the freeze begins after every sample of the client.
+    for (int index = 0; index < 30; index++) {
+      cluster.awaitResult(writer.getAsync(KEY));
+      cluster.runFor(ofMillis(5));
+    }
     primary.freeze();
     cluster.runUntil(() -> !cluster.getPrimary(0).equals(primary) && cluster.isServing(0));
     cluster.awaitResult(writer.putAsync(KEY, "new"));
