@@ -15,3 +15,18 @@ neither can know of the other. Recording the restore in the backup's directory d
 So a configuration carries a base index, not a count, and a restore takes it from the wall clock, the only order that unrelated
 clusters share. A cluster that was never restored has indexes tens of generations below that, whatever the clock's error.
 Microseconds keep tokens below 2^53, exact in JSON, for 285 years. [The audit](audit.md#token-order-after-a-restore) added the rule for forced recoveries.
+
+## Closing a cluster during its restore
+
+Release 0.1.0 only asked operators to keep applications away. A half-restored cluster served them, the resumed restore overwrote their
+writes, and a backup of it looked complete. The test had itself written to such a cluster to imitate an interruption.
+
+| Option | Result |
+| --- | --- |
+| Nodes check the marker key | It lives in one partition, so every other would need a read for each call |
+| A flag in each partition's state | Needs a record kind, and the partitions would open at different times |
+| **A restore id in the map** | Chosen: one comparison for each call |
+
+A plain flag is not enough. A part file has a key's snapshot value and then its later changes, so a second run that is still alive
+could write the older value after the first run has finished. Each run therefore raises the id by compare-and-set, and nodes serve only
+the connections that name the current one. `status` stays healthy and warns, because scripts wait for health before they restore.

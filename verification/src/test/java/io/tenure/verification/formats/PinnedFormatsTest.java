@@ -73,8 +73,8 @@ class PinnedFormatsTest {
             new RestoreOptions(), "--for-restore", backup, "--holders-stopped");
     try (FixtureCluster cluster = startCluster()) {
       cluster.bootstrapCluster(options.createSettings(3, FixtureCluster.NODE_NAMES.size(), 0));
+      cluster.awaitCommand("restore", backup);
       try (TenureClient client = cluster.connectClient()) {
-        cluster.awaitCommand("restore", backup);
         assertKeys(client);
         assertTokenRises(client);
       }
