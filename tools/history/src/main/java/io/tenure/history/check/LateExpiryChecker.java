@@ -180,12 +180,16 @@ final class LateExpiryChecker extends Checker {
                       ? history.getTimeline(change.partition())
                       : history.getTimeline(name);
               RecordBounds start = timeline.getEarliestProof(period.index());
+              long frozenNanos =
+                  Math.max(
+                      0,
+                      history.sumFrozenNanos(witness.timeNanos())
+                          - history.sumFrozenNanos(start.endNanos()));
               long elapsedMillis =
                   TimeUnit.NANOSECONDS.toMillis(
                       availability.measureAvailableNanos(
                               start.endNanos() + history.clockErrorNanos, witness.timeNanos())
-                          - history.sumFrozenNanos(witness.timeNanos())
-                          + history.sumFrozenNanos(start.endNanos()));
+                          - frozenNanos);
               long limitMillis =
                   period.ttlMillis()
                       + SKEW_MILLIS

@@ -26,7 +26,7 @@ public final class HoldsAreExclusive extends Invariant {
 
   private final CommittedModel model;
   private final List<TrackedHold> holds = new ArrayList<>();
-  private final Map<Fence, SimulatedClient> holdersByGrant = new HashMap<>();
+  private final Map<Fence, String> callersByGrant = new HashMap<>();
 
   public HoldsAreExclusive(SimulatedCluster cluster, CommittedModel model) {
     super(cluster);
@@ -35,7 +35,7 @@ public final class HoldsAreExclusive extends Invariant {
 
   public void trackLock(SimulatedClient client, Lock lock) {
     Fence grant = new Fence(lock.name(), lock.fencingToken());
-    trackGrant(client, grant);
+    trackGrant("caller %d in %s".formatted(callersByGrant.size(), client), grant);
     trackHold(
         new TrackedHold(
             client,
@@ -44,10 +44,11 @@ public final class HoldsAreExclusive extends Invariant {
             () -> model.getToken(lock.name()) == lock.fencingToken()));
   }
 
-  /** Notes that a caller in {@code client} was told that {@code grant} is its own. */
-  public void trackGrant(SimulatedClient client, Fence grant) {
-    SimulatedClient earlier = holdersByGrant.put(grant, client);
-    checkCondition(earlier == null, "callers in %s and %s both got %s", earlier, client, grant);
+  /** Notes that {@code caller} was told that {@code grant} is its own. */
+  public void trackGrant(String caller, Fence grant) {
+    String earlier = callersByGrant.put(grant, caller);
+    checkCondition(
+        earlier == null || earlier.equals(caller), "%s and %s both got %s", earlier, caller, grant);
   }
 
   public void trackLease(SimulatedClient client, Lease lease) {

@@ -44,7 +44,9 @@ public final class Workload {
       outsideActors.add(new ForeignReleaseActor(context, outsideHost));
     }
     if (context.isEnabled(Activity.IDEMPOTENT_WRITES)) {
-      outsideActors.add(new IdempotentWriteActor(context, outsideHost, this::getHosts));
+      Gateways gateways = new Gateways(context.choices, this::getHosts);
+      outsideActors.add(new IdempotentWriteActor(context, outsideHost, gateways));
+      outsideActors.add(new HttpLockActor(context, outsideHost, gateways));
     }
     outsideActors.forEach(Actor::scheduleStep);
   }
