@@ -50,7 +50,7 @@ final class FrozenClocks {
       currentMembers = new HashSet<>(cluster.getConfig(partition).inSync());
       settledFrozenNanos = sumFrozenNanos();
     }
-    currentMembers.removeIf(member -> member.nodeId() == node.getNodeId());
+    currentMembers.removeIf(member -> cluster.getNode(member.nodeId()).equals(node));
     lastFreezeNanos = cluster.getNanos();
   }
 

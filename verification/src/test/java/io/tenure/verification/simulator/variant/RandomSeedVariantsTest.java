@@ -1,0 +1,60 @@
+package io.tenure.verification.simulator.variant;
+
+import static org.assertj.core.api.Assertions.fail;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shows that the random campaign, without any scenario, finds a violation of each property. */
+class RandomSeedVariantsTest {
+  /**
+   * Far above the few seeds that a variant needs, so that any change of the product may shift them.
+   */
+  private static final int MAX_SEED_COUNT = 400;
+
+  @TempDir Path outputDirectory;
+
+  static Stream<Arguments> listCases() {
+    return Stream.of(
+        arguments(findVariant("Writes have no order"), "WritesCommitInOrder"),
+        arguments(findVariant("Writes have no order"), "PipelinesMatchModel"),
+        arguments(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
+        arguments(findVariant("A token releases any hold"), "HoldsAreExclusive"),
+        arguments(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
+        arguments(
+            new BrokenVariant("A wait gets any grant of its lease", /* scenario= */ "")
+                .replaceSource(
+                    "core.state.leases.LeaseTable", "claimId == 0 || claim.id == claimId", "true"),
+            "HoldsAreExclusive"),
+        arguments(findVariant("Closing reports no loss"), "HoldersAreToldFirst"),
+        arguments(findVariant("Failover restarts lease periods"), "LeasesExpireOnTime"));
+  }
+
+  private static BrokenVariant findVariant(String name) {
+    return VariantCatalog.listVariants().stream()
+        .filter(variant -> variant.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void catchesVariant(BrokenVariant variant, String invariant) throws Exception {
+    variant.compileClasses(outputDirectory);
+    try (VariantClassLoader loader = new VariantClassLoader(outputDirectory)) {
+      for (int seed = 0; seed < MAX_SEED_COUNT; seed++) {
+        String message = loader.runSeed(seed).map(Throwable::getMessage).orElse("");
+        if (message.startsWith(invariant + ":")) {
+          System.out.printf("%s%n  %s%n", variant, message);
+          return;
+        }
+      }
+    }
+    fail("%s did not catch '%s' in %d seeds", invariant, variant, MAX_SEED_COUNT);
+  }
+}
