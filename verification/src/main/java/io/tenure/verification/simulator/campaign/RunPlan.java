@@ -36,14 +36,6 @@ record RunPlan(
       // A gateway whose clock is frozen cannot date a request.
       activities.remove(Activity.IDEMPOTENT_WRITES);
     }
-    activities.retainAll(
-        Set.of(
-            Activity.FEED_MIRRORS,
-            Activity.FENCED_UPDATES,
-            Activity.PIPELINES,
-            Activity.IDEMPOTENT_WRITES));
-    freezesClients = false;
-    freezesServers = false;
     WorkloadSpec workload =
         new WorkloadSpec(
             /* clientCount= */ choices.drawInt(2, 4),
@@ -71,7 +63,7 @@ record RunPlan(
         Duration.ofNanos(choices.drawLogUniform(100_000, 8_000_000)),
         choices.drawBoolean(0.25) ? choices.drawMillis(2_000, 10_000) : Duration.ZERO,
         choices.drawMillis(6_000, 16_000).multipliedBy(timeScale),
-        drawIdlePhase(choices).multipliedBy(0));
+        drawIdlePhase(choices));
   }
 
   /** Most idle phases outlast the retention of request ids, and a few outlast any lease. */

@@ -12,7 +12,7 @@ public enum Activity {
   LONG_HOLDS,
   /** Releases and revocations by a client that is not the holder. */
   FOREIGN_RELEASES,
-  /** Writes that several clients attempt under one idempotency key. */
+  /** Writes and lock waits that several clients attempt under one idempotency key. */
   IDEMPOTENT_WRITES,
   /** Closing a client that has holds and calls in flight. */
   CLIENT_CLOSES,
