@@ -10,10 +10,7 @@ import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
-/**
- * The log of a cluster with one partition. The test decides when records are applied and replies
- * released.
- */
+/** The log of partition 0. The test decides when records are applied and replies released. */
 final class FakePrimaryLog implements PrimaryLog {
   private record WaitingReply(long observedIndex, Runnable action) {}
 
@@ -21,6 +18,7 @@ final class FakePrimaryLog implements PrimaryLog {
   Consumer<LogRecord> appendListener = _ -> {};
   ErrorCode admissionError;
   boolean readLeaseValid = true;
+  int partitionCount = 1;
   long baseIndex;
 
   private final EventLoop loop;
@@ -54,7 +52,7 @@ final class FakePrimaryLog implements PrimaryLog {
 
   @Override
   public int getPartitionCount() {
-    return 1;
+    return partitionCount;
   }
 
   @Override
