@@ -51,7 +51,8 @@ The alternatives were compared in small exhaustive models with one key, and were
 | A silent lock partition | Attempts fail at once, and one of them at a time is sent as a probe. Probes on a timer would cost traffic for every unavailable partition, used or not |
 
 **A wrong guess.** The first version answered "current" at once for any committed grant that no appended record had ended. The randomized
-state test rejected it: a lease can be past its deadline in committed state while its renewal or expiry is uncommitted. The check now waits
+state test rejected it: its model lets no lock read observe a state with an overdue lease, and committed state has one while a renewal or
+expiry is uncommitted. The check now waits
 for the partition's lease records when a committed deadline has passed.
 
 ## Measurements

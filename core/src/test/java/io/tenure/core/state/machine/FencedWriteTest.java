@@ -20,7 +20,7 @@ class FencedWriteTest {
   private static final byte[] KEY = findName(0);
   private static final byte[] LOCK = findName(1);
   private static final byte[] EMPTY = {};
-  private static final Result CURRENT = new Result.LockGranted(1, 1);
+  private static final Result CURRENT = new Result.LockGranted(1, 1, 1000);
   private static final Result STALE =
       new Result.Conflict(ErrorCode.STALE_TOKEN, "stale", -1, 0, null);
   private static final Result SILENT = new Result.Failure(ErrorCode.UNAVAILABLE, "silent");
