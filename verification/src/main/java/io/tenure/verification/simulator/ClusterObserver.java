@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator;
 
+import io.tenure.core.manager.proto.Command;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * a fault directly, but may schedule one.
  */
 public interface ClusterObserver {
+  /** Some manager is about to apply the committed {@code command}. */
+  default void onManagerCommand(Command command) {}
+
   /** A manager has applied a command or installed a snapshot. */
   default void onMapApplied(SimulatedManager manager, ClusterMap map) {}
 

@@ -219,6 +219,7 @@ final class ObservedLogStore implements LogStore {
 
   @Override
   public void startIncarnation(long incarnation, Runnable onDurable) {
+    node.recordIncarnationStart(incarnation);
     store.startIncarnation(incarnation, onDurable);
   }
 

@@ -1,7 +1,10 @@
 package io.tenure.verification.simulator;
 
 import io.tenure.core.manager.ConsensusStateMachine;
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.leader.ManagerService;
+import io.tenure.core.manager.proto.Command;
+import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.server.raft.RaftManager;
 import io.tenure.simulation.SimulatedDirectory;
@@ -93,6 +96,13 @@ public final class SimulatedManager extends SimulatedServer {
 
     @Override
     public void applyCommand(byte[] command) {
+      Command parsed = ManagerMessages.parseMessage(Command.parser(), command);
+      for (CounterReport report : parsed.getCountersList()) {
+        cluster
+            .getNode(report.getNodeId())
+            .recordCommittedCounter(ManagerMessages.toCounter(report.getCounter()));
+      }
+      cluster.getMonitor().notifyObservers(observer -> observer.onManagerCommand(parsed));
       service.applyCommand(command);
       reportMap();
     }

@@ -160,6 +160,19 @@ public final class SimulatedNode extends SimulatedServer {
     return storage.hasLostData(member.incarnation());
   }
 
+  /** Returns whether the disk may lack data of {@code member}, and R19 cannot notice that. */
+  public boolean isRecentCopy(Member member) {
+    return hasLostData(member) && !storage.getHistory().isDetectable(member.incarnation());
+  }
+
+  void recordIncarnationStart(long incarnation) {
+    storage.getHistory().recordStart(incarnation, Objects.requireNonNull(storage.getStoreId()));
+  }
+
+  void recordCommittedCounter(StoreCounter counter) {
+    storage.getHistory().recordCommittedCounter(counter);
+  }
+
   /** Returns whether the stores may have damage that the node has not detected. */
   public boolean hasFlippedBits() {
     return storage.hasFlippedBits();
@@ -196,11 +209,6 @@ public final class SimulatedNode extends SimulatedServer {
       beginDiskReplacement("given an old state store");
       backup.restoreDisk();
     };
-  }
-
-  /** Returns the counter that the latest process has synced (R19). */
-  public StoreCounter getSyncedCounter() {
-    return getAssembly().logStore().getSyncedCounter();
   }
 
   @Override
@@ -276,7 +284,7 @@ public final class SimulatedNode extends SimulatedServer {
   @Override
   boolean handleFailure(Throwable failure) {
     try {
-      if (storage.hasFlippedBits() && NodeAssembly.recordDamage(storage, failure)) {
+      if (storage.mayBeDamaged() && NodeAssembly.recordDamage(storage, failure)) {
         start();
         return true;
       }

@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.runtime.StateStore;
@@ -18,7 +19,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,17 +35,16 @@ final class SimulatedNodeStorage implements NodeStorage {
   private final SimulatedNode node;
   private final RandomGenerator random;
   private final Map<Integer, LogMirror> logsByPartition = new TreeMap<>();
+  private final DiskHistory history = new DiskHistory();
   private MemoryStateStore stateStore = new MemoryStateStore();
   private UUID clusterId = Hello.ANY_CLUSTER;
   private @Nullable UUID storeId;
-
-  /** The incarnations whose synced data the present disk may lack. */
-  private BitSet lostIncarnations = new BitSet();
 
   /** Whether the disk was replaced after the log mirrors were last read from it. */
   private boolean mirrorsOutdated;
 
   private boolean flippedBits;
+  private boolean stateRolledBack;
   private @Nullable ObservedLogStore logStore;
 
   SimulatedNodeStorage(SimulatedCluster cluster, SimulatedNode node) {
@@ -79,7 +78,8 @@ final class SimulatedNodeStorage implements NodeStorage {
 
   @Override
   public void resetStores() {
-    recordDataLoss(0);
+    history.recordLoss(getIncarnation(), /* detectable= */ true);
+    stateRolledBack = false;
     node.getDisk().wipe();
     stateStore = new MemoryStateStore();
     flippedBits = false;
@@ -89,7 +89,7 @@ final class SimulatedNodeStorage implements NodeStorage {
   public LogStore openLogStore(NodeContext context, List<Closeable> resources) throws IOException {
     if (flippedBits) {
       // Damage to the journal's last batch cannot be told from a torn write (R16).
-      recordDataLoss(0);
+      history.recordLoss(getIncarnation(), /* detectable= */ false);
     }
     LogStore store = DiskLogStore.open(context, getLogDirectory(), node.getMachine().getBootId());
     logsByPartition.values().forEach(log -> log.reset(0, 0, 0));
@@ -119,7 +119,16 @@ final class SimulatedNodeStorage implements NodeStorage {
   }
 
   boolean hasLostData(long incarnation) {
-    return mirrorsOutdated || lostIncarnations.get(Math.toIntExact(incarnation));
+    return mirrorsOutdated || history.isLost(incarnation);
+  }
+
+  DiskHistory getHistory() {
+    return history;
+  }
+
+  /** Returns whether an injected fault allows the node to find its stores damaged. */
+  boolean mayBeDamaged() {
+    return flippedBits || stateRolledBack;
   }
 
   boolean hasFlippedBits() {
@@ -171,14 +180,17 @@ final class SimulatedNodeStorage implements NodeStorage {
     resetStores();
   }
 
-  /** The copy lacks whatever the present incarnation and later ones sync. */
   SimulatedServer.Backup takeBackup() {
-    return copyStores(getIncarnation());
+    // One batch can be written and not yet synced.
+    StoreCounter maxCounter =
+        logStore == null || mirrorsOutdated
+            ? new StoreCounter(getIncarnation(), Long.MAX_VALUE)
+            : logStore.getSyncedCounter().advance(getIncarnation());
+    return copyStores(history.saveCopy(getIncarnation(), storeId, maxCounter));
   }
 
-  /** The volume lacks only what later incarnations sync. */
   SimulatedServer.Backup unmountVolume() {
-    SimulatedServer.Backup volume = copyStores(getIncarnation() + 1);
+    SimulatedServer.Backup volume = copyStores(history.saveVolume(getIncarnation(), storeId));
     wipe();
     return volume;
   }
@@ -188,20 +200,20 @@ final class SimulatedNodeStorage implements NodeStorage {
     MemoryStateStore savedState = stateStore.copyStore();
     return () -> {
       stateStore = savedState.copyStore();
-      flippedBits = true;
+      stateRolledBack = true;
     };
   }
 
-  private SimulatedServer.Backup copyStores(int firstLostIncarnation) {
-    BitSet savedLostIncarnations = (BitSet) lostIncarnations.clone();
+  private SimulatedServer.Backup copyStores(DiskHistory.Restoration restoration) {
+    boolean savedStateRolledBack = stateRolledBack;
     SimulatedDisk.Image image = node.getDisk().copyImage();
     MemoryStateStore savedState = stateStore.copyStore();
     UUID savedClusterId = clusterId;
     UUID savedStoreId = storeId;
     boolean savedFlippedBits = flippedBits;
     return () -> {
-      lostIncarnations = (BitSet) savedLostIncarnations.clone();
-      recordDataLoss(firstLostIncarnation);
+      restoration.restoreHistory(getIncarnation());
+      stateRolledBack = savedStateRolledBack;
       mirrorsOutdated = true;
       node.getDisk().restoreImage(image);
       stateStore = savedState.copyStore();
@@ -243,10 +255,6 @@ final class SimulatedNodeStorage implements NodeStorage {
       throw new UncheckedIOException(e);
     }
     return rows;
-  }
-
-  private void recordDataLoss(int firstLostIncarnation) {
-    lostIncarnations.set(firstLostIncarnation, getIncarnation() + 1);
   }
 
   private int getIncarnation() {

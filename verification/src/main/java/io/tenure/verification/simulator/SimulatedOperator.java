@@ -18,11 +18,15 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.server.raft.GroupClient;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of the administrative commands. */
 public final class SimulatedOperator extends SimulatedHost {
+  private final Set<SimulatedNode> declaredNodes = new HashSet<>();
+
   SimulatedOperator(SimulatedCluster cluster) {
     super(cluster, "operator");
     startProcess();
@@ -45,7 +49,13 @@ public final class SimulatedOperator extends SimulatedHost {
   /** States that {@code node} will not return (R7). */
   public CompletableFuture<AdminReply> declareLost(SimulatedNode node) {
     cluster.addTraceLine("the operator declares %s lost", node);
+    declaredNodes.add(node);
     return sendRequest(AdminRequest.newBuilder().setDeclareLost(node.getName()).build());
+  }
+
+  /** Returns whether {@link #declareLost} was called for {@code node}, whatever its result. */
+  public boolean hasDeclaredLost(SimulatedNode node) {
+    return declaredNodes.contains(node);
   }
 
   /** Recovers {@code partition} by force from its best candidate (R15). */

@@ -9,6 +9,7 @@ import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.fault.FaultInjector;
 import io.tenure.verification.simulator.invariant.DeposedPrimariesCannotRead;
+import io.tenure.verification.simulator.invariant.RestartsKeepCommittedRecords;
 import io.tenure.verification.simulator.invariant.TrafficIsBounded;
 import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
@@ -46,6 +47,9 @@ public final class SeededRun {
     Throwable failure = null;
     try {
       runPhases();
+    } catch (RestartsKeepCommittedRecords.ExemptLossError e) {
+      cluster.addTraceLine("the run ends outside R19's assumption: %s", e.getMessage());
+      cluster.getCoverage().increment("run.exempt_losses");
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
@@ -91,6 +95,8 @@ public final class SeededRun {
             });
     cluster.getNetwork().setDelay(Duration.ofNanos(50_000), plan.maxNetworkDelay());
     cluster.getMonitor().addObserver(new DeposedPrimariesCannotRead(cluster));
+    RestartsKeepCommittedRecords restarts =
+        cluster.getMonitor().addObserver(new RestartsKeepCommittedRecords(cluster));
     cluster
         .getFrameRules()
         .addListener(new TrafficIsBounded(cluster, MAX_FRAMES_PER_SECOND)::countFrame);
@@ -108,6 +114,12 @@ public final class SeededRun {
     }
     cluster.runFor(plan.faultPhase().dividedBy(2));
     new LivenessPhase(cluster, workload, faults).awaitRecovery();
+    if (restarts.isLossAccepted()) {
+      // The read-back would compare the keys with a history that no disk had any more.
+      cluster.throwReportedFailure();
+      cluster.getCoverage().increment("run.accepted_losses");
+      return;
+    }
     History history = workload.finishHistory();
     cluster.throwReportedFailure();
     for (CheckResult result : HistoryChecks.checkHistory(history)) {

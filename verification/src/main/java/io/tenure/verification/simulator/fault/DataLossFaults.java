@@ -6,17 +6,22 @@ import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
- * Wiped, rolled-back and corrupt disks, and altered rows.
+ * Wiped, rolled-back, unmounted and corrupt disks, and altered rows.
  *
- * <p>R7 and R17 each outvote one faulty disk. So one manager per run loses data, and another node
- * does only after the previous one's replicas are repaired. Archived history is damaged on all
- * nodes at once.
+ * <p>One manager per run loses data (R17). Most faults hit another node only after the previous
+ * one's replicas are repaired, so that runs seldom end in a forced recovery. Two faults hit several
+ * replicas of one partition at once (R19). Archived history is damaged on all nodes at once.
  */
 final class DataLossFaults {
   private static final int MAX_BACKUP_COUNT = 3;
@@ -26,6 +31,7 @@ final class DataLossFaults {
   private final SimulatedManager faultyManager;
   private final Map<SimulatedServer, List<SimulatedServer.Backup>> backupsByServer =
       new LinkedHashMap<>();
+  private final Set<SimulatedServer> unmountedServers = new HashSet<>();
   private final List<String> unalteredKeys;
   private SimulatedNode faultyNode;
 
@@ -46,6 +52,13 @@ final class DataLossFaults {
                     server -> replaceDisk(selectFaultyServer(server), SimulatedServer::wipeDisk)),
                 new Fault(
                     "rolled_back_disk", server -> scheduleRollback(selectFaultyServer(server))),
+                new Fault("several_bad_disks", _ -> scheduleSeveralLosses()),
+                new Fault("unmounted_volumes", _ -> unmountVolumes()),
+                new Fault(
+                    "rolled_back_state",
+                    _ ->
+                        scheduleStateRollback(
+                            selectFaultyNode(context.choices.drawElement(cluster.getNodes())))),
                 new Fault(
                     "archive_bit_flip",
                     _ -> cluster.getNodes().forEach(SimulatedNode::flipArchiveBit)),
@@ -74,7 +87,7 @@ final class DataLossFaults {
     context.delayRestart(server);
   }
 
-  private void scheduleRollback(SimulatedServer server) {
+  private void takeBackup(SimulatedServer server) {
     List<SimulatedServer.Backup> backups =
         backupsByServer.computeIfAbsent(server, _ -> new ArrayList<>());
     if (backups.size() == MAX_BACKUP_COUNT) {
@@ -82,12 +95,95 @@ final class DataLossFaults {
     }
     cluster.addTraceLine("%s: the disk is backed up", server);
     backups.add(server.takeBackup());
+  }
+
+  /** R19 would judge an unmounted volume old once a copy of it had registered in its place. */
+  private void rollBackDisk(SimulatedServer server) {
+    if (!unmountedServers.contains(server)) {
+      List<SimulatedServer.Backup> backups = Objects.requireNonNull(backupsByServer.get(server));
+      replaceDisk(server, _ -> context.choices.drawElement(backups).restoreDisk());
+    }
+  }
+
+  /** Returns the nodes of one partition, in random order. */
+  private List<SimulatedNode> drawReplicas() {
+    int partition = context.choices.drawInt(0, cluster.getSpec().partitionCount - 1);
+    List<SimulatedNode> nodes =
+        new ArrayList<>(
+            cluster.getConfig(partition).assigned().stream().map(cluster::getNode).toList());
+    Collections.shuffle(nodes, cluster.getSimulation().getRandom());
+    return nodes;
+  }
+
+  private boolean isIntactEverywhere(SimulatedNode node) {
+    return !context.isDestroyed(node)
+        && IntStream.range(0, cluster.getSpec().partitionCount)
+            .mapToObj(cluster::getConfig)
+            .filter(config -> config.assigned().contains(node.getNodeId()))
+            .map(config -> config.findInSync(node.getNodeId()))
+            .allMatch(member -> member != null && !node.hasLostData(member));
+  }
+
+  /** Replaces the disks of all replicas of a partition but one, which often restarts too. */
+  private void scheduleSeveralLosses() {
+    List<SimulatedNode> nodes = drawReplicas();
+    nodes.forEach(this::takeBackup);
+    context.scheduleRepair(
+        () -> {
+          // A survivor without its data would only lead to a forced recovery.
+          SimulatedNode survivor =
+              nodes.stream().filter(this::isIntactEverywhere).findFirst().orElse(null);
+          if (survivor == null) {
+            return;
+          }
+          nodes.remove(survivor);
+          faultyNode = faultyNode.hasFlippedBits() ? faultyNode : nodes.getFirst();
+          for (SimulatedNode node : nodes) {
+            if (context.choices.drawBoolean(0.25)) {
+              replaceDisk(node, SimulatedServer::wipeDisk);
+            } else {
+              rollBackDisk(node);
+            }
+          }
+          if (context.choices.drawBoolean(0.7)) {
+            replaceDisk(survivor, _ -> {});
+          }
+        });
+  }
+
+  /** Restarts the replicas of a partition, some or all of them on an empty mount point. */
+  private void unmountVolumes() {
+    for (SimulatedNode node : drawReplicas()) {
+      context.crashHost(node);
+      if (context.choices.drawBoolean(0.75) && unmountedServers.add(node)) {
+        SimulatedServer.Backup volume = node.unmountVolume();
+        context.scheduleRepair(
+            () -> {
+              replaceDisk(node, _ -> volume.restoreDisk());
+              unmountedServers.remove(node);
+            });
+      }
+    }
+  }
+
+  private void scheduleStateRollback(SimulatedNode node) {
+    SimulatedServer.Backup backup = node.takeStateBackup();
+    context.scheduleRepair(
+        () -> {
+          if (selectFaultyNode(node).equals(node)) {
+            replaceDisk(node, _ -> backup.restoreDisk());
+          }
+        });
+  }
+
+  private void scheduleRollback(SimulatedServer server) {
+    takeBackup(server);
     context.scheduleRepair(
         () -> {
           if (!selectFaultyServer(server).equals(server)) {
             return;
           }
-          replaceDisk(server, _ -> context.choices.drawElement(backups).restoreDisk());
+          rollBackDisk(server);
           if (context.choices.drawBoolean(0.3)) {
             // With no peer left running, only the comparison of logs can detect the rollback.
             (server instanceof SimulatedNode ? cluster.getNodes() : cluster.getManagers())
