@@ -21,7 +21,9 @@ final class FailureLatch {
   }
 
   void throwIfFailed() {
-    if (failure != null) {
+    if (failure instanceof IllegalStateException violation) {
+      throw violation;
+    } else if (failure != null) {
       throw new IllegalStateException("manager cannot continue after " + failure, failure);
     }
   }
