@@ -81,12 +81,7 @@ class StrictYamlTest {
   void readsByteOrderMarkCrlfAndDocumentMarkers() {
     Example example =
         parseExample(
-            "\uFEFF---\r\n"
-                + "row_count: 1_000\r\n"
-                + "rate: 2.5E3\r\n"
-                + "enabled: Yes\r\n"
-                + "timeout: 2s\r\n"
-                + "---\r\n");
+            String.join("\r\n", "\uFEFF---", "row_count: 1_000", "rate: 2.5E3", "enabled: Yes", "timeout: 2s", "---", ""));
     assertThat(List.of(example.rowCount, example.rate, example.enabled, example.timeout))
         .isEqualTo(List.of(1000, 2500.0, true, Duration.ofSeconds(2)));
   }
