@@ -81,7 +81,15 @@ class StrictYamlTest {
   void readsByteOrderMarkCrlfAndDocumentMarkers() {
     Example example =
         parseExample(
-            String.join("\r\n", "\uFEFF---", "row_count: 1_000", "rate: 2.5E3", "enabled: Yes", "timeout: 2s", "---", ""));
+            String.join(
+                "\r\n",
+                "\uFEFF---",
+                "row_count: 1_000",
+                "rate: 2.5E3",
+                "enabled: Yes",
+                "timeout: 2s",
+                "---",
+                ""));
     assertThat(List.of(example.rowCount, example.rate, example.enabled, example.timeout))
         .isEqualTo(List.of(1000, 2500.0, true, Duration.ofSeconds(2)));
   }
