@@ -40,6 +40,7 @@ final class ProgressPrinter implements ProgressListener {
       @Nullable Double p99Ms,
       @Nullable Double maxMs,
       @Nullable Double feedLagP99Ms,
+      @Nullable Double generatorLatenessP99Ms,
       long leasesLost,
       long connectionsReopened) {
     static Second summarize(TimelineRow row) {
@@ -52,6 +53,7 @@ final class ProgressPrinter implements ProgressListener {
           RunSummary.findPercentileMillis(service, 99),
           RunSummary.findPercentileMillis(service, 100),
           RunSummary.findPercentileMillis(row.sumMetrics(Metric.FEED_LAG::equals), 99),
+          RunSummary.findPercentileMillis(row.sumMetrics(Metric.GENERATOR_LATENESS::equals), 99),
           row.losses().leaseCount(),
           row.losses().connectionCount());
     }

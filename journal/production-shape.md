@@ -1,0 +1,20 @@
+# Measuring in the production shape
+
+The headline figures of release 0.1.0 came from 500 MB of data, plaintext and runs of 25 s. With 10 GB and TLS no rate that was tried met the
+latency limits, because compaction, the collector and cache misses only appear at that size. `bench/capacity` makes the real shape the default.
+
+- **Servers start inside their limits.** `bench/roofline` pins the processes of `tenure dev` afterwards, and gives them a fixed heap and all of
+  the machine's page cache. Here the JVM sizes itself from two CPUs and 8 GiB, as it would on such a machine.
+- **A cause is the first matching condition of a second,** from samples of each thread's run time and run-queue time, four times a second.
+
+The floors are estimates, in µs per `factory` operation on all three nodes:
+
+| Component | Floor | Basis |
+| --- | --- | --- |
+| Event loops | 3.3 | Frames 1.0; three DRAM misses of 0.22; eight socket round trips of 10 per node and millisecond |
+| State reads | 0.5 | 0.14 cache misses, each a `pread`, four DRAM misses and one LZ4 block |
+| Compaction | 0.5 | Two rewrites of 200 B with LZ4 |
+| Journal | 0.9 | One sync of 87 per node every 2 ms |
+| Feed sockets | 1.9 | 4.7 kB at 0.32 per kB for loopback, and 0.4 for AES |
+| Archive | 0.6 | LZ4 of 490 B |
+| Write-back | 0.6 | LZ4 for the flush and the feed |
