@@ -75,6 +75,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The lag of consumers cannot be measured."}
+      - alert: TenureLostRecords
+        expr: tenure_lost_record_files > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has saved writes that a recovery left out."}
       - alert: TenureScrubMismatch
         expr: increase(tenure_scrub_mismatches_total[1d]) > 0
         labels: {severity: critical}

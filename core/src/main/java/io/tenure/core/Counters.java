@@ -22,6 +22,8 @@ public final class Counters {
     EVICTIONS_PROPOSED,
     JOINS_PROPOSED,
     LOG_TRUNCATIONS,
+    /** Replicas that held records which a recovery has lost (R7). */
+    LOST_RECORD_ALARMS,
     CATCH_UP_READS,
     SNAPSHOTS_INSTALLED,
     HISTORY_CHUNKS_COPIED,

@@ -83,7 +83,8 @@ final class PartitionShowCommand extends AdminCommand {
     if (config != null) {
       config.inSync().forEach(member -> inSync.add(map.getNode(member.nodeId()).name()));
       config.assigned().forEach(nodeId -> assigned.add(map.getNode(nodeId).name()));
-      json.put("primary_epoch", config.primaryEpoch()).put("base_index", config.baseIndex());
+      json.put("primary_epoch", config.primaryEpoch())
+          .put("base_index", config.window().baseIndex());
     }
     PartitionHealth partitionHealth = health.computePartitionHealth(partition);
     return json.put("health", PlainText.formatConstant(partitionHealth.state()))

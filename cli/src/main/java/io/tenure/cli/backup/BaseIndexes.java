@@ -19,7 +19,7 @@ final class BaseIndexes {
         throw new IOException(
             "the cluster has no partitions yet, because too few nodes have started");
       }
-      return configs.stream().mapToLong(PartitionConfig::baseIndex).summaryStatistics();
+      return configs.stream().mapToLong(PartitionConfig::generationIndex).summaryStatistics();
     }
   }
 }

@@ -75,7 +75,7 @@ final class LagResponder {
 
   private LagReply.Status classifyIndex(PartitionConfig config, long index) {
     int partition = config.partition();
-    if (index < config.baseIndex()) {
+    if (index < config.generationIndex()) {
       return LagReply.Status.HISTORY_REPLACED;
     }
     if (index < store.getFirstIndex(partition) - 1) {

@@ -39,8 +39,8 @@ final class Subscriptions {
     int partition = request.partition();
     PartitionConfig config = logs.getMap().findConfig(partition);
     long retainedAfterIndex = store.getFirstIndex(partition) - 1;
-    if (config != null && request.afterIndex() < config.baseIndex()) {
-      sendNotice(stream, partition, FeedNotice.Kind.HISTORY_REPLACED, config.baseIndex());
+    if (config != null && request.afterIndex() < config.generationIndex()) {
+      sendNotice(stream, partition, FeedNotice.Kind.HISTORY_REPLACED, config.generationIndex());
     } else if (request.afterIndex() < retainedAfterIndex) {
       sendNotice(stream, partition, FeedNotice.Kind.HISTORY_MISSING, retainedAfterIndex);
     } else if (!isCurrent(partition)) {
@@ -141,6 +141,6 @@ final class Subscriptions {
     PartitionConfig config = logs.getMap().findConfig(partition);
     return config != null
         && logs.isCurrent(partition)
-        && logs.getAppliedIndex(partition) >= config.baseIndex();
+        && logs.getAppliedIndex(partition) >= config.generationIndex();
   }
 }

@@ -104,15 +104,30 @@ public final class LogReplay {
 
   private void restoreRecords(ReplicaLog log, RecoveredLog stored, List<LogRecord> records) {
     for (LogRecord record : records) {
-      if (record.getIndex() > log.getLastIndex()) {
+      if (record.getPreviousIndex() == log.getLastIndex()) {
         log.restoreRecord(record);
       } else if (!record.getPosition().equals(log.getLastPosition())) {
+        checkNotCommitted(log, stored, record);
         completeInterruptedInstall(log);
         return;
       }
     }
     log.advanceCommitIndex(Math.min(stored.commitIndex(), log.getLastIndex()));
     readRecords(log, stored, log.getLastIndex() + 1);
+  }
+
+  /**
+   * An install replaces a committed record only after it was saved as lost (R7). Otherwise the
+   * state is from another history, as after a rollback of its directory alone, and the log is the
+   * truth.
+   */
+  private void checkNotCommitted(ReplicaLog log, RecoveredLog stored, LogRecord record) {
+    if (record.getIndex() <= stored.commitIndex()) {
+      throw new UncheckedIOException(
+          new DataDamagedException(
+              "partition %d: the state at %s contradicts the committed %s"
+                  .formatted(log.getPartition(), log.getLastPosition(), record)));
+    }
   }
 
   /**

@@ -44,8 +44,10 @@ final class RecordQueue {
     return record;
   }
 
-  void removeLast() {
+  LogRecord removeLast() {
+    LogRecord record = getRecord(size - 1);
     records[toSlot(--size)] = null;
+    return record;
   }
 
   private int toSlot(int offset) {

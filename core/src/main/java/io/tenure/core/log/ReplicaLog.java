@@ -3,6 +3,7 @@ package io.tenure.core.log;
 import static io.tenure.runtime.Invariants.checkInvariant;
 
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
@@ -31,9 +32,11 @@ public final class ReplicaLog {
   private final PartitionState state;
   private final PartitionClock clock;
   private RecordQueue tail = new RecordQueue();
+  private IndexGaps tailGaps = new IndexGaps();
   private Listener listener = new Listener() {};
   private long tailBaseIndex;
   private long tailBaseEpoch;
+  private long lastIndex;
   private long syncedIndex;
   private long commitIndex;
   private long appliedIndex;
@@ -74,11 +77,15 @@ public final class ReplicaLog {
   }
 
   public long getLastIndex() {
-    return tailBaseIndex + tail.getSize();
+    return lastIndex;
   }
 
   public LogPosition getLastPosition() {
-    return new LogPosition(getPrimaryEpoch(getLastIndex()), getLastIndex());
+    return getPosition(lastIndex);
+  }
+
+  public LogPosition getCommitPosition() {
+    return getPosition(commitIndex);
   }
 
   /** Starts the clock if necessary, and raises it to the time of the last record. */
@@ -102,19 +109,18 @@ public final class ReplicaLog {
     return appliedIndex;
   }
 
-  /** Returns a record of the tail. */
+  /** Returns the record of the tail that covers {@code index}. */
   public LogRecord getRecord(long index) {
-    return tail.getRecord(Math.toIntExact(index - tailBaseIndex - 1));
+    return tail.getRecord(tailGaps.toOffset(tailBaseIndex, index));
   }
 
   /**
    * Returns whether this log holds the record at {@code position}, which comes from a legitimate
-   * primary. Committed records match by index alone.
+   * primary. Committed records match by index alone, so those that a recovery has lost (R7) must be
+   * gone.
    */
   public boolean containsPosition(LogPosition position) {
-    return position.index() <= commitIndex
-        || (position.index() <= getLastIndex()
-            && getPrimaryEpoch(position.index()) == position.primaryEpoch());
+    return position.index() <= commitIndex || hasRecordAt(position);
   }
 
   public void appendRecord(LogRecord record) {
@@ -123,15 +129,15 @@ public final class ReplicaLog {
   }
 
   /**
-   * Removes the record at the index of {@code record}, and all later ones, if its epoch differs
-   * (R5). Returns whether it did.
+   * Removes the record that has the same predecessor as {@code record}, and all later ones, if its
+   * epoch differs (R5). Returns whether it did.
    */
   public boolean truncateOnConflict(LogRecord record) {
-    long index = record.getIndex();
+    long index = record.getPreviousIndex() + 1;
     boolean conflicts =
-        index < tailBaseIndex
+        record.getIndex() < tailBaseIndex
             ? record.getPrimaryEpoch() > tailBaseEpoch
-            : index <= getLastIndex() && record.getPrimaryEpoch() != getPrimaryEpoch(index);
+            : index <= lastIndex && !hasRecordAt(record.getPosition());
     if (!conflicts) {
       return false;
     }
@@ -141,9 +147,10 @@ public final class ReplicaLog {
         partition,
         record,
         commitIndex);
-    while (getLastIndex() >= index) {
-      tail.removeLast();
+    while (lastIndex >= index) {
+      lastIndex = tail.removeLast().getPreviousIndex();
     }
+    tailGaps.removeFrom(index);
     syncedIndex = Math.min(syncedIndex, index - 1);
     store.truncate(partition, index);
     return true;
@@ -193,6 +200,9 @@ public final class ReplicaLog {
   /** Replaces the log by an empty one that continues from the state, which must be durable. */
   public void resetToState(long nowNanos, Runnable onDurable) {
     freeze();
+    if (appliedIndex == 0) {
+      clock.clear();
+    }
     raiseTimeToLastRecord(nowNanos);
     // See RecoveredLog.mayLackHistory.
     store.reset(partition, new LogPosition(0, appliedIndex), onDurable);
@@ -249,17 +259,25 @@ public final class ReplicaLog {
     listener.onSynced();
   }
 
-  private long getPrimaryEpoch(long index) {
-    return index == tailBaseIndex ? tailBaseEpoch : getRecord(index).getPrimaryEpoch();
+  private boolean hasRecordAt(LogPosition position) {
+    return position.index() <= lastIndex && getPosition(position.index()).equals(position);
+  }
+
+  private LogPosition getPosition(long index) {
+    return index == tailBaseIndex
+        ? new LogPosition(tailBaseEpoch, index)
+        : getRecord(index).getPosition();
   }
 
   private void addToTail(LogRecord record) {
-    if (record.getIndex() != getLastIndex() + 1) {
+    if (record.getPreviousIndex() != lastIndex) {
       throw new IllegalStateException(
           "partition %d: %s does not follow lastIndex %d"
               .formatted(partition, record, getLastIndex()));
     }
     tail.addLast(record);
+    tailGaps.addRecord(lastIndex, record.getIndex());
+    lastIndex = record.getIndex();
   }
 
   private void applyCommittedRecords() {
@@ -271,10 +289,10 @@ public final class ReplicaLog {
     long prefetchedIndex = 0;
     while (appliedIndex < targetIndex) {
       if (appliedIndex >= prefetchedIndex && targetIndex - appliedIndex >= MIN_PREFETCH_RECORDS) {
-        prefetchedIndex = Math.min(targetIndex, appliedIndex + MAX_PREFETCH_RECORDS);
-        prefetchRows(prefetchedIndex);
+        prefetchedIndex = prefetchRows(targetIndex);
       }
-      LogRecord record = getRecord(++appliedIndex);
+      LogRecord record = getRecord(appliedIndex + 1);
+      appliedIndex = record.getIndex();
       state.applyRecord(record);
       logs.countAppliedBytes(record.getSize());
       listener.onApplied(record);
@@ -282,19 +300,25 @@ public final class ReplicaLog {
     trimTail();
   }
 
-  private void prefetchRows(long lastIndex) {
-    LogRecord[] records = new LogRecord[(int) (lastIndex - appliedIndex)];
+  /** Announces the next records, up to {@code targetIndex}, and returns the last one's index. */
+  private long prefetchRows(long targetIndex) {
+    int firstOffset = tailGaps.toOffset(tailBaseIndex, appliedIndex + 1);
+    int count = tailGaps.toOffset(tailBaseIndex, targetIndex) + 1 - firstOffset;
+    LogRecord[] records = new LogRecord[Math.min(count, MAX_PREFETCH_RECORDS)];
     for (int i = 0; i < records.length; i++) {
-      records[i] = getRecord(appliedIndex + 1 + i);
+      records[i] = tail.getRecord(firstOffset + i);
     }
     state.prefetchRows(records);
+    return records[records.length - 1].getIndex();
   }
 
   private void trimTail() {
     while (pinCount == 0 && tailBaseIndex < appliedIndex) {
-      tailBaseEpoch = tail.removeFirst().getPrimaryEpoch();
-      tailBaseIndex++;
+      LogRecord record = tail.removeFirst();
+      tailBaseEpoch = record.getPrimaryEpoch();
+      tailBaseIndex = record.getIndex();
     }
+    tailGaps.removeThrough(tailBaseIndex);
   }
 
   private void moveToState() {
@@ -303,8 +327,10 @@ public final class ReplicaLog {
 
   private void moveTo(LogPosition position) {
     tail = new RecordQueue();
+    tailGaps = new IndexGaps();
     tailBaseEpoch = position.primaryEpoch();
     tailBaseIndex = position.index();
+    lastIndex = tailBaseIndex;
     syncedIndex = tailBaseIndex;
     commitIndex = tailBaseIndex;
     appliedIndex = tailBaseIndex;

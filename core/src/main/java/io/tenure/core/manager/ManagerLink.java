@@ -57,5 +57,10 @@ public interface ManagerLink {
     boolean isStateDamaged(int partition);
 
     boolean isDiskNearlyFull();
+
+    /** Returns how many files hold records that a recovery has lost (R7). */
+    default int getLostRecordFileCount() {
+      return 0;
+    }
   }
 }

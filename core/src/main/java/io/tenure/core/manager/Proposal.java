@@ -7,5 +7,12 @@ import java.util.List;
  * A primary's request to change its partition's configuration (R2).
  *
  * @param primary the proposer, or the in-sync member to which it hands over
+ * @param limitIndex the limit of the index window, unless that is higher already
  */
-public record Proposal(int partition, long baseEpoch, Member primary, List<Member> inSync) {}
+public record Proposal(
+    int partition, long baseEpoch, Member primary, List<Member> inSync, long limitIndex) {
+  /** Creates a proposal that leaves the index window as it is. */
+  public Proposal(int partition, long baseEpoch, Member primary, List<Member> inSync) {
+    this(partition, baseEpoch, primary, inSync, 0);
+  }
+}

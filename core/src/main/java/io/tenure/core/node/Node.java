@@ -177,6 +177,11 @@ public final class Node {
     }
 
     @Override
+    public int getLostRecordFileCount() {
+      return logs.getStore().getLostRecordFileCount();
+    }
+
+    @Override
     public boolean isDiskNearlyFull() {
       return logs.getStore().isNearlyFull();
     }

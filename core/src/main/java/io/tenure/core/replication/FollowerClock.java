@@ -16,24 +16,32 @@ final class FollowerClock {
 
   private long replacementCount;
   private long replacementNanos;
+  private boolean replacementDue = true;
 
   void startRound() {
     replacementCount = 0;
+    replacementDue = true;
+  }
+
+  /** Notes that the learner's time was seen to be ahead. */
+  void requestReplacement() {
+    replacementDue = true;
   }
 
   /** Returns the order for the next append to a learner. */
   Append.TimeOrder takeLearnerOrder(long nowNanos, long intervalNanos) {
-    if (replacementCount > 0 && nowNanos - replacementNanos <= intervalNanos) {
+    if (!replacementDue && nowNanos - replacementNanos <= intervalNanos) {
       return Append.TimeOrder.RAISE;
     }
     replacementNanos = nowNanos;
     replacementCount++;
+    replacementDue = false;
     return Append.TimeOrder.REPLACE;
   }
 
   /** Returns whether the follower has carried out a replacement within {@code intervalNanos}. */
   boolean isRecentlyReplaced(Acknowledgement acknowledgement, long nowNanos, long intervalNanos) {
-    return replacementCount > 0
+    return !replacementDue
         && acknowledgement.replacementCount() == replacementCount
         && nowNanos - replacementNanos <= intervalNanos;
   }

@@ -52,6 +52,10 @@ final class FollowerStream {
   private long inFlightReadIndex = Long.MAX_VALUE;
   private long nextSampleRequestNanos = Long.MIN_VALUE;
   private @Nullable Acknowledgement lastAcknowledgement;
+
+  /** Whether the follower has acknowledged a matching log in this round. */
+  private boolean matched;
+
   private boolean divergent;
 
   FollowerStream(ReplicationContext context, Primary primary, ReplicaLog log, PeerLink link) {
@@ -164,12 +168,12 @@ final class FollowerStream {
       List<LogRecord> records =
           new ArrayList<>((int) Math.min(log.getLastIndex() - sentPosition.index(), 64));
       int byteCount = 0;
-      for (long index = sentPosition.index() + 1;
-          index <= log.getLastIndex() && byteCount < MAX_APPEND_BYTES;
-          index++) {
-        LogRecord record = log.getRecord(index);
+      long index = sentPosition.index();
+      while (index < log.getLastIndex() && byteCount < MAX_APPEND_BYTES) {
+        LogRecord record = log.getRecord(index + 1);
         records.add(record);
         byteCount += record.getSize();
+        index = record.getIndex();
       }
       sendAppend(Append.Order.APPEND, records);
     }
@@ -189,6 +193,8 @@ final class FollowerStream {
     lastAcknowledgement = acknowledgement;
     if (isTimeCounted(acknowledgement)) {
       primary.raiseTime(acknowledgement.timeMicros());
+    } else if (acknowledgement.timeMicros() > primary.getTimeMicros()) {
+      clock.requestReplacement();
     }
     if (acknowledgement.status() == Acknowledgement.Status.RESEND) {
       startRound();
@@ -201,6 +207,7 @@ final class FollowerStream {
     if (acknowledgement.index() > syncedIndex) {
       link.getHealth().recordProgress();
     }
+    matched = true;
     syncedIndex = acknowledgement.index();
     if (syncedIndex >= inFlightReadIndex) {
       releaseWindow();
@@ -227,7 +234,10 @@ final class FollowerStream {
       primary.raiseTime(timeMicros);
     }
     long lagMicros = primary.getTimeMicros() - timeMicros;
-    if (lagMicros < 0 || lagMicros - roundTripNanos / 1000 > MAX_IDLE_LAG_MICROS) {
+    if (lagMicros < 0) {
+      clock.requestReplacement();
+      requestAcknowledgement();
+    } else if (lagMicros - roundTripNanos / 1000 > MAX_IDLE_LAG_MICROS) {
       requestAcknowledgement();
     }
   }
@@ -270,7 +280,11 @@ final class FollowerStream {
 
   /** Reads and sends the next records that have left the tail. */
   void readStoredRecords(int maxBytes) {
-    long missingCount = log.getTailBaseIndex() - sentPosition.index();
+    long missingCount =
+        context
+            .logs
+            .getStore()
+            .countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
     if (missingCount > MAX_URGENT_CATCH_UP_RECORDS && primary.getMembership().needsReplacement()) {
       orderSnapshot();
       return;
@@ -331,6 +345,7 @@ final class FollowerStream {
   private void startRound() {
     round = ++context.lastRound;
     mode = Mode.WAITING;
+    matched = false;
     syncedIndex = 0;
     clock.startRound();
     releaseWindow();
@@ -354,6 +369,7 @@ final class FollowerStream {
             log.getCommitIndex(),
             primary.getTimeMicros(),
             selectTimeOrder(),
+            matched ? List.of() : config.window().recoveries(),
             records));
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();

@@ -24,7 +24,7 @@ final class HistoryDownload extends Download {
     return new TransferRequest(
         TransferRequest.Content.HISTORY,
         partition,
-        0,
+        rebuild.getCheckedPrimaryEpoch(),
         context.logs.getStore().getFirstIndex(partition) - 1,
         isUrgent());
   }

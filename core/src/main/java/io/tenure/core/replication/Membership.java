@@ -144,9 +144,18 @@ final class Membership {
     }
   }
 
-  void submitProposal(Member primary, List<Member> inSync) {
+  boolean needsWindowExtension(long lastIndex) {
+    return config.window().needsExtension(lastIndex, config.generationIndex());
+  }
+
+  void submitProposal(Member primary, List<Member> inSync, long lastIndex) {
     Proposal submitted =
-        new Proposal(config.partition(), config.epoch(), primary, List.copyOf(inSync));
+        new Proposal(
+            config.partition(),
+            config.epoch(),
+            primary,
+            List.copyOf(inSync),
+            config.window().computeLimitIndex(lastIndex, config.generationIndex()));
     proposal = submitted;
     updateRequiredStreams();
     context.manager.submitProposal(submitted);

@@ -89,7 +89,9 @@ final class MembershipPolicy {
 
   /** Makes this epoch's proposal if one is called for. */
   void reviewMembership() {
-    if (membership.hasPendingProposal() || (isSettled() && !primary.shouldHandOver())) {
+    boolean extensionDue = membership.needsWindowExtension(log.getLastIndex());
+    if (membership.hasPendingProposal()
+        || (isSettled() && !primary.shouldHandOver() && !extensionDue)) {
       return;
     }
     List<FollowerStream> secondaries = new ArrayList<>();
@@ -117,7 +119,9 @@ final class MembershipPolicy {
       List<Member> inSync = new ArrayList<>(List.of(context.self));
       secondaries.forEach(stream -> inSync.add(stream.getMember()));
       awaitedLearner = null;
-      membership.submitProposal(context.self, inSync);
+      membership.submitProposal(context.self, inSync, log.getLastIndex());
+    } else if (extensionDue && !membership.needsReplacement()) {
+      membership.submitProposal(context.self, membership.getConfig().inSync(), log.getLastIndex());
     }
   }
 
@@ -158,7 +162,9 @@ final class MembershipPolicy {
     }
     context.counters.increment(Counters.Event.HANDOVERS_PROPOSED);
     membership.submitProposal(
-        candidates.get(context.loop.getRandom().nextInt(candidates.size())).getMember(), inSync);
+        candidates.get(context.loop.getRandom().nextInt(candidates.size())).getMember(),
+        inSync,
+        log.getLastIndex());
     primary.stopServing();
     return true;
   }

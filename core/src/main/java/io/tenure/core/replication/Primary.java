@@ -129,7 +129,7 @@ final class Primary implements PrimaryLog {
 
   @Override
   public long getBaseIndex() {
-    return membership.getConfig().baseIndex();
+    return membership.getConfig().window().baseIndex();
   }
 
   @Override
@@ -163,7 +163,10 @@ final class Primary implements PrimaryLog {
 
   @Override
   public LogRecord appendRecord() {
-    LogRecord record = new LogRecord(context.recordWriter.toByteArray());
+    return appendRecord(new LogRecord(context.recordWriter.toByteArray()));
+  }
+
+  private LogRecord appendRecord(LogRecord record) {
     log.appendRecord(record);
     uncommittedCount++;
     context.backlog.addRecord();
@@ -257,7 +260,8 @@ final class Primary implements PrimaryLog {
   }
 
   /**
-   * Commits what every required member has synced, but nothing before the epoch-start record (R1).
+   * Commits what every required member has synced, but nothing before the epoch-start record (R1),
+   * and nothing above the limit (R7).
    */
   void advanceCommitIndex() {
     long syncedIndex =
@@ -267,6 +271,7 @@ final class Primary implements PrimaryLog {
     for (FollowerStream stream : membership.getRequiredStreams()) {
       syncedIndex = Math.min(syncedIndex, stream.getSyncedIndex());
     }
+    syncedIndex = Math.min(syncedIndex, membership.getConfig().window().limitIndex());
     if (syncedIndex >= epochStartIndex) {
       log.advanceCommitIndex(syncedIndex);
     }
@@ -320,19 +325,21 @@ final class Primary implements PrimaryLog {
   void runMaintenance(long nowNanos) {
     policy.reviewMembership();
     if (serving && scrub.isDue(nowNanos)) {
-      scrub.start(appendEmptyRecord(LogRecord.Kind.SCRUB), nowNanos);
+      writeHeader(LogRecord.Kind.SCRUB, getTimeMicros());
+      scrub.start(appendRecord().getIndex(), nowNanos);
     }
   }
 
   private void startEpoch() {
     if (!closed) {
-      epochStartIndex = appendEmptyRecord(LogRecord.Kind.EPOCH_START);
+      epochStartIndex = Math.max(log.getLastIndex(), getBaseIndex()) + 1;
+      appendRecord(
+          LogRecord.createEpochStart(
+              log.getLastIndex(),
+              epochStartIndex,
+              membership.getConfig().primaryEpoch(),
+              getTimeMicros()));
     }
-  }
-
-  private long appendEmptyRecord(LogRecord.Kind kind) {
-    writeHeader(kind, getTimeMicros());
-    return appendRecord().getIndex();
   }
 
   private ByteWriter writeHeader(LogRecord.Kind kind, long timeMicros) {

@@ -116,14 +116,17 @@ final class Replica implements ReplicaLog.Listener {
     if (!assigned) {
       unassignedEpoch = config.epoch();
     }
+    boolean promoted =
+        config.primary().equals(context.self) && config.primaryEpoch() == highestPrimaryEpoch;
+    if (!promoted) {
+      rebuild.saveLostRecords(config.window().recoveries());
+    }
     if (primary != null) {
       primary.updateConfig(config);
     } else if (!assigned
         || (divergent && config.findInSync(context.self.nodeId()) == null && secondary == null)) {
       deleteData(config.epoch());
-    } else if (config.primary().equals(context.self)
-        && config.primaryEpoch() == highestPrimaryEpoch
-        && !rebuild.isReplacing()) {
+    } else if (promoted && !rebuild.isReplacing()) {
       becomePrimary(config);
     }
   }
@@ -287,7 +290,8 @@ final class Replica implements ReplicaLog.Listener {
 
   private void becomePrimary(PartitionConfig config) {
     log.raiseTimeToLastRecord(context.loop.getNanos());
-    if (log.getLastIndex() < config.baseIndex()) {
+    rebuild.handlePromotion(config.primaryEpoch());
+    if (log.getLastIndex() < config.generationIndex()) {
       divergent = false;
       rebuild.startGeneration(config);
       return;

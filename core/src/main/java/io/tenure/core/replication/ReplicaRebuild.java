@@ -7,6 +7,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class ReplicaRebuild {
   private final ReplicationContext context;
   private final Replica replica;
   private final ReplicaLog log;
+  private final LostRecords lostRecords;
   private @Nullable SnapshotDownload snapshotDownload;
 
   private @Nullable HistoryDownload historyDownload;
@@ -43,14 +45,37 @@ final class ReplicaRebuild {
     this.context = context;
     this.replica = replica;
     this.log = log;
+    this.lostRecords = new LostRecords(log, context.logs.getStore(), context.counters);
   }
 
   /**
-   * Returns whether log and state are being replaced. Meanwhile the replica accepts no records,
-   * makes no report and takes no promotion.
+   * Returns whether log and state are being replaced, or saved before that. Meanwhile the replica
+   * accepts no records, makes no report and takes no promotion.
    */
   boolean isReplacing() {
     return replacing;
+  }
+
+  /** Starts to save the records that {@code recoveries} have lost, if there are any (R7). */
+  void saveLostRecords(List<RecoveryPoint> recoveries) {
+    if (!replacing && lostRecords.startSaving(recoveries, this::endReplacement)) {
+      replacing = true;
+      cancelSnapshotDownload();
+    }
+  }
+
+  /** Returns the primary epoch of the last recovery that this replica has dealt with. */
+  long getCheckedPrimaryEpoch() {
+    return lostRecords.getCheckedPrimaryEpoch();
+  }
+
+  boolean hasLostState() {
+    return lostRecords.isStateLost();
+  }
+
+  /** Notes that this replica is promoted, which makes its data the partition's history. */
+  void handlePromotion(long primaryEpoch) {
+    lostRecords.markCurrent(primaryEpoch);
   }
 
   boolean isHistoryIncomplete() {
@@ -83,7 +108,7 @@ final class ReplicaRebuild {
    */
   void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink, int sourceNodeId) {
     snapshotDownload = null;
-    if (log.containsPosition(position)) {
+    if (!hasLostState() && log.containsPosition(position)) {
       sink.abort();
       log.advanceCommitIndex(position.index());
       requestResend();
@@ -124,7 +149,7 @@ final class ReplicaRebuild {
     beginReplacement();
     log.getState()
         .rebase(
-            new LogPosition(config.primaryEpoch(), config.baseIndex()),
+            new LogPosition(config.primaryEpoch(), config.generationIndex()),
             timeMicros,
             config.holdersStopped() ? 0 : timeMicros + maxLeaseMicros,
             () -> resetLog(this::endReplacement));
@@ -222,6 +247,7 @@ final class ReplicaRebuild {
       historyDownload.end();
       clearHistoryDownload();
     }
+    lostRecords.markCurrent(0);
     log.freeze();
   }
 

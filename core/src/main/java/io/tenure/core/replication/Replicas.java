@@ -217,7 +217,10 @@ public final class Replicas implements CommittedLogs {
       return !primary.getMembership().needsReplacement();
     }
     Secondary secondary = replica.getSecondary();
-    return secondary != null && secondary.getSession().isAlive() && replica.isInSync();
+    return secondary != null
+        && secondary.getSession().isAlive()
+        && replica.isInSync()
+        && !replica.getRebuild().hasLostState();
   }
 
   @Override

@@ -57,7 +57,15 @@ final class Secondary {
       replacementCount = 0;
     }
     updateClock(append);
+    replica.getRebuild().saveLostRecords(append.recoveries());
     if (resendRequested || throttled || replica.getRebuild().isReplacing()) {
+      return;
+    }
+    if (replica.getRebuild().hasLostState()) {
+      replica
+          .getRebuild()
+          .downloadSnapshot(
+              session.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ true);
       return;
     }
     switch (append.order()) {
@@ -128,10 +136,11 @@ final class Secondary {
     long endIndex = append.previous().index();
 
     for (LogRecord record : records) {
-      if (record.getIndex() != ++endIndex) {
+      if (record.getPreviousIndex() != endIndex) {
         throw new MalformedDataException(
-            "%s is not at index %d of its append".formatted(record, endIndex));
+            "%s does not follow index %d in its append".formatted(record, endIndex));
       }
+      endIndex = record.getIndex();
 
       if (log.truncateOnConflict(record)) {
         context.counters.increment(Counters.Event.LOG_TRUNCATIONS);

@@ -5,6 +5,7 @@ import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -147,7 +148,12 @@ final class UploadSession implements ConnectionHandler {
   }
 
   private void readHistory(Replica replica, TransferRequest request) {
-    if (request.toIndex() > replica.getLog().getAppliedIndex()) {
+    // A source that has not learned of the last promotion may hold records that it lost (R7).
+    PartitionConfig config = context.map.findConfig(request.partition());
+    if (request.toIndex() > replica.getLog().getAppliedIndex()
+        || config == null
+        || config.primaryEpoch() < request.primaryEpoch()
+        || replica.getRebuild().hasLostState()) {
       close();
       return;
     }

@@ -245,7 +245,7 @@ final class ManagerServiceTest {
                 .hasMapVersion())
         .isTrue();
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(getMap().findConfig(3).baseIndex()).isEqualTo(1L << 40);
+    assertThat(getMap().findConfig(3).generationIndex()).isEqualTo(1L << 40);
     assertThat(getMap().findConfig(3).inSync()).containsExactlyInAnyOrder(nodeA.self, nodeB.self);
   }
 

@@ -72,6 +72,7 @@ public final class NodeMonitor extends ProcessMonitor {
     metrics.addCounters(snapshot.counters());
     metrics.addFlag("manager_linked", snapshot.managerLinked());
     metrics.addFlag("disk_nearly_full", snapshot.diskNearlyFull());
+    metrics.addGauge("lost_record_files", snapshot.lostRecordFileCount());
     metrics.addGauge("feed_streams", snapshot.feedStreamCount());
     metrics.addGauge("leases", snapshot.leaseCount());
     metrics.addGauge("locks", snapshot.lockCount());

@@ -28,7 +28,8 @@ record NodeSnapshot(
     long cacheBytes,
     long archiveBytes,
     Duration historyAge,
-    boolean diskNearlyFull) {
+    boolean diskNearlyFull,
+    int lostRecordFileCount) {
   static NodeSnapshot copyOf(NodeProcess.Parts parts) {
     NodeAssembly assembly = parts.assembly();
     DiskLogStore logStore = (DiskLogStore) assembly.logStore();
@@ -44,7 +45,8 @@ record NodeSnapshot(
         assembly.states().getCacheBytes(),
         logStore.getArchiveBytes(),
         logStore.getHistoryAge(),
-        logStore.isNearlyFull());
+        logStore.isNearlyFull(),
+        logStore.getLostRecordFileCount());
   }
 
   static ClusterHealth createHealth(MapUpdate fullMap, @Nullable ManagerStatus status) {

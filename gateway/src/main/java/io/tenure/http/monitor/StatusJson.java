@@ -12,8 +12,10 @@ import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.http.server.Json;
 import io.tenure.protocol.map.NodeInfo;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** The JSON form of a cluster's health, for {@code tenure status} and the status page. */
@@ -78,12 +80,23 @@ public final class StatusJson {
     return json;
   }
 
-  /** Returns the problems of the servers' security files. */
+  /** Returns the nodes' lost records and the problems of the servers' security files. */
   public static List<String> listWarnings(ClusterHealth health) {
     ManagerStatus status = health.findManagerStatus();
-    return status == null
-        ? List.of()
-        : new SecurityWarnings(status.getSecurityByServerMap()).listWarnings();
+    if (status == null) {
+      return List.of();
+    }
+    List<String> warnings = new ArrayList<>();
+    new TreeMap<>(status.getLostRecordFileCountsMap())
+        .forEach(
+            (name, count) ->
+                warnings.add(
+                    ("%s has saved writes that a recovery left out, in %d files"
+                         + " journal/lost-records-* of its data directory; see TenureLostRecords in"
+                         + " the runbook")
+                        .formatted(name, count)));
+    warnings.addAll(new SecurityWarnings(status.getSecurityByServerMap()).listWarnings());
+    return warnings;
   }
 
   /** Orders by length first, so that node-9 precedes node-10. */

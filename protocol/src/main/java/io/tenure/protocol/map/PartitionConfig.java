@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param handoverTarget the node to which the primary should hand over, or {@link #NO_NODE}
  * @param handedOver whether the previous primary proposed this promotion, which skips the wait of
  *     R4
- * @param baseIndex the log index after which the current generation starts; a forced recovery or a
- *     restore sets it above every earlier index (R15)
+ * @param generationIndex the log index after which the current generation starts; a forced recovery
+ *     or a restore sets it above every earlier index (R15)
  * @param holdersStopped whether the operator confirmed that the lock holders of earlier generations
  *     are stopped
+ * @param forciblyRecovered whether a forced recovery, and not a restore, began this generation
  */
 public record PartitionConfig(
     int partition,
@@ -29,13 +30,58 @@ public record PartitionConfig(
     List<Integer> assigned,
     int handoverTarget,
     boolean handedOver,
-    long baseIndex,
-    boolean holdersStopped) {
+    long generationIndex,
+    boolean holdersStopped,
+    boolean forciblyRecovered,
+    IndexWindow window) {
   public static final int NO_NODE = -1;
   public static final int MIN_IN_SYNC = 2;
 
-  /** The step by which a forced recovery raises the base index. */
+  /** The step by which a forced recovery raises the generation index. */
   public static final long GENERATION_INDEX_COUNT = 1L << 40;
+
+  /** Creates a configuration with the first window of a new or restored cluster. */
+  public PartitionConfig(
+      int partition,
+      long epoch,
+      long primaryEpoch,
+      Member primary,
+      List<Member> inSync,
+      List<Integer> assigned,
+      int handoverTarget,
+      boolean handedOver,
+      long generationIndex,
+      boolean holdersStopped) {
+    this(
+        partition,
+        epoch,
+        primaryEpoch,
+        primary,
+        inSync,
+        assigned,
+        handoverTarget,
+        handedOver,
+        generationIndex,
+        holdersStopped,
+        /* forciblyRecovered= */ false,
+        IndexWindow.create(generationIndex));
+  }
+
+  public PartitionConfig withRecoveryState(boolean newForciblyRecovered, IndexWindow newWindow) {
+    return new PartitionConfig(
+        partition,
+        epoch,
+        primaryEpoch,
+        primary,
+        inSync,
+        assigned,
+        handoverTarget,
+        handedOver,
+        generationIndex,
+        holdersStopped,
+        newForciblyRecovered,
+        newWindow);
+  }
 
   /** Returns the in-sync member on {@code nodeId}, whatever its incarnation. */
   public @Nullable Member findInSync(int nodeId) {
@@ -56,8 +102,10 @@ public record PartitionConfig(
     writer.writeList(assigned, (nodeId, target) -> target.writeVarInt(nodeId));
     writer.writeVarInt(handoverTarget + 1);
     writer.writeBoolean(handedOver);
-    writer.writeVarLong(baseIndex);
+    writer.writeVarLong(generationIndex);
     writer.writeBoolean(holdersStopped);
+    writer.writeBoolean(forciblyRecovered);
+    window.encode(writer);
   }
 
   public static PartitionConfig decode(ByteReader reader) {
@@ -71,6 +119,8 @@ public record PartitionConfig(
         reader.readVarInt() - 1,
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readBoolean(),
+        IndexWindow.decode(reader));
   }
 }

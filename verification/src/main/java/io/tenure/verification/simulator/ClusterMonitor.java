@@ -85,8 +85,11 @@ public final class ClusterMonitor {
   }
 
   void reportCommittedRecord(SimulatedNode node, int partition, LogRecord record) {
-    notifyObservers(observer -> observer.onReplicaCommitted(node, partition, record));
     CommittedLog log = getCommittedLog(partition);
+    if (log.isLost(record)) {
+      return;
+    }
+    notifyObservers(observer -> observer.onReplicaCommitted(node, partition, record));
     if (record.getIndex() > log.getLastIndex()) {
       log.appendRecord(record);
       List<Effect> effects = CommittedLog.decodeEffects(record);

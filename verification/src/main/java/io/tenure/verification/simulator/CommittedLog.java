@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedLog {
   private final NavigableMap<Long, LogRecord> recordsByIndex = new TreeMap<>();
   private final Map<LogPosition, Long> creationNanosByPosition = new HashMap<>();
+  private final Set<LogRecord> lostRecords = new HashSet<>();
   private @Nullable LogRecord lastRecord;
   private long highestDiscardedIndex;
 
@@ -62,6 +65,20 @@ public final class CommittedLog {
       effects.add(reader.toEffect());
     }
     return effects;
+  }
+
+  /**
+   * Gives up the records after {@code index}. Only a scenario that deliberately exceeds the fault
+   * model calls this.
+   */
+  public void acceptLossAfter(long index) {
+    lostRecords.addAll(getRecordsFrom(index + 1));
+    recordsByIndex.tailMap(index + 1).clear();
+    lastRecord = recordsByIndex.get(index);
+  }
+
+  boolean isLost(LogRecord record) {
+    return !lostRecords.isEmpty() && lostRecords.contains(record);
   }
 
   void recordCreation(LogRecord record, long nowNanos) {

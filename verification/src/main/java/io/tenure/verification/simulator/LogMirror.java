@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -60,11 +61,12 @@ public final class LogMirror {
 
   /**
    * Returns whether the log is durable up to the index of {@code record}, and no other record is
-   * known there.
+   * known to cover that index.
    */
   public boolean isDurable(LogRecord record) {
-    LogRecord own = findRecord(record.getIndex());
-    return record.getIndex() <= durableIndex && (own == null || own.equals(record));
+    Map.Entry<Long, LogRecord> next = recordsByIndex.ceilingEntry(record.getIndex());
+    boolean known = next != null && next.getValue().getPreviousIndex() < record.getIndex();
+    return record.getIndex() <= durableIndex && (!known || next.getValue().equals(record));
   }
 
   /** Returns whether the node has saved {@code record} as lost (R7). */

@@ -89,7 +89,7 @@ final class FakeCluster {
                 createConfig(
                     partition,
                     partition % 3,
-                    map.findConfig(partition).baseIndex()
+                    map.findConfig(partition).generationIndex()
                         + PartitionConfig.GENERATION_INDEX_COUNT))));
     logs.get(partition).clear();
     nodes.forEach(node -> node.resetLog(partition, getLastIndex(partition)));
@@ -162,7 +162,7 @@ final class FakeCluster {
 
   long getLastIndex(int partition) {
     return logs.get(partition).isEmpty()
-        ? map.findConfig(partition).baseIndex()
+        ? map.findConfig(partition).generationIndex()
         : logs.get(partition).lastKey();
   }
 

@@ -95,6 +95,7 @@ class InvalidFrameTest {
         last.index() + 1,
         0,
         Append.TimeOrder.RAISE,
+        List.of(),
         List.of(new LogRecord(writer.toByteArray())));
   }
 

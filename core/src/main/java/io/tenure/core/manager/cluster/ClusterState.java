@@ -58,7 +58,7 @@ public final class ClusterState {
     state.mode = new ClusterMode(snapshot.getFeatureLevel(), snapshot.getRestoreId());
     state.mode.checkSupported();
     state.restoreManifestHash = snapshot.getRestoreManifestHash();
-    MapUpdate update = StoredMap.decodeMap(snapshot.getMap(), state.mode);
+    MapUpdate update = StoredMap.decodeMap(snapshot, state.mode);
     state.nodes.addAll(snapshot.getNodesList());
     state.failovers.addAll(snapshot.getFailoversList());
     state.leaderHistory.restoreRecords(snapshot.getLeadersList());
@@ -70,12 +70,14 @@ public final class ClusterState {
   }
 
   StateSnapshot toSnapshot() {
+    MapUpdate update = map.createUpdate(0);
 
     return StateSnapshot.newBuilder()
         .setBootstrap(settings)
         .addAllLeaders(leaderHistory.getRecords())
         .addAllNodes(nodes)
-        .setMap(StoredMap.encodeMap(map.createUpdate(0)))
+        .setMap(StoredMap.encodeMap(update))
+        .addAllWindows(StoredMap.encodeWindows(update))
         .addAllFailovers(failovers)
         .setFeatureLevel(mode.featureLevel())
         .setRestoreId(mode.restoreId())

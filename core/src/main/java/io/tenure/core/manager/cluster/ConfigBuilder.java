@@ -1,5 +1,6 @@
 package io.tenure.core.manager.cluster;
 
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Invariants;
@@ -15,8 +16,10 @@ final class ConfigBuilder {
   private List<Integer> assigned;
   private int handoverTarget;
   private boolean handedOver;
-  private long baseIndex;
+  private long generationIndex;
   private boolean holdersStopped;
+  private boolean forciblyRecovered;
+  private IndexWindow window;
 
   ConfigBuilder(PartitionConfig base) {
     this.base = base;
@@ -26,7 +29,9 @@ final class ConfigBuilder {
     assigned = base.assigned();
     handoverTarget = base.handoverTarget();
     handedOver = base.handedOver();
-    baseIndex = base.baseIndex();
+    generationIndex = base.generationIndex();
+    forciblyRecovered = base.forciblyRecovered();
+    window = base.window();
     holdersStopped = base.holdersStopped();
   }
 
@@ -74,8 +79,15 @@ final class ConfigBuilder {
     return this;
   }
 
-  ConfigBuilder startGeneration(long baseIndex, boolean holdersStopped) {
-    this.baseIndex = baseIndex;
+  ConfigBuilder setWindow(IndexWindow newWindow) {
+    window = newWindow;
+    return this;
+  }
+
+  ConfigBuilder startGeneration(long generationIndex, boolean holdersStopped) {
+    this.generationIndex = generationIndex;
+    forciblyRecovered = true;
+    window = IndexWindow.create(generationIndex);
     this.holdersStopped = holdersStopped;
     return this;
   }
@@ -102,7 +114,9 @@ final class ConfigBuilder {
         assigned,
         targetValid ? handoverTarget : PartitionConfig.NO_NODE,
         handedOver,
-        baseIndex,
-        holdersStopped);
+        generationIndex,
+        holdersStopped,
+        forciblyRecovered,
+        window);
   }
 }

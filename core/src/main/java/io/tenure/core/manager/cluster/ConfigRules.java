@@ -25,7 +25,9 @@ final class ConfigRules {
     }
     Member primary = ManagerMessages.toMember(proposal.getPrimary());
     List<Member> inSync = proposal.getInSyncList().stream().map(ManagerMessages::toMember).toList();
-    ConfigBuilder builder = new ConfigBuilder(config);
+    long limitIndex = Math.min(proposal.getLimitIndex(), ClusterSettings.MAX_BASE_INDEX);
+    ConfigBuilder builder =
+        new ConfigBuilder(config).setWindow(config.window().raiseLimit(limitIndex));
     if (!isAcceptable(config, primary, inSync)) {
       // The proposal stays pending at the primary until it sees a higher epoch (R1).
       state.putConfig(builder.build());

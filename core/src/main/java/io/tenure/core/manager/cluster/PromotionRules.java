@@ -9,6 +9,7 @@ import io.tenure.core.manager.proto.RestartPromotion;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -93,7 +94,12 @@ public final class PromotionRules {
           config.inSync().stream()
               .map(member -> member.nodeId() == primary.nodeId() ? primary : member)
               .toList();
-      state.putConfig(new ConfigBuilder(config).setInSync(inSync).promoteMember(primary).build());
+      ConfigBuilder builder = new ConfigBuilder(config).setInSync(inSync).promoteMember(primary);
+      if (promotion.getWindowSize() > 0) {
+        RecoveryPoint recovery = new RecoveryPoint(config.epoch() + 1, highest);
+        builder.setWindow(config.window().advancePast(recovery, promotion.getWindowSize()));
+      }
+      state.putConfig(builder.build());
       state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.REPLICAS_RESTARTED);
     }
   }
@@ -108,7 +114,7 @@ public final class PromotionRules {
             .anyMatch(this::isReachable)
         || !state.isHealthy(primary)
         || !config.assigned().contains(primary.nodeId())
-        || Math.max(config.baseIndex(), recovery.getHighestIndex())
+        || Math.max(config.generationIndex(), recovery.getHighestIndex())
             > ClusterSettings.MAX_BASE_INDEX) {
       return;
     }
@@ -123,7 +129,9 @@ public final class PromotionRules {
         new ConfigBuilder(config)
             .setInSync(List.of(primary, new Member(placeholderNodeId, 0)))
             .promoteMember(primary)
-            .startGeneration(selectBaseIndex(config, recovery), recovery.getHoldersStopped())
+            .startGeneration(
+                Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex()),
+                recovery.getHoldersStopped())
             .build());
     state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.FORCED_RECOVERY);
   }
@@ -138,10 +146,10 @@ public final class PromotionRules {
    */
   private long selectBaseIndex(PartitionConfig config, ForcedRecovery recovery) {
     long step = PartitionConfig.GENERATION_INDEX_COUNT;
-    long highestIndex = Math.max(config.baseIndex(), recovery.getHighestIndex());
+    long highestIndex = Math.max(config.generationIndex(), recovery.getHighestIndex());
     long baseIndex =
-        config.baseIndex()
-            + Math.ceilDiv(highestIndex - config.baseIndex() + step / 2, step) * step;
+        config.generationIndex()
+            + Math.ceilDiv(highestIndex - config.generationIndex() + step / 2, step) * step;
     boolean restored = state.getSettings().getBaseIndex() > 0;
     return restored && recovery.getClockIndex() > highestIndex
         ? Math.clamp(recovery.getClockIndex(), highestIndex + MIN_SKIPPED_INDEXES, baseIndex)

@@ -1,14 +1,21 @@
 package io.tenure.core.manager.cluster;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.manager.proto.StateSnapshot;
+import io.tenure.core.manager.proto.WindowRecord;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMode;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The codec of the map in a manager's snapshot. It is independent of the wire's, and its layout is
@@ -27,15 +34,61 @@ final class StoredMap {
     return ByteString.copyFrom(writer.getArray(), 0, writer.getSize());
   }
 
-  static MapUpdate decodeMap(ByteString bytes, ClusterMode mode) {
-    ByteReader reader = new ByteReader(bytes.toByteArray());
+  static MapUpdate decodeMap(StateSnapshot snapshot, ClusterMode mode) {
+    ByteReader reader = new ByteReader(snapshot.getMap().toByteArray());
     return new MapUpdate(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readList(StoredMap::decodeNode),
-        reader.readList(StoredMap::decodeConfig),
+        addRecoveryStates(reader.readList(StoredMap::decodeConfig), snapshot),
         mode);
+  }
+
+  static List<WindowRecord> encodeWindows(MapUpdate map) {
+    return map.configs().stream().map(config -> encodeWindow(config.window())).toList();
+  }
+
+  private static List<PartitionConfig> addRecoveryStates(
+      List<PartitionConfig> configs, StateSnapshot snapshot) {
+    List<PartitionConfig> result = new ArrayList<>();
+    for (PartitionConfig config : configs) {
+      result.add(
+          config.withRecoveryState(
+              config.generationIndex() > snapshot.getBootstrap().getBaseIndex(),
+              snapshot.getWindowsCount() == 0
+                  ? config.window()
+                  : decodeWindow(snapshot.getWindows(result.size()))));
+    }
+    return result;
+  }
+
+  private static WindowRecord encodeWindow(IndexWindow window) {
+    WindowRecord.Builder record =
+        WindowRecord.newBuilder()
+            .setBaseIndex(window.baseIndex())
+            .setLimitIndex(window.limitIndex());
+    for (RecoveryPoint point : window.recoveries()) {
+      record.addRecoveries(
+          WindowRecord.Recovery.newBuilder()
+              .setPrimaryEpoch(point.primaryEpoch())
+              .setLastPrimaryEpoch(point.position().primaryEpoch())
+              .setLastIndex(point.position().index()));
+    }
+    return record.build();
+  }
+
+  private static IndexWindow decodeWindow(WindowRecord record) {
+    return new IndexWindow(
+        record.getBaseIndex(),
+        record.getLimitIndex(),
+        record.getRecoveriesList().stream()
+            .map(
+                point ->
+                    new RecoveryPoint(
+                        point.getPrimaryEpoch(),
+                        new LogPosition(point.getLastPrimaryEpoch(), point.getLastIndex())))
+            .toList());
   }
 
   private static void encodeNode(NodeInfo node, ByteWriter writer) {
@@ -71,7 +124,7 @@ final class StoredMap {
     writer.writeList(config.assigned(), (nodeId, target) -> target.writeVarInt(nodeId));
     writer.writeVarInt(config.handoverTarget() + 1);
     writer.writeBoolean(config.handedOver());
-    writer.writeVarLong(config.baseIndex());
+    writer.writeVarLong(config.generationIndex());
     writer.writeBoolean(config.holdersStopped());
   }
 

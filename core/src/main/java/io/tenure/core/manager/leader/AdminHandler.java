@@ -207,15 +207,16 @@ final class AdminHandler {
       callback.accept(refusal);
       return;
     }
-    long baseIndex = state.getConfig(partition).baseIndex();
+    long baseIndex = state.getConfig(partition).generationIndex();
     Member member = ManagerMessages.toMember(request.getMember());
     submitChange(
         Change.newBuilder()
             .setForcedRecovery(
                 request.toBuilder()
+                    .setLimitIndex(state.getConfig(partition).window().limitIndex())
                     .setPrimaryDamaged(recovery.isLastMemberDamaged(state.getConfig(partition)))),
         () ->
-            state.getConfig(partition).baseIndex() > baseIndex
+            state.getConfig(partition).generationIndex() > baseIndex
                 && state.getConfig(partition).primary().equals(member),
         callback);
   }

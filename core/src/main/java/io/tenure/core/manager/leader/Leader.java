@@ -177,6 +177,10 @@ public final class Leader {
       if (links.isLinkLost(nodeId)) {
         status.addUnlinkedNodeIds(nodeId);
       }
+      NodeSession session = links.findSession(nodeId);
+      if (session != null && session.lostRecordFileCount > 0) {
+        status.putLostRecordFileCounts(state.getNodeName(nodeId), session.lostRecordFileCount);
+      }
     }
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       status.addRequestRates((float) planner.getRequestRate(partition));
@@ -253,6 +257,7 @@ public final class Leader {
               .build();
     }
     if (heartbeat.hasLoad()) {
+      session.lostRecordFileCount = heartbeat.getLoad().getLostRecordFileCount();
       session.damagedPartitions = heartbeat.getLoad().getDamagedPartitionsList();
     }
     planner.recordLoad(member, heartbeat.getLoad());

@@ -31,6 +31,7 @@ public final class NodeSession {
   List<MemberId> suspects = List.of();
   boolean stopping;
   boolean acceptsReplicas;
+  int lostRecordFileCount;
   List<Integer> damagedPartitions = List.of();
   int unansweredPositionRequests;
 

@@ -14,6 +14,7 @@ import io.tenure.core.manager.proto.PositionReports;
 import io.tenure.core.manager.proto.PositionRequest;
 import io.tenure.core.manager.proto.Promotion;
 import io.tenure.core.manager.proto.RestartPromotion;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
@@ -208,6 +209,7 @@ final class PartitionRecovery {
                       .setPartition(partition)
                       .setBaseEpoch(config.epoch())
                       .addAllReports(reportsByNodeId.values())
+                      .setWindowSize(IndexWindow.getMinSize(config.generationIndex()))
                       .setTimeout(
                           expired
                               ? RestartPromotion.Timeout.EXPIRED

@@ -25,7 +25,8 @@ final class LoadSampler {
    * previous one.
    */
   LoadReport takeSample(long nowNanos, Member self, ClusterMap map, ManagerLink.Listener listener) {
-    LoadReport.Builder report = LoadReport.newBuilder();
+    LoadReport.Builder report =
+        LoadReport.newBuilder().setLostRecordFileCount(listener.getLostRecordFileCount());
     Map<Integer, Long> newCounts = new HashMap<>();
     for (int partition = 0; partition < map.getPartitionCount(); partition++) {
       PartitionConfig config = map.findConfig(partition);

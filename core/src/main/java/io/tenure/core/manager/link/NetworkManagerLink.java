@@ -140,6 +140,7 @@ public final class NetworkManagerLink implements ManagerLink {
     proposalsByPartition.put(
         proposal.partition(),
         PrimaryProposal.newBuilder()
+            .setLimitIndex(proposal.limitIndex())
             .setPartition(proposal.partition())
             .setBaseEpoch(proposal.baseEpoch())
             .setPrimary(ManagerMessages.toMemberId(proposal.primary()))

@@ -5,6 +5,7 @@ import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
@@ -20,6 +21,7 @@ import java.util.List;
  *     reported that index as committed
  * @param timeMicros the partition time when the message was sent (R11)
  * @param timeOrder what the follower does with that time
+ * @param recoveries those of the configuration (R7), until the logs are known to match
  */
 public record Append(
     int partition,
@@ -31,6 +33,7 @@ public record Append(
     long commitIndex,
     long timeMicros,
     TimeOrder timeOrder,
+    List<RecoveryPoint> recoveries,
     List<LogRecord> records)
     implements Message {
   private static final Order[] ORDERS = Order.values();
@@ -76,6 +79,7 @@ public record Append(
     writer.writeVarLong(commitIndex);
     writer.writeVarLong(timeMicros);
     writer.writeEnum(timeOrder);
+    writer.writeList(recoveries, RecoveryPoint::encode);
     writer.writeList(records, LogRecord::encode);
   }
 
@@ -91,6 +95,7 @@ public record Append(
             reader.readVarLong(),
             reader.readVarLong(),
             reader.readEnum(TIME_ORDERS),
+            reader.readList(RecoveryPoint::decode),
             reader.readList(LogRecord::decode));
     append.checkFields();
     return append;

@@ -61,7 +61,7 @@ public final class CommittedState {
    */
   public long applyRecord(LogRecord record) {
     long index = record.getIndex();
-    if (index != header.appliedIndex + 1) {
+    if (record.getPreviousIndex() != header.appliedIndex) {
       throw new IllegalStateException(
           "partition %d: index %d does not follow appliedIndex %d"
               .formatted(keyspace.partition(), index, header.appliedIndex));

@@ -13,6 +13,7 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RestartPromotion;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.List;
@@ -254,14 +255,14 @@ final class ClusterStateMachineTest {
     cluster.setLiveness(1, Liveness.DOWN);
     cluster.setLiveness(0, Liveness.DOWN);
     forceRecovery(C1, (3L << 40) - 1);
-    assertThat(getConfig().baseIndex()).isEqualTo(4L << 40);
+    assertThat(getConfig().generationIndex()).isEqualTo(4L << 40);
   }
 
   @Test
   void forcesRecoveryOnlyWithoutReachableMember() {
     proposeChange(A1, A1, B1);
     forceRecovery(C1);
-    assertThat(getConfig().baseIndex()).isZero();
+    assertThat(getConfig().generationIndex()).isZero();
     cluster.setLiveness(1, Liveness.DOWN);
     cluster.setLiveness(0, Liveness.DOWN);
     forceRecovery(C1);
@@ -277,7 +278,9 @@ final class ClusterStateMachineTest {
                 PartitionConfig.NO_NODE,
                 false,
                 1L << 40,
-                true));
+                true,
+                true,
+                IndexWindow.create(1L << 40)));
     assertThat(state.isIntact(getConfig(), 0)).isFalse();
   }
 

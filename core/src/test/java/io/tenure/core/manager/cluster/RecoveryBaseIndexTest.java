@@ -59,6 +59,6 @@ final class RecoveryBaseIndexTest {
                     .setMember(ManagerMessages.toMemberId(new Member(2, 1)))
                     .setHighestIndex(firstBaseIndex + RECORD_COUNT)
                     .setClockIndex(clockIndex)));
-    return cluster.state.getConfig(0).baseIndex();
+    return cluster.state.getConfig(0).generationIndex();
   }
 }

@@ -42,7 +42,8 @@ final class PlacementPlannerTest {
     fixture.runUntilStable();
     assertThat(fixture.cluster.getConfigs())
         .allMatch(
-            config -> config.epoch() == 1 && config.baseIndex() == 7 && config.holdersStopped());
+            config ->
+                config.epoch() == 1 && config.generationIndex() == 7 && config.holdersStopped());
     assertFullyReplicated(fixture, Math.min(3, zoneCount));
     assertNearMean(fixture.getReplicaCounts(), 0.05);
     assertNearMean(fixture.getPrimaryCounts(), 0.05);

@@ -11,6 +11,7 @@ import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -70,6 +71,7 @@ class MessageCodecTest {
                 11,
                 99,
                 Append.TimeOrder.REPLACE,
+                List.of(new RecoveryPoint(7, position)),
                 records),
             Append::decode),
         new Example(

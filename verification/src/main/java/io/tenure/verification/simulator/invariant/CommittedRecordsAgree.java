@@ -34,8 +34,8 @@ final class CommittedRecordsAgree extends Invariant {
     LogRecord last = log.findLastRecord();
     boolean follows =
         (last == null || isFromEarlierGeneration(partition, last))
-            ? record.getIndex() == cluster.getConfig(partition).baseIndex() + 1
-            : (record.getIndex() == last.getIndex() + 1
+            ? record.getPreviousIndex() == cluster.getConfig(partition).generationIndex()
+            : (record.getPreviousIndex() == last.getIndex()
                 && record.getPrimaryEpoch() >= last.getPrimaryEpoch()
                 && record.getTimeMicros() >= last.getTimeMicros());
     checkCondition(

@@ -77,7 +77,7 @@ final class ConfigurationsFollowRules extends Invariant {
       // One command can admit a member and then promote it. CommitsAreDurable covers that case.
       checkCondition(
           config.primaryEpoch() > previous.epoch() + 1
-              || config.baseIndex() > previous.baseIndex()
+              || config.generationIndex() > previous.generationIndex()
               || previous.findInSync(config.primary().nodeId()) != null,
           "%s promotes a node that is not in sync in %s",
           config,

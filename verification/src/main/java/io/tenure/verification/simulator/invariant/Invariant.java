@@ -51,6 +51,6 @@ public abstract class Invariant implements ClusterObserver {
    * (R15).
    */
   protected final boolean isFromEarlierGeneration(int partition, LogRecord record) {
-    return record.getIndex() <= cluster.getConfig(partition).baseIndex();
+    return record.getIndex() <= cluster.getConfig(partition).generationIndex();
   }
 }

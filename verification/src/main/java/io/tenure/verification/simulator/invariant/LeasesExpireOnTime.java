@@ -76,7 +76,7 @@ final class LeasesExpireOnTime extends Invariant {
 
   @Override
   public void onConfigChanged(@Nullable PartitionConfig previous, PartitionConfig config) {
-    if (previous != null && config.baseIndex() > previous.baseIndex()) {
+    if (previous != null && config.generationIndex() > previous.generationIndex()) {
       periodsByPartitionAndLease.remove(config.partition());
     }
     if (previous != null && !previous.inSync().contains(config.primary())) {

@@ -143,7 +143,8 @@ public final class Workload {
   private List<String> listRecoverableUnreadKeys() {
     return unreadKeys.stream()
         .filter(
-            key -> context.cluster.getConfig(context.cluster.getPartition(key)).baseIndex() == 0)
+            key ->
+                context.cluster.getConfig(context.cluster.getPartition(key)).generationIndex() == 0)
         .toList();
   }
 

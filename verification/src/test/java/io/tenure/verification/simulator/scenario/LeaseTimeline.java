@@ -16,6 +16,12 @@ import java.util.Set;
 
 /** Records in true time when each lease's period last started, and when its expiry committed. */
 final class LeaseTimeline implements ClusterObserver {
+  /**
+   * The drift between two comparisons of the members' clocks. The commit shortens a new lease by up
+   * to this much (R11), and {@code LeasesExpireOnTime} checks the time left exactly.
+   */
+  private static final Duration MAX_PRIMARY_LAG = Duration.ofNanos(2_300_000);
+
   private final SimulatedCluster cluster;
   private final Map<Long, Long> startNanosByLease = new HashMap<>();
   private final Map<Long, Duration> lifetimesByLease = new HashMap<>();
@@ -51,7 +57,7 @@ final class LeaseTimeline implements ClusterObserver {
     assertThat(lifetimesByLease.get(lock.leaseId()))
         .as("time from the last renewal of %s to its expiry", lock.name())
         .isBetween(
-            period.minus(period.dividedBy(1000)),
+            period.minus(period.dividedBy(1000)).minus(MAX_PRIMARY_LAG),
             period.plus(period.dividedBy(500)).plusMillis(500));
   }
 }

@@ -25,6 +25,7 @@ import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
@@ -179,16 +180,20 @@ abstract class ScriptedPartition {
   }
 
   Change createEvictionOfNodeC() {
-    MemberId primary = ManagerMessages.toMemberId(nodeA.getMember());
-    return Change.newBuilder()
-        .setProposal(
-            PrimaryProposal.newBuilder()
-                .setBaseEpoch(getConfig().epoch())
-                .setProposer(primary)
-                .setPrimary(primary)
-                .addInSync(primary)
-                .addInSync(ManagerMessages.toMemberId(nodeB.getMember())))
-        .build();
+    return createProposal(nodeA, nodeA, nodeB);
+  }
+
+  Change createProposal(SimulatedNode primary, SimulatedNode... inSync) {
+    MemberId primaryId = ManagerMessages.toMemberId(primary.getMember());
+    PrimaryProposal.Builder proposal =
+        PrimaryProposal.newBuilder()
+            .setBaseEpoch(getConfig().epoch())
+            .setProposer(primaryId)
+            .setPrimary(primaryId);
+    for (SimulatedNode node : inSync) {
+      proposal.addInSync(ManagerMessages.toMemberId(node.getMember()));
+    }
+    return Change.newBuilder().setProposal(proposal).build();
   }
 
   Change createPromotion(Member member) {
@@ -214,7 +219,8 @@ abstract class ScriptedPartition {
             RestartPromotion.newBuilder()
                 .setBaseEpoch(getConfig().epoch())
                 .setTimeout(RestartPromotion.Timeout.EXPIRED)
-                .addAllReports(reports))
+                .addAllReports(reports)
+                .setWindowSize(IndexWindow.getMinSize(0)))
         .build();
   }
 

@@ -1,0 +1,92 @@
+package io.tenure.protocol.map;
+
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The log indexes that a partition's primary may issue (R7). It commits nothing above the limit, so
+ * the manager knows a bound on every token and version without trusting any disk.
+ *
+ * @param baseIndex every primary continues above it
+ * @param limitIndex the highest index that may commit. The primary proposes a higher one in time.
+ * @param recoveries the last promotions from reports, oldest first
+ */
+public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> recoveries) {
+  static final int MAX_RECOVERIES = 4;
+
+  /** Lets a partition serve for hours without a manager, and fits 130,000 times in a lease id. */
+  private static final long MIN_SIZE = 1L << 32;
+
+  /** A restored cluster's indexes must not outrun the clock index. This is 17 s of it. */
+  private static final long MIN_SIZE_AFTER_RESTORE = 1L << 24;
+
+  /** The window is at least this multiple of the records since the base index. */
+  private static final int GROWTH_FACTOR = 8;
+
+  /** Returns the first window of the generation that starts after {@code generationIndex}. */
+  public static IndexWindow create(long generationIndex) {
+    return new IndexWindow(
+        generationIndex, generationIndex + getMinSize(generationIndex), List.of());
+  }
+
+  public static long getMinSize(long generationIndex) {
+    return generationIndex == 0 ? MIN_SIZE : MIN_SIZE_AFTER_RESTORE;
+  }
+
+  /** Returns whether a log that ends at {@code lastIndex} has less than half its window left. */
+  public boolean needsExtension(long lastIndex, long generationIndex) {
+    return limitIndex - lastIndex < computeSize(lastIndex, generationIndex) / 2;
+  }
+
+  /** Returns the limit to propose for a log that ends at {@code lastIndex}. */
+  public long computeLimitIndex(long lastIndex, long generationIndex) {
+    return needsExtension(lastIndex, generationIndex)
+        ? Math.max(baseIndex, lastIndex) + computeSize(lastIndex, generationIndex)
+        : limitIndex;
+  }
+
+  public IndexWindow raiseLimit(long newLimitIndex) {
+    return newLimitIndex <= limitIndex
+        ? this
+        : new IndexWindow(baseIndex, newLimitIndex, recoveries);
+  }
+
+  /**
+   * Returns the window of {@code size} indexes that follows {@code recovery}. Release 0.1.0 obeyed
+   * no limit, so the base index also leaves a window above the promoted log if that has passed it.
+   */
+  public IndexWindow advancePast(RecoveryPoint recovery, long size) {
+    List<RecoveryPoint> points = new ArrayList<>(recoveries);
+    points.add(recovery);
+    if (points.size() > MAX_RECOVERIES) {
+      // The merged point calls every record lost that either of the two did.
+      RecoveryPoint oldest = points.remove(0);
+      RecoveryPoint next = points.get(0);
+      points.set(
+          0,
+          new RecoveryPoint(
+              next.primaryEpoch(), Collections.min(List.of(oldest.position(), next.position()))));
+    }
+    long lastIndex = recovery.position().index();
+    long newBaseIndex = lastIndex > limitIndex ? lastIndex + size : limitIndex;
+    return new IndexWindow(newBaseIndex, newBaseIndex + size, List.copyOf(points));
+  }
+
+  private long computeSize(long lastIndex, long generationIndex) {
+    return Math.max(getMinSize(generationIndex), GROWTH_FACTOR * (lastIndex - baseIndex));
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarLong(baseIndex);
+    writer.writeVarLong(limitIndex);
+    writer.writeList(recoveries, RecoveryPoint::encode);
+  }
+
+  static IndexWindow decode(ByteReader reader) {
+    return new IndexWindow(
+        reader.readVarLong(), reader.readVarLong(), reader.readList(RecoveryPoint::decode));
+  }
+}

@@ -1,0 +1,198 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
+import io.tenure.core.Counters;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.StatusRequest;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.SimulatedServer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** R7 on the nodes: the base index, the limit that justifies it, and lost records. */
+class BaseIndexRulesTest extends ScriptedPartition {
+  @Test
+  void keepsCursorsAndLocksAcrossEveryGap() {
+    CheckedReader reader = new CheckedReader(cluster, cluster.connectClient().getApi());
+    Lock lock =
+        cluster.awaitResult(
+            client.acquireLockAsync("lock", LockOptions.ttl(Duration.ofMinutes(5))));
+    reader.awaitCaughtUp();
+    reader.stopReading();
+    for (int i = 0; i < 6; i++) {
+      long limitIndex = getConfig().window().limitIndex();
+      stopNodes(nodeA, nodeB, nodeC);
+      assertRecovery();
+      assertThat(commitWrite()).isGreaterThan(limitIndex);
+    }
+    restartNode(nodeC, nodeC::wipeDisk);
+    assertRecovery();
+
+    reader.resumeFromSavedCursor();
+    reader.awaitCaughtUp();
+    assertThat(lock.isHeld()).isTrue();
+    assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isZero();
+  }
+
+  @Test
+  void raisesNoAlarmOnReplicaThatIsMerelyBehind() {
+    commitWrite();
+    nodeC.losePower();
+    markNodesDown(nodeC);
+    for (int i = 0; i < 3; i++) {
+      commitWrite();
+      stopNodes(nodeA, nodeB);
+      startNodes(nodeA, nodeB);
+    }
+
+    assertRecovery();
+    assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isZero();
+  }
+
+  @Test
+  void commitsNothingAboveLimitUntilManagerRaisesIt() {
+    evictNodeC();
+    holdReports();
+    stopNodes(nodeA, nodeB);
+    markNodesDown(nodeA, nodeB);
+    startNodes(nodeA, nodeB);
+    // The join would extend the window, so the test submits it.
+    FrameRules.Rule proposals = holdProposals();
+    Change.Builder promotion = createRestartPromotion(nodeA, nodeB).toBuilder();
+    promotion.getRestartPromotionBuilder().setWindowSize(4);
+    cluster.commitChanges(promotion.build());
+    cluster.runUntil(proposals::hasMatched);
+    cluster.commitChanges(createProposal(cluster.getPrimary(0), nodeA, nodeB));
+    long limitIndex = getConfig().window().limitIndex();
+    while (commitWrite() < limitIndex) {
+      assertThat(getConfig().window().limitIndex()).isEqualTo(limitIndex);
+    }
+
+    assertUncommitted(startWrite(cluster.getSecondaries(0).getFirst()));
+
+    assertRecovery();
+    assertThat(getConfig().window().limitIndex()).isGreaterThan(limitIndex);
+  }
+
+  @Test
+  void savesAcknowledgedRecordsBeforeSnapshotReplacesThem() {
+    List<LogRecord> lostRecords = loseRecordsOfNodeA();
+    assertThat(commitWrite()).isGreaterThan(lostRecords.getLast().getIndex());
+
+    nodeA.resume();
+
+    assertSaved(nodeA, lostRecords);
+    assertRecovery();
+    assertThat(getCount(nodeA, Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    promoteNode(nodeA);
+    assertThat(cluster.awaitResult(client.getAsync("lost"))).isEmpty();
+  }
+
+  @Test
+  void savesRecordsThatOnlyAppendsTellItAreLost() {
+    List<LogRecord> lostRecords = loseRecordsOfNodeA();
+    rules.holdFrames(
+        frame ->
+            frame.type() == FrameTypes.MAP_UPDATE && frame.target().equals(nodeA.getMachine()));
+
+    nodeA.resume();
+
+    cluster.runUntil(() -> getCount(nodeA, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+    assertThat(lostRecords).allMatch(nodeA.getLog(0)::isSaved);
+    assertRecovery();
+  }
+
+  @Test
+  void savesRecordsBeforeDeletingUnassignedReplica() {
+    List<LogRecord> lostRecords = loseRecordsOfNodeA();
+    nodeA.kill();
+    SimulatedNode nodeD = cluster.addNode();
+    cluster.runUntil(() -> nodeD.findReplicas() != null);
+    assignNodes(nodeA, nodeB, nodeC, nodeD);
+    cluster.runUntil(() -> getConfig().inSync().contains(nodeD.getMember()));
+    if (getConfig().assigned().contains(nodeA.getNodeId())) {
+      assignNodes(nodeB, nodeC, nodeD);
+    }
+
+    startNodes(nodeA);
+
+    cluster.runUntil(() -> getCount(nodeA, Counters.Event.REPLICAS_DELETED) == 1);
+    assertSaved(nodeA, lostRecords);
+  }
+
+  @Test
+  void savesUncommittedTailBeforeTruncatingIt() {
+    commitWrite();
+    holdAppends(nodeA, nodeB);
+    holdAppends(nodeA, nodeC);
+    LogRecord record = nodeA.getLog(0).findRecord(startWrite(nodeA));
+    stopNodes(nodeA, nodeB, nodeC);
+    markNodesDown(nodeA, nodeB, nodeC);
+    rules.removeRules();
+    recoverWithoutNodeA();
+
+    startNodes(nodeA);
+
+    assertSaved(nodeA, List.of(record));
+    assertRecovery();
+    assertThat(getCount(nodeA, Counters.Event.LOG_TRUNCATIONS)).isOne();
+    assertThat(getCount(nodeA, Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
+  }
+
+  /** Breaks R19's assumption: B and C return on recent copies while A is paused. */
+  private List<LogRecord> loseRecordsOfNodeA() {
+    long keptIndex = commitWrite();
+    deliverMessages();
+    // The managers then learn no counter that would expose the copies.
+    FrameRules.Rule heartbeats =
+        rules.dropFrames(
+            frame ->
+                frame.type() == FrameTypes.MANAGER_LINK
+                    && (frame.source().equals(nodeB.getMachine())
+                        || frame.source().equals(nodeC.getMachine())));
+    List<SimulatedServer.Backup> backups = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    for (int i = 0; i < 3; i++) {
+      cluster.awaitResult(client.putAsync("lost", "value-" + i));
+    }
+    List<LogRecord> lostRecords = List.copyOf(nodeA.getLog(0).getRecordsFrom(keptIndex + 1));
+    nodeA.pause();
+    stopNodes(nodeB, nodeC);
+    heartbeats.remove();
+    markNodesDown(nodeA, nodeB, nodeC);
+    backups.forEach(SimulatedServer.Backup::restoreDisk);
+    cluster.getCommittedLog(0).acceptLossAfter(keptIndex);
+    recoverWithoutNodeA();
+    return lostRecords;
+  }
+
+  private void recoverWithoutNodeA() {
+    startNodes(nodeB, nodeC);
+    cluster.runUntil(
+        () -> getConfig().inSync().containsAll(List.of(nodeB.getMember(), nodeC.getMember())));
+    cluster.commitChanges(createProposal(cluster.getPrimary(0), nodeB, nodeC));
+    commitWrite();
+  }
+
+  private void assertSaved(SimulatedNode node, List<LogRecord> records) {
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(records).isNotEmpty().allMatch(node.getLog(0)::isSaved);
+    assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isOne();
+    AdminRequest request =
+        AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build();
+    assertThat(
+            cluster
+                .awaitResult(cluster.getOperator().sendRequest(request))
+                .getStatus()
+                .getLostRecordFileCountsMap())
+        .isEqualTo(Map.of(node.getName(), 1));
+  }
+}

@@ -1,0 +1,205 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
+import io.tenure.core.Counters;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** R11: leases end on time, whatever happens to the replicas and their clocks. */
+class PartitionClockRulesTest extends ScriptedPartition {
+  private static final double MAX_DRIFT = 0.001;
+
+  private final LeaseTimeline timeline = LeaseTimeline.observeLeases(cluster);
+
+  @Test
+  void keepsDeadlineWhenSecondariesGetDelayedAppendBeforeFailover() {
+    Duration period = Duration.ofSeconds(60);
+    Lock lock = acquireLock(period);
+    cluster.runFor(Duration.ofSeconds(32));
+    nodeB.pause();
+    nodeC.pause();
+    startWrite(nodeA);
+    deliverMessages();
+    nodeA.kill();
+    cluster.runFor(Duration.ofSeconds(15));
+    nodeB.resume();
+    nodeC.resume();
+    deliverMessages();
+    markNodesDown(nodeA);
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void endsOneHourLeaseOnTimeThroughFailoversRejoinsAndRestarts() {
+    setDrifts(-MAX_DRIFT, -MAX_DRIFT, -MAX_DRIFT);
+    Duration period = Duration.ofHours(1);
+    Lock lock = acquireLock(period);
+    for (int round = 0; round < 5; round++) {
+      cluster.runFor(Duration.ofMinutes(11));
+      restartNode(cluster.getPrimary(0));
+      cluster.awaitHealthy();
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      cluster.runFor(Duration.ofSeconds(20));
+      startNodes(nodeA, nodeB, nodeC);
+      cluster.awaitHealthy();
+    }
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void countsTimeUpToPowerLossOfIdlePartition() {
+    Duration period = Duration.ofSeconds(60);
+    acquireLock(period);
+    long grantNanos = cluster.getNanos();
+    cluster.runFor(Duration.ofSeconds(50));
+    stopNodes(nodeA, nodeB, nodeC);
+    startNodes(nodeA, nodeB, nodeC);
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+
+    // The machines were off for a second, and had noted the time within the second before.
+    assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
+        .isBetween(period, period.plusMillis(2_620));
+  }
+
+  @Test
+  void advancesNoFasterThanFastestClock() {
+    setDrifts(MAX_DRIFT, -MAX_DRIFT, MAX_DRIFT);
+    commitWrite();
+    long startNanos = cluster.getNanos();
+    long startMicros = getTimeMicros(nodeA);
+    for (int i = 0; i < 2_000; i++) {
+      commitWrite();
+      cluster.runFor(Duration.ofMillis(10));
+    }
+
+    double elapsedMicros = (cluster.getNanos() - startNanos) / 1e3;
+    assertThat((double) (getTimeMicros(nodeA) - startMicros))
+        .isBetween(elapsedMicros, elapsedMicros * (1 + MAX_DRIFT) + 2);
+  }
+
+  /** The invariant fails if B ends the lease before the time that A had left at its commit. */
+  @Test
+  void adoptsMembersTimeBeforeCommittingLeaseAfterFreeze() {
+    rules.holdFrames(frame -> frame.type() == FrameTypes.PONG);
+    freezeNodes(Duration.ofMillis(400), nodeA);
+    acquireLock(Duration.ofSeconds(10));
+    rules.removeRules();
+
+    promoteNode(nodeB);
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+  }
+
+  @Test
+  void reschedulesExpiryAfterPrimaryWasFrozen() {
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLock(period);
+    for (int i = 0; i < 4; i++) {
+      freezeNodes(Duration.ofMillis(300), nodeA);
+      cluster.runFor(Duration.ofMillis(1_500));
+    }
+
+    assertExpiry(lock, period);
+    assertThat(getConfig().primaryEpoch()).isOne();
+  }
+
+  @Test
+  void grantsWholePeriodAfterIdleTimeDespiteDrift() {
+    setDrifts(-MAX_DRIFT, MAX_DRIFT, MAX_DRIFT);
+    cluster.runFor(Duration.ofSeconds(100));
+    acquireLock(Duration.ofSeconds(1));
+    long grantNanos = cluster.getNanos();
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+
+    assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
+        .isGreaterThan(Duration.ofMillis(990));
+  }
+
+  @Test
+  void raisesTimeOfFrozenSecondaryInIdlePartition() {
+    commitWrite();
+    deliverMessages();
+    freezeNodes(Duration.ofSeconds(2), nodeB);
+
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(getTimeMicros(nodeA) - getTimeMicros(nodeB)).isLessThan(100_000);
+  }
+
+  @Test
+  void replacesTimeOfJoiningReplicaThatIsAhead() {
+    FrameRules.Rule answersOfC =
+        rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    evictNodeC().remove();
+    deliverMessages();
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    assertThat(getTimeMicros(nodeC) - getTimeMicros(nodeA)).isGreaterThan(1_900_000);
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLock(period);
+
+    answersOfC.remove();
+    cluster.awaitHealthy();
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void proposesNoLearnerWhoseTimeCameFromDelayedAppend() {
+    FrameRules.Rule appendsToC = evictNodeC();
+    cluster.runFor(Duration.ofSeconds(2));
+    FrameRules.Rule proposals = holdProposals();
+    FrameRules.Rule laterAppends =
+        rules.holdFrames(
+            selectAppends(nodeC, append -> append.timeMicros() > getTimeMicros(nodeA) - 1_000_000));
+    appendsToC.remove();
+
+    assertJoinCount(nodeA, 0);
+    assertThat(getTimeMicros(nodeA) - getTimeMicros(nodeC)).isGreaterThan(1_900_000);
+
+    laterAppends.remove();
+    cluster.runUntil(() -> getCount(nodeA, Counters.Event.JOINS_PROPOSED) == 1);
+    assertThat(getTimeMicros(nodeA) - getTimeMicros(nodeC)).isLessThan(250_000);
+    proposals.remove();
+    assertRecovery();
+  }
+
+  private Lock acquireLock(Duration period) {
+    return cluster.awaitResult(
+        client.acquireLockAsync("lock", LockOptions.ttl(period).withoutRenewal()));
+  }
+
+  private void assertExpiry(Lock lock, Duration period) {
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty(), period.multipliedBy(2));
+    timeline.assertExpiredOnTime(lock, period);
+  }
+
+  private void freezeNodes(Duration duration, SimulatedNode... nodes) {
+    for (SimulatedNode node : nodes) {
+      node.freeze();
+    }
+    cluster.runFor(duration);
+    for (SimulatedNode node : nodes) {
+      node.unfreeze();
+    }
+  }
+
+  private void setDrifts(double driftA, double driftB, double driftC) {
+    nodeA.getMachine().setClockDrift(driftA);
+    nodeB.getMachine().setClockDrift(driftB);
+    nodeC.getMachine().setClockDrift(driftC);
+  }
+
+  private static long getTimeMicros(SimulatedNode node) {
+    return node.findReplicas().getTimeMicros(0);
+  }
+}
