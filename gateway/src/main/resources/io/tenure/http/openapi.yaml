@@ -477,7 +477,7 @@ components:
     Consumer:
       type: object
       additionalProperties: false
-      required: [name, instances, lag_records, lag_ms, retention_ms, expired_partitions, at_risk]
+      required: [name, instances, lag_records, lag_ms, retention_ms, expired_partitions, unavailable_partitions, snapshot_partitions, at_risk]
       properties:
         name: {type: string}
         instances: {type: integer}
@@ -485,6 +485,8 @@ components:
         lag_ms: {type: integer, format: int64}
         retention_ms: {type: integer, format: int64}
         expired_partitions: {type: integer}
+        unavailable_partitions: {type: integer}
+        snapshot_partitions: {type: integer}
         at_risk: {type: boolean}
         warning: {type: string}
     Changes:

@@ -51,6 +51,14 @@ class PinnedFormatsTest {
                   .collect(Collectors.toMap(Change::key, Change::valueAsString)))
           .isEqualTo(createExpectedValues(CURSOR_KEY_COUNT));
 
+      assertThat(readChanges(client, FeedOptions.fromEarliest()))
+          .map(Change::id)
+          .containsAll(
+              readChanges(client, FeedOptions.fromSnapshot()).stream()
+                  .filter(Change::isSnapshot)
+                  .map(Change::id)
+                  .toList());
+
       LockInfo lock = client.getLockInfo(LOCK_NAME).orElseThrow();
       assertThat(lock.holder()).isEqualTo(HOLDER);
       assertThat(lock.fencingToken()).isEqualTo(readToken());

@@ -121,6 +121,14 @@ class HttpFailoverTest {
     CLUSTER.getCluster().awaitServing(Duration.ofMinutes(1));
     putKeys(expectedKeys, 100);
 
+    CLUSTER
+        .getNode(2)
+        .withHeader("Last-Event-ID", cursor)
+        .expectError(400, "invalid_argument", "GET", "/v1/feed", "");
+    try (BufferedReader events =
+        CLUSTER.getNode(2).openEvents("GET", "/v1/feed?from=snapshot", "")) {
+      assertThat(ApiClient.readEvent(events).data().get("changes")).as("the start").isEmpty();
+    }
     List<String> resumedKeys =
         readKeys(
             CLUSTER

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
@@ -97,6 +98,38 @@ final class ConsumersTest {
     }
     consumeUntilCaughtUp();
     assertThat(deliveredKeys).containsExactly(key + 1, key + 2);
+  }
+
+  @Test
+  void skipsNoChangeAfterInterrupts() {
+    openInstance(feed).close();
+    writeKeys(200);
+    try (FeedConsumer consumer = openInstance(feed.untilCaughtUp())) {
+      while (!consumer.isFinished()) {
+        consumer.poll(POLL_TIMEOUT);
+        Thread.currentThread().interrupt();
+        assertThat(consumer.poll(POLL_TIMEOUT)).isEmpty();
+        consumer.acknowledge();
+        assertThat(Thread.interrupted()).isTrue();
+        consumeBatch(consumer);
+      }
+    }
+    assertThat(deliveredKeys).containsExactlyInAnyOrderElementsOf(writtenKeys);
+  }
+
+  @Test
+  void startsIterationWithEmptyBatchUnlessItResumes() {
+    writeKeys(3);
+    FeedCursor start;
+    try (FeedReader reader = client.openFeed(FeedOptions.fromSnapshot().prefix(name))) {
+      start = reader.cursor();
+      FeedBatch first = reader.iterator().next();
+      assertThat(first.changes()).isEmpty();
+      assertThat(first.cursor()).isEqualTo(start);
+    }
+    try (FeedReader reader = client.openFeed(FeedOptions.from(start).prefix(name))) {
+      assertThat(reader.iterator().next().cursor()).isNotEqualTo(start);
+    }
   }
 
   @Test
