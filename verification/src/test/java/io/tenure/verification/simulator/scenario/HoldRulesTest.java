@@ -117,6 +117,19 @@ class HoldRulesTest extends ScriptedPartition {
   }
 
   @Test
+  void countsTheTimeLeftThatAFrozenPrimaryStates() {
+    cluster.awaitResult(holder.putAsync("key", "value"));
+    nodeA.freeze();
+    cluster.runFor(ofMillis(600));
+    nodeA.unfreeze();
+    // The primary sets the deadline before the acknowledgements tell it that 600 ms have passed.
+    Lock lock = startMachine(LockOptions.ttl(ofSeconds(2)).withoutRenewal());
+    assertThat(getLockInfo().orElseThrow().timeLeft()).isLessThan(ofMillis(1_410));
+
+    assertStoppedBeforeGrant(enqueueWaiter(client, WAITING), () -> lock.isHeld() || machineRunning);
+  }
+
+  @Test
   void keepsAOneSecondLeaseThroughShortStalls() {
     Lock lock = startMachine(LockOptions.ttl(ofSeconds(1)));
     for (int count = 0; count < 30; count++) {
@@ -180,6 +193,23 @@ class HoldRulesTest extends ScriptedPartition {
     polls.remove();
 
     long token = cluster.awaitResult(wait).fencingToken();
+    assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(token);
+  }
+
+  @Test
+  void announcesNoGrantFromBeforeARestartOfEveryReplica() {
+    Lock lock = cluster.awaitResult(client.acquireLockAsync("lock", LONG_WAITING));
+    CompletableFuture<Lock> wait = enqueueWaiter(holder, LONG_WAITING);
+    FrameRules.Rule responses =
+        rules.dropFrames(FrameRules.selectFrames(nodeA, holderHost, FrameTypes.RESPONSE));
+    cluster.awaitResult(lock.releaseAsync());
+    long oldToken = getLockInfo().orElseThrow().fencingToken();
+    stopNodes(nodeA, nodeB, nodeC);
+    responses.remove();
+    startNodes(nodeA, nodeB, nodeC);
+
+    long token = cluster.awaitResult(wait).fencingToken();
+    assertThat(token).isGreaterThan(oldToken);
     assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(token);
   }
 

@@ -65,6 +65,15 @@ final class HoldVariants {
                 "Limits.discountSlew(remainingNanos)",
                 "Limits.discountDrift(remainingNanos)"),
         new BrokenVariant(
+                "Client counts the period, not the time left",
+                "HoldRulesTest.countsTheTimeLeftThatAFrozenPrimaryStates")
+            .replaceSource(
+                RENEWER, "Limits.discountSlew(remainingNanos)", "Limits.discountSlew(periodNanos)"),
+        new BrokenVariant(
+                "A reply states the time left at its evaluation",
+                "HoldRulesTest.countsTheTimeLeftThatAFrozenPrimaryStates")
+            .replaceSource(ANNOUNCER, "log.getTimeMicros()", "state.getTimeMicros()"),
+        new BrokenVariant(
                 "A cancellation is not repeated",
                 "HoldRulesTest.leavesTheQueueAfterAnOutageThatOutlastsTheCallTimeout")
             .replaceSource(RENEWER, "&& !expired", "&& !ended"),
@@ -74,7 +83,11 @@ final class HoldVariants {
             .replaceSource(ANNOUNCER, "if (call.isConnected())", "if (true)"),
         new BrokenVariant(
                 "An announced grant is withdrawn", "HoldRulesTest.keepsAGrantThatWasPolledLate")
-            .replaceSource(ANNOUNCER, "claim.announced = true;", ""));
+            .replaceSource(ANNOUNCER, "claim.announced = true;", ""),
+        new BrokenVariant(
+                "A grant below the base index is announced",
+                "HoldRulesTest.announcesNoGrantFromBeforeARestartOfEveryReplica")
+            .replaceSource(ANNOUNCER, "grant.token() <= log.getBaseIndex()", "false"));
   }
 
   private static List<BrokenVariant> listShedLockVariants() {
@@ -85,9 +98,7 @@ final class HoldVariants {
                 "shedlock.Acquisition",
                 "writeNanos <= Limits.discountSlew(allowanceNanos)",
                 "true"),
-        new BrokenVariant(
-                "ShedLock's failed extension shortens the lock",
-                "ShedLockTest.keepsTheEarlierPeriodAfterAFailedShorterExtension")
+        new BrokenVariant("ShedLock's failed extension shortens the lock", "ShedLockTest.keepsTheEarlierPeriodAfterAFailedShorterExtension")
             .replaceSource(
                 "shedlock.TenureLockProvider",
                 "Math.max(periodNanos, earlierNanos)",
