@@ -165,11 +165,11 @@ class ShedLockTest {
 
   private void runTask(SimulatedScheduler scheduler, RandomChoices choices, long seed) {
     Thread.interrupted();
-    scheduler.sleepFor(choices.drawMillis(1, 300));
+    scheduler.sleepFor(choices.drawMillis(1, 100));
     SimpleLock lock = null;
     do {
       // A lock of an hour remains at the end unless it was released.
-      Duration period = choices.drawBoolean(0.2) ? ofHours(1) : choices.drawMillis(50, 3_000);
+      Duration period = choices.drawBoolean(0.2) ? ofHours(1) : choices.drawMillis(50, 1_500);
       try {
         Optional<SimpleLock> next =
             lock == null
@@ -206,7 +206,7 @@ class ShedLockTest {
   private void injectFault(RandomChoices choices, List<SimulatedClient> hosts) {
     Duration duration = choices.drawMillis(100, 4_000);
     SimulatedNode node = choices.drawElement(cluster.getNodes());
-    switch (choices.drawInt(0, 4)) {
+    switch (choices.drawInt(0, 7)) {
       case 0 -> {
         List<SimulatedNode> others =
             cluster.getNodes().stream().filter(other -> other != node && other.isAlive()).toList();
@@ -227,9 +227,16 @@ class ShedLockTest {
       }
       case 3 -> dropResponses(duration);
       default -> {
+        // One caller learns of its write late, while the others compete.
+        SimulatedClient host = choices.drawElement(hosts);
         FrameRules.Rule rule =
-            cluster.getFrameRules().holdFrames(frame -> frame.type() == FrameTypes.RESPONSE);
-        schedule(duration, rule::remove);
+            cluster
+                .getFrameRules()
+                .holdFrames(
+                    frame ->
+                        frame.type() == FrameTypes.RESPONSE
+                            && frame.target().equals(host.getMachine()));
+        schedule(choices.drawMillis(300, 1_500), rule::remove);
       }
     }
   }

@@ -98,7 +98,9 @@ final class HoldVariants {
                 "shedlock.Acquisition",
                 "writeNanos <= Limits.discountSlew(allowanceNanos)",
                 "true"),
-        new BrokenVariant("ShedLock's failed extension shortens the lock", "ShedLockTest.keepsTheEarlierPeriodAfterAFailedShorterExtension")
+        new BrokenVariant(
+                "ShedLock's failed extension shortens the lock",
+                "ShedLockTest.keepsTheEarlierPeriodAfterAFailedShorterExtension")
             .replaceSource(
                 "shedlock.TenureLockProvider",
                 "Math.max(periodNanos, earlierNanos)",
