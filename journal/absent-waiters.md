@@ -1,0 +1,35 @@
+# Waiters that are no longer there
+
+A waiter with a period of an hour gave up during an outage of 6 s. Its cancellation timed out, so it got the lock later and blocked it for the hour. The client repeated
+a cancellation only while the lease was live, and it had just ended that lease itself. It now repeats every release until the lease must have expired. The checks
+missed this because simulated leases lasted seconds, so the lock was soon free again.
+
+That does not help a waiter that has exited, or whose principal was revoked. Only the server can. The options were compared by reasoning, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A short period while waiting | At 3 s, 10,000 waiters renew 10,000 times a second, each a record. It does nothing for a shared lease |
+| A record that confirms each grant | A second commit in every handover |
+| Drop waiters that stop polling | Under overload, live waiters lose their positions and queue again, which adds load. A grant just after the exit still blocks |
+| Keep the lock free until the first waiter polls | A new state, free but reserved, in every reader of locks and in the feed |
+| Release a grant that was never announced | Chosen |
+
+A grant from the queue counts as announced when its reply goes to an open connection. Otherwise the primary releases it 3 s after its last contact with that waiter, so
+waiters that have long been absent cost one record each and no time. The 3 s start after the replies in progress have been sent; otherwise a stalled commit would look like an
+absent waiter. A handover to a polling waiter has no timer and no extra record. The client's polls end with its wait, so that none is left open when it gives up.
+
+This is memory of one primary. A successor must assume that every grant was announced, so a failover within those 3 s leaves the lock blocked for a period. So does a
+waiter whose machine dies with a poll open; that cannot be told from a holder that dies just after its grant.
+
+## One wait among several
+
+A lock and a lease did not identify a wait. An HTTP request that timed out in the queue and was repeated under its idempotency key polled again, and got the grant
+of a later request on the same lease: two callers with one token. A claim now has the index of its acquisition as its id, and polls and cancellations name it.
+
+Deriving a grant's id from the waiter's row would have needed no format change. But a replica that replays a 0.1.0 record would then differ from one that had stored its result
+before the upgrade, and the scrub would report that. So the grant's effect carries the id.
+
+## Grants from before a restart
+
+After R7 a lost history may have issued higher tokens than a grant that survived unannounced. The one place that sends replies without a record replaces such a
+grant by a release and a new grant in one record. The claim id stays, so a second retry finds the new grant. If the grant has ended, no token may be told, and the outcome is unknown.

@@ -1,0 +1,29 @@
+# ShedLock under stalls and interrupts
+
+The provider made one blocking call for each of `lock`, `extend` and `unlock`, and passed ShedLock's test kit, which injects no fault. On real processes:
+
+- After a stall of 5 s, `lock` returned a lock of 3 s that had expired, and two tasks overlapped.
+- An interrupted `lock` left a key that nobody could release.
+- After an `extend` that timed out but committed, `unlock` had an old version and did nothing.
+
+Reading the steps gave a fourth: a failed `extend` with a shorter period can commit, while its caller still relies on the longer one. It now writes the longer period first.
+
+## A whole period
+
+ShedLock cannot tell a task that its lock is gone, so `lockAtMostFor` has to count from the return of the call.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a lock that has already expired | A lock with 1 ms left is no better |
+| Accept a fixed shortfall | Returns expired locks for short periods, and the kit asks for one of 2 ms |
+| A large allowance, and a local timer that deletes the key | Expiry would depend on a live process and a commit |
+| A small allowance in the TTL, and another write if the first took longer | Chosen |
+
+The allowance grows only from the third write, and from the fastest write so far, so that one stall does not lengthen the lock.
+
+## Unknown outcomes
+
+Each acquisition has a unique value. After an unknown outcome the provider first tries its conditional write, and only then reads the key. The reverse order is wrong: a get can miss
+a record that commits later, whereas a failed condition is reported only after the earlier records have committed. Steps run to their end in the background, so an interrupt ends only the wait.
+
+`ShedLockTest` runs the real blocking provider on threads that take turns with the simulation, under seeded pauses, kills, partitions, lost and late replies, slews and interrupts.
