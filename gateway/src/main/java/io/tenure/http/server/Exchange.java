@@ -57,11 +57,6 @@ public final class Exchange {
     return principal;
   }
 
-  /** Returns when the request's headers arrived, on the scale of {@link System#nanoTime}. */
-  public long getReceivedNanos() {
-    return receivedNanos;
-  }
-
   public String getPathParameter() {
     return Objects.requireNonNull(route.matchPath(target.path()));
   }

@@ -68,6 +68,36 @@ final class LeaderElectionTest {
     }
   }
 
+  @Test
+  void closedLeaderStopsBeforeItsSuccessorIsElected() {
+    TenureClient leaderClient = TenureClient.connect(TENURE.getCluster().getEndpoints());
+    Leadership leader =
+        new LeaderElection(leaderClient, name).campaign("leader", Duration.ofHours(1));
+    CompletableFuture<Boolean> stopping = new CompletableFuture<>();
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    leader
+        .lock()
+        .onLost(
+            () -> {
+              leaderClient.close();
+              stopping.complete(true);
+              stopped.join();
+            });
+    CompletableFuture<Leadership> successor = election.campaignAsync("successor", TTL);
+    awaitWaiterCount(1);
+
+    CompletableFuture<Void> close = leaderClient.closeAsync();
+    stopping.join();
+    leader.resign();
+    client.put(name, "a commit after the resignation");
+    assertThat(election.getLeader()).contains(new Leader("leader", leader.term()));
+    assertThat(close).isNotDone();
+
+    stopped.complete(true);
+    close.join();
+    successor.join().resign();
+  }
+
   private void awaitWaiterCount(int expectedCount) {
     await()
         .atMost(TIMEOUT)
