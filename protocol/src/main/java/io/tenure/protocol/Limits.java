@@ -13,6 +13,12 @@ public final class Limits {
   public static final int MAX_LEASE_ATTACHMENTS = 1024;
   public static final long MAX_CALL_TIMEOUT_MILLIS = 30_000;
   public static final int MAX_LOCK_WAITERS = 10_000;
+
+  /**
+   * How long a grant waits for a waiter that does not poll: longer than a reconnect or a failover.
+   */
+  public static final long WAITER_ABSENCE_MILLIS = 3_000;
+
   public static final int MAX_PARTITIONS = Slots.SLOT_COUNT;
 
   /** A monotonic clock gains or loses at most one part in this many (0.1%). */

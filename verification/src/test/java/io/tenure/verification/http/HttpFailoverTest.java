@@ -4,6 +4,7 @@ import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.protocol.Slots;
 import java.io.BufferedReader;
@@ -61,10 +62,8 @@ class HttpFailoverTest {
 
     ApiClient retry = second.withIdempotencyKey("key");
     assertThat(retry.expectSuccess("PUT", "/v1/keys/{once}", "old")).isEqualTo(put);
-    assertThat(retry.expectSuccess("POST", "/v1/locks/{once}", "{'ttl_ms': 600000}"))
-        .isEqualTo(grant);
-    assertThat(retry.expectSuccess("POST", "/v1/leases", "{'partition_key': '{once}'}"))
-        .isEqualTo(lease);
+    assertSameHold(retry.expectSuccess("POST", "/v1/locks/{once}", "{'ttl_ms': 600000}"), grant);
+    assertSameHold(retry.expectSuccess("POST", "/v1/leases", "{'partition_key': '{once}'}"), lease);
     assertThat(second.getJson("/v1/keys/{once}").get("value").asText()).isEqualTo("new");
   }
 
@@ -242,5 +241,12 @@ class HttpFailoverTest {
       }
       return keys;
     }
+  }
+
+  /** A repeated response differs only by stating the time left now (R11). */
+  private static void assertSameHold(JsonNode repeated, JsonNode first) {
+    assertThat(((ObjectNode) repeated).remove("valid_for_ms").asLong())
+        .isBetween(0L, ((ObjectNode) first).remove("valid_for_ms").asLong() - 1);
+    assertThat(repeated).isEqualTo(first);
   }
 }

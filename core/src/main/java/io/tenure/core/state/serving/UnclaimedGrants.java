@@ -2,6 +2,7 @@ package io.tenure.core.state.serving;
 
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.leases.Claim;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.EventLoop;
 import java.util.Collections;
@@ -17,8 +18,9 @@ import java.util.concurrent.TimeUnit;
  * can know. See journal/absent-waiters.md.
  */
 final class UnclaimedGrants {
-  /** Longer than a waiter needs to reconnect or to find a new primary. */
-  private static final long ABSENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long ABSENCE_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Limits.WAITER_ABSENCE_MILLIS);
 
   private final SpeculativeState state;
   private final LeaseLifecycle lifecycle;

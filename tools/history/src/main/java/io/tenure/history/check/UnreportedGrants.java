@@ -3,6 +3,7 @@ package io.tenure.history.check;
 import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import io.tenure.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +35,7 @@ final class UnreportedGrants {
     List<FeedChange> excessGrants = new ArrayList<>();
     for (GrantHistory grant : lock.grants.values()) {
       FeedChange change = grant.grantChange;
-      if (grant.acquire != null || change == null) {
+      if (grant.acquire != null || change == null || isReplaced(lock, grant, change)) {
         continue;
       }
       long proofNanos =
@@ -58,10 +59,21 @@ final class UnreportedGrants {
     return excessGrants;
   }
 
+  /** Returns whether one record ended {@code grant} and gave its lease a new token (R7). */
+  private static boolean isReplaced(LockHistory lock, GrantHistory grant, FeedChange change) {
+    GrantHistory next = lock.findNextGrant(grant.token);
+    return next != null
+        && next.grantChange != null
+        && next.grantChange.leaseId() == change.leaseId()
+        && grant.endChange != null
+        && grant.endChange.index() == next.token;
+  }
+
   /**
    * Returns how many grants {@code call} can have had besides one that it returned. A failure may
    * follow a grant, except a refusal because the lock was held. Only a wait acquires again, and
-   * only after its lease has ended, which takes more than half of the period.
+   * only after its lease has ended, which takes more than half of the period, or after it was
+   * absent at its turn.
    */
   private static long countAllowedGrants(LockCall call) {
     if (call.waitMillis() == 0) {
@@ -69,7 +81,9 @@ final class UnreportedGrants {
     }
     long repeatCount =
         (call.endNanos() - call.startNanos())
-            / (TimeUnit.MILLISECONDS.toNanos(call.ttlMillis()) / 2 + 1);
+            / (TimeUnit.MILLISECONDS.toNanos(
+                    Math.min(call.ttlMillis() / 2, Limits.WAITER_ABSENCE_MILLIS))
+                + 1);
     return repeatCount + (call.outcome() == Outcome.OK ? 0 : 1);
   }
 
