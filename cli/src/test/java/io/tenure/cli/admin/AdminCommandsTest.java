@@ -9,6 +9,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
+import io.tenure.storage.disk.FileOperations;
 import io.tenure.testing.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,24 +63,48 @@ final class AdminCommandsTest {
   }
 
   @Test
-  void recoversPartitionFromOnlyRemainingReplica() throws Exception {
+  void continuesFromSoleSurvivorAfterOthersAreDeclaredLost() throws Exception {
     startCluster(3, 1);
     long version = runJsonCommand("put key stored-value").get("version").asLong();
-    cluster.getNodes().forEach(LocalProcess::kill);
-    for (LocalProcess node : cluster.getNodes().subList(0, 2)) {
-      Files.move(node.getDirectory(), directory.resolve("lost-" + node.getName()));
-    }
+    stopNodesAndRemoveDirectories(0, 1);
+    cluster.getNodes().get(2).start();
+    awaitStatus("waiting for node-0 and node-1");
+    assertOutput("node declare-lost node-2", ExitCodes.CONDITION_FAILED, "is running");
+    assertOutput("node declare-lost node-0", ExitCodes.SUCCESS, "no longer wait for it: 0");
+    assertOutput("partition show key", ExitCodes.SUCCESS, "waiting for node-1,");
+    assertThat(runJsonCommand("node declare-lost node-1").get("partitions")).hasSize(1);
+    awaitStatus("a second replica must join");
+
+    cluster.getNodes().getFirst().start();
+    assertOutput("get key --json --timeout 30s", ExitCodes.SUCCESS, "stored-value");
+    assertThat(runJsonCommand("lock acquire lock").get("token").asLong()).isGreaterThan(version);
+  }
+
+  @Test
+  void servesAgainAfterAllNodesStartedOnEmptyDirectories() throws Exception {
+    startCluster(3, 1);
+    runJsonCommand("put key stored-value");
+    stopNodesAndRemoveDirectories(0, 1, 2);
+    startNodes();
+    awaitStatus("restart a node on its own data directory");
+
     for (LocalProcess node : cluster.getNodes()) {
-      node.start();
+      node.kill();
+      FileOperations.deleteTree(node.getDirectory());
+      Files.move(directory.resolve(node.getName()), node.getDirectory());
     }
-    while (runCommand("partition recover 0 --json")
-            .output()
-            .lines()
-            .filter(line -> line.contains("\"running\":true"))
-            .count()
-        < 3) {
-      Thread.sleep(100);
-    }
+    startNodes();
+    assertOutput("get key --json --timeout 30s", ExitCodes.SUCCESS, "stored-value");
+  }
+
+  @Test
+  void recoversPartitionByForceFromOnlyRemainingReplica() throws Exception {
+    startCluster(3, 1);
+    long version = runJsonCommand("put key stored-value").get("version").asLong();
+    stopNodesAndRemoveDirectories(0, 1);
+    cluster.getNodes().get(1).start();
+    cluster.getNodes().get(2).start();
+    awaitStatus("waiting for node-0,");
     assertOutput("status", ExitCodes.UNAVAILABLE, "lost its data");
     assertOutput("partition recover 0", ExitCodes.SUCCESS, "node-2  yes");
     assertOutput(
@@ -102,6 +127,30 @@ final class AdminCommandsTest {
             Map.of("primary_balance_delay", "100ms"),
             List.of());
     cluster.start();
+  }
+
+  private void startNodes() throws IOException {
+    for (LocalProcess node : cluster.getNodes()) {
+      node.start();
+    }
+  }
+
+  /** The manager stops first, so that it evicts none of the nodes meanwhile. */
+  private void stopNodesAndRemoveDirectories(int... nodeIndexes) throws IOException {
+    LocalProcess manager = cluster.getManagers().getFirst();
+    manager.kill();
+    cluster.getNodes().forEach(LocalProcess::kill);
+    for (int nodeIndex : nodeIndexes) {
+      LocalProcess node = cluster.getNodes().get(nodeIndex);
+      Files.move(node.getDirectory(), directory.resolve(node.getName()));
+    }
+    manager.start();
+  }
+
+  private void awaitStatus(String expectedText) throws InterruptedException {
+    while (!runCommand("status").getAllOutput().contains(expectedText)) {
+      Thread.sleep(100);
+    }
   }
 
   private void assertOutput(String commandLine, int expectedExitCode, String expectedText) {

@@ -117,7 +117,7 @@ final class NodeDirectory implements NodeStorage {
   public void resetStores() throws IOException {
     List<String> movedNames = new ArrayList<>();
     for (String name : STORE_DIRECTORIES) {
-      if (hasEntries(resolvePath(name))) {
+      if (StoreVolume.hasEntries(resolvePath(name))) {
         movedNames.add(name);
       }
     }
@@ -126,7 +126,7 @@ final class NodeDirectory implements NodeStorage {
       FileSystemDirectory.open(resolvePath(DAMAGED_DIRECTORY)).sync();
       Directory copyDirectory = FileSystemDirectory.open(copy);
       for (String name : movedNames) {
-        Files.move(resolvePath(name), copy.resolve(name));
+        getVolume(name).moveStore(copy.resolve(name));
       }
       copyDirectory.sync();
       LOG.warn("Moved the old stores to {}", copy);
@@ -200,6 +200,9 @@ final class NodeDirectory implements NodeStorage {
         }
       }
     }
+    for (String name : STORE_DIRECTORIES) {
+      getVolume(name).updateMarker();
+    }
     UUID storeId = UUID.randomUUID();
     writeIdentity(new NodeIdentity(clusterId, nodeName, storeId));
     return storeId;
@@ -215,7 +218,7 @@ final class NodeDirectory implements NodeStorage {
       return;
     }
     for (String name : STORE_DIRECTORIES) {
-      if (hasEntries(path.resolve(name))) {
+      if (StoreVolume.hasEntries(path.resolve(name))) {
         throw new ConfigurationException(
             "data directory %s contains '%s' but no Tenure identity; use an empty directory"
                 .formatted(path, name));
@@ -234,13 +237,29 @@ final class NodeDirectory implements NodeStorage {
             "data directory %s belongs to node '%s', not '%s'"
                 .formatted(dataDirectory.getPath(), identity.nodeName(), nodeName));
       }
-      for (String name : STORE_DIRECTORIES) {
-        if (identity.storeId() != null && !hasEntries(resolvePath(name))) {
-          throw new DataDamagedException(resolvePath(name) + " is missing or empty");
-        }
+      if (identity.storeId() != null) {
+        checkStores();
       }
     } catch (DataDamagedException damage) {
       recordDamage(damage);
+    }
+  }
+
+  /** A volume that is mounted late is no damage: the other store must stay as it is. */
+  private void checkStores() throws IOException {
+    for (String name : STORE_DIRECTORIES) {
+      if (getVolume(name).isUnmounted()) {
+        throw new IOException(
+            ("%s is missing or empty, but belongs on a volume of its own; mount that volume or, if"
+                    + " its data is lost, delete %s so that the node starts empty")
+                .formatted(resolvePath(name), resolvePath(IDENTITY_FILE)));
+      }
+    }
+    for (String name : STORE_DIRECTORIES) {
+      if (!StoreVolume.hasEntries(resolvePath(name))) {
+        throw new DataDamagedException(resolvePath(name) + " is missing or empty");
+      }
+      getVolume(name).updateMarker();
     }
   }
 
@@ -253,12 +272,7 @@ final class NodeDirectory implements NodeStorage {
     return dataDirectory.getPath().resolve(name);
   }
 
-  private static boolean hasEntries(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return false;
-    }
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries.findAny().isPresent();
-    }
+  private StoreVolume getVolume(String name) {
+    return new StoreVolume(dataDirectory, name);
   }
 }

@@ -83,6 +83,41 @@ class NodeDirectoryTest {
   }
 
   @Test
+  void keepsBothStoresWhileLinkedVolumeIsNotMounted() throws IOException {
+    Path volumePath = moveJournalToVolume();
+    Files.move(volumePath, otherPath.resolve("unmounted"));
+    assertThatThrownBy(this::reopenDirectory).hasMessageContaining("mount that volume");
+    Files.createDirectories(volumePath.resolve("lost+found"));
+    assertThatThrownBy(this::reopenDirectory).hasMessageContaining("mount that volume");
+
+    Files.move(otherPath.resolve("unmounted/first"), volumePath.resolve("first"));
+    reopenDirectory();
+    assertThat(directory.getStoreId()).isEqualTo(storeId);
+  }
+
+  @Test
+  void refusesEmptyMountPointUntilIdentityIsDeleted() throws IOException {
+    moveJournalToVolume();
+    Files.delete(path.resolve("journal"));
+    Files.createDirectory(path.resolve("journal"));
+    assertThatThrownBy(this::reopenDirectory).hasMessageContaining("mount that volume");
+
+    Files.delete(path.resolve("identity"));
+    reopenDirectory();
+    assertThat(createStores("second")).isNotEqualTo(storeId);
+    assertThat(path.resolve("journal.volume")).doesNotExist();
+  }
+
+  @Test
+  void keepsJournalOnItsVolumeAfterDamage() throws IOException {
+    Path volumePath = moveJournalToVolume();
+    directory.recordDamage(new DataDamagedException("checksum mismatch"));
+    createStores("second");
+    assertThat(volumePath.toFile().list()).containsExactly("second");
+    assertThat(path.resolve("damaged/1/journal").toFile().list()).containsExactly("first");
+  }
+
+  @Test
   void losesStoreIdWhenAnyIdentityByteIsDamaged() throws IOException {
     byte[] content = Files.readAllBytes(path.resolve("identity"));
     for (int index = 0; index < content.length; index++) {
@@ -185,6 +220,13 @@ class NodeDirectoryTest {
     Files.createFile(directory.getJournalPath().resolve(fileName));
     Files.createFile(directory.getStatePath().resolve(fileName));
     return directory.assignStoreId(CLUSTER_ID);
+  }
+
+  private Path moveJournalToVolume() throws IOException {
+    Path volumePath = Files.move(path.resolve("journal"), otherPath.resolve("volume"));
+    Files.createSymbolicLink(path.resolve("journal"), volumePath);
+    reopenDirectory();
+    return volumePath;
   }
 
   private void reopenDirectory() throws IOException {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -28,12 +27,6 @@ import java.util.function.LongConsumer;
  */
 public final class DiskLogStore implements LogStore, Closeable {
   static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /**
-   * A segment that fills slowly is archived after this fraction of the retention time, so that its
-   * records expire.
-   */
-  private static final int MIN_SEGMENTS_PER_RETENTION = 8;
 
   private final NodeContext context;
   private final UUID bootId;
@@ -319,10 +312,10 @@ public final class DiskLogStore implements LogStore, Closeable {
 
   /** Returns a lower bound on the age of the oldest archive file, or else of the journal. */
   public Duration getHistoryAge() {
-    Map.Entry<Integer, ArchiveFile> oldest = retention.getFilesById().firstEntry();
-    return oldest == null
-        ? Duration.ofNanos(context.loop().getNanos() - segmentStartNanos)
-        : Duration.ofNanos(retention.getAgeNanos(oldest.getValue()));
+    return Duration.ofNanos(
+        retention.getFilesById().isEmpty()
+            ? context.loop().getNanos() - segmentStartNanos
+            : retention.getOldestAgeNanos());
   }
 
   /** Releases the files without a sync. Call it after the workers have stopped. */
@@ -363,7 +356,8 @@ public final class DiskLogStore implements LogStore, Closeable {
     changedSinceTick = false;
     if (segmentChanged
         && nowNanos - segmentStartNanos
-            >= context.settings().retention.toNanos() / MIN_SEGMENTS_PER_RETENTION) {
+            >= context.settings().retention.toNanos() / AgeSplitter.MIN_FILES_PER_WINDOW) {
+      // A segment that fills slowly is archived early, so that its records expire.
       journal.requestRotation();
     }
     archiver.onTick();
