@@ -94,6 +94,7 @@ final class AdminCommandsTest {
       Files.move(directory.resolve(node.getName()), node.getDirectory());
     }
     startNodes();
+    awaitStatus("healthy");
     assertOutput("get key --json --timeout 30s", ExitCodes.SUCCESS, "stored-value");
   }
 
