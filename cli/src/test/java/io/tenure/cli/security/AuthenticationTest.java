@@ -59,7 +59,7 @@ class AuthenticationTest {
     SecurityDirectory foreign = new SecurityDirectory(otherDirectory);
     foreign.initialize(List.of(), DISTANT_EXPIRY);
     Instant past = Instant.now().minusSeconds(60);
-    String expiredToken = cluster.security.createToken("admin", List.of(), past);
+    String expiredToken = AccessTokens.createToken();
     String unknownToken = AccessTokens.createToken();
     Path expiredNode = otherDirectory.resolve("expired-node.pem");
     cluster.security.issueServerCertificate(
@@ -68,7 +68,7 @@ class AuthenticationTest {
     String serialNumber =
         cluster.security.issueServerCertificate(
             CertificateKind.NODE, "revoked", List.of(), DISTANT_EXPIRY, revokedNode);
-    cluster.security.updateAccess(access -> access.revokedCertificates.add(serialNumber));
+    cluster.security.updateAccess(file -> file.revokedCertificates.add(serialNumber));
 
     Map<Credentials, String> expectedErrors = new LinkedHashMap<>();
     expectedErrors.put(null, "TLS_FAILURE: the peer requires TLS");
@@ -96,7 +96,19 @@ class AuthenticationTest {
     expectedErrors.put(
         Credentials.certificate(foreign.getCaFile(), cluster.security.getCertificateFile("admin")),
         "TLS_FAILURE: .* not issued by an authority in the CA file");
-    cluster.awaitReload();
+    // A command would remove the expired token.
+    Path accessFile = cluster.security.getAccessFile();
+    AccessFile access = AccessFile.parse(accessFile, Files.readAllBytes(accessFile));
+    access
+        .principals
+        .get("admin")
+        .tokens
+        .add(new AccessFile.TokenEntry(AccessTokens.hashToken(expiredToken), past.toString()));
+    Files.write(accessFile, access.toBytes());
+    String check =
+        "security check --security-dir %s --endpoints %s"
+            .formatted(cluster.security.path(), cluster.processes.getEndpoints());
+    waitUntil(() -> CommandRunner.executeCommand(check).exitCode() == 0);
 
     for (LocalProcess process : cluster.processes.getProcesses()) {
       for (Map.Entry<Credentials, String> expected : expectedErrors.entrySet()) {

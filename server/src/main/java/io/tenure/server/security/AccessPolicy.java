@@ -107,7 +107,7 @@ public final class AccessPolicy {
     if (!credential.tokenHash().isEmpty()) {
       Token token = tokensByHash.get(credential.tokenHash());
       if (token == null) {
-        throw new AuthenticationException("the access token is unknown or revoked");
+        throw new AuthenticationException("the access token is expired, unknown or revoked");
       }
       if (now.isAfter(token.expiry)) {
         throw new AuthenticationException(
