@@ -10,7 +10,7 @@ the counts are equal. A write accepts a final result only from its latest attemp
 failed" or "nothing to delete" says nothing about an attempt that is on its way to the successor.
 
 `OVERLOADED` fails a single call at once. A retry budget was rejected, because a silent retry reorders pipelined writes
-of one key although the caller sees no failure. Renewals, releases, scans and batches have few calls in flight and
+of one key although the caller sees no failure; other retries did so too, until [writes got an order](write-order.md). Renewals, releases, scans and batches have few calls in flight and
 are retried with backoff.
 
 The server chooses lease ids, so an acquisition whose reply is lost cannot be cancelled by id. The first version let

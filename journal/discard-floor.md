@@ -1,0 +1,20 @@
+# The discard floor (R10)
+
+Request ids are kept for 90 s of partition time, and an attempt's deadline is at most 30 s away. That argument needs running clocks. A model of one
+call found two ways to apply a write twice: a frozen client retries after its id was discarded, and a frozen primary adopts its secondaries' time and discards
+the id while a delayed attempt's deadline, on its own clock, is still ahead. The simulator had pauses, in which clocks run, but no freezes.
+
+Keeping ids forever is unbounded, and any longer retention only needs a longer freeze. So each record carries its primary's epoch and clock, and the
+partition keeps the highest such pair that it has discarded. A call carries its origin, a pair from before its first attempt. If the id is unknown and the origin is
+above the floor, the call never had a record. The origin is a raw sample: an extrapolated one can be ahead of a frozen primary's clock.
+
+## Not refusing honest calls
+
+Answering `OUTCOME_UNKNOWN` directly would fail the first write of a client whose route or sample is old. Two rules avoid that.
+
+- The primary says only that this attempt had no effect. If all earlier attempts were refused too, the client takes a new origin and retries. Otherwise
+  it waits up to 2 s for the missing refusals, such as a former primary's redirects, and then reports `OUTCOME_UNKNOWN`.
+- Before a call, a sample older than 30 s is replaced by a probe. It costs one round trip after an idle time, and replaces the probe every 10 s.
+
+One case remains: a client whose route is more than 90 s out of date, and whose attempt at the former primary is lost, gets `OUTCOME_UNKNOWN` although nothing
+was applied. Removing it needs a floor and an origin per epoch.
