@@ -25,9 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class FenceQueue {
   /** Evaluates a call whose rows are loaded. */
   interface Evaluator {
-    /**
-     * @param fenceRefusal if not null, the result of the write unless it is a duplicate
-     */
+    /** Unless it is a duplicate, a write with a {@code fenceRefusal} gets that as its result. */
     void evaluateCall(ClientCall call, List<Key> readKeys, @Nullable Result fenceRefusal);
   }
 
