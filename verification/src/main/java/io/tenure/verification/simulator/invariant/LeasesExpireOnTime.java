@@ -4,6 +4,7 @@ import io.tenure.core.replication.Replicas;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
@@ -50,6 +51,9 @@ final class LeasesExpireOnTime extends Invariant {
    */
   private final Map<Integer, Long> powerLossNanos = new HashMap<>();
 
+  /** For each partition that R7 has promoted and that has not committed since, its old members. */
+  private final Map<Integer, List<Member>> restartedMembers = new HashMap<>();
+
   private @Nullable SimulatedNode committingNode;
 
   LeasesExpireOnTime(SimulatedCluster cluster) {
@@ -80,11 +84,24 @@ final class LeasesExpireOnTime extends Invariant {
       periodsByPartitionAndLease.remove(config.partition());
     }
     if (previous != null && !previous.inSync().contains(config.primary())) {
-      powerLossNanos.merge(
-          config.partition(),
-          cluster.getPrimary(config.partition()).getLastPowerLossNanos(),
-          Math::max);
+      restartedMembers.putIfAbsent(config.partition(), previous.inSync());
     }
+  }
+
+  /**
+   * Notes the last power loss that all replicas which have resumed the partition have in common.
+   */
+  private void recordResumption(int partition, List<Member> oldMembers) {
+    List<Member> members = cluster.getConfig(partition).inSync();
+    long lossNanos = cluster.getPrimary(partition).getLastPowerLossNanos();
+    for (Member old : oldMembers) {
+      SimulatedNode node = cluster.getNode(old.nodeId());
+      if (!node.hasLostData(old)
+          && members.stream().anyMatch(member -> member.nodeId() == old.nodeId())) {
+        lossNanos = Math.min(lossNanos, node.getLastPowerLossNanos());
+      }
+    }
+    powerLossNanos.merge(partition, lossNanos, Math::max);
   }
 
   @Override
@@ -98,6 +115,10 @@ final class LeasesExpireOnTime extends Invariant {
       return;
     }
     long creationNanos = cluster.getCommittedLog(partition).getCreationNanos(record);
+    List<Member> oldMembers = restartedMembers.remove(partition);
+    if (oldMembers != null) {
+      recordResumption(partition, oldMembers);
+    }
     FrozenClocks clocks = frozenClocks.get(partition);
     clocks.recordCommit(record, creationNanos);
     Map<Long, Period> periods =

@@ -22,12 +22,13 @@ class RandomSeedVariantsTest {
   static Stream<Arguments> listCases() {
     return Stream.of(
         arguments(findVariant("Writes have no order"), "WritesCommitInOrder"),
-        arguments(findVariant("Writes have no order"), "PipelinesMatchModel"),
+        arguments(findVariant("Predecessor without effects gets no record"), "PipelinesMatchModel"),
         arguments(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
         arguments(findVariant("A token releases any hold"), "HoldsAreExclusive"),
         arguments(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
         arguments(
-            new BrokenVariant("A wait gets any grant of its lease", /* scenario= */ "")
+            new BrokenVariant(
+                    "A wait gets any grant of its lease", "RandomSeedVariantsTest.catchesVariant")
                 .replaceSource(
                     "core.state.leases.LeaseTable", "claimId == 0 || claim.id == claimId", "true"),
             "HoldsAreExclusive"),
