@@ -54,6 +54,11 @@ final class FaultContext {
             });
   }
 
+  /** Runs {@code step} a few calls later, unless the fault is repaired first. */
+  void scheduleSecondStep(Runnable step) {
+    scheduleRepair(cluster.getSimulation().schedule(choices.drawMillis(50, 200), step)::cancel);
+  }
+
   boolean canStartFault() {
     return pendingRepairs.size() < spec.maxActiveCount();
   }

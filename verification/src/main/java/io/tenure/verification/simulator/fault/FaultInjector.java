@@ -39,6 +39,7 @@ public final class FaultInjector {
   private final List<Fault> enabledFaults;
   private final List<Fault> tolerableFaults;
   private final List<Fault> longFaults;
+  private final Fault faultAfterIdleTime;
   private long nextTriggerNanos;
   private long suspensionEndNanos;
   private boolean stopped;
@@ -63,6 +64,11 @@ public final class FaultInjector {
         faults.stream().filter(_ -> choices.drawBoolean(spec.kindProbability())).toList();
     tolerableFaults = faults.stream().filter(Fault::tolerable).toList();
     longFaults = faults.stream().filter(fault -> LONG_FAULT_NAMES.contains(fault.name())).toList();
+    faultAfterIdleTime =
+        faults.stream()
+            .filter(fault -> fault.name().equals(ProcessFaults.DELAYED_FAILOVER))
+            .findFirst()
+            .orElseThrow();
     superviseServers();
   }
 
@@ -98,9 +104,17 @@ public final class FaultInjector {
     context.extraDuration = Duration.ZERO;
   }
 
-  /** Injects no random fault for {@code duration}. */
+  /**
+   * Injects no fault for {@code duration}, and often one right then, while clock samples are old.
+   */
   public void suspendFaults(Duration duration) {
     suspensionEndNanos = cluster.getNanos() + duration.toNanos();
+    if (choices.drawBoolean(0.5)) {
+      cluster
+          .getSimulation()
+          .schedule(
+              duration, () -> applyFault(faultAfterIdleTime, "idle_time", context.drawServer()));
+    }
   }
 
   /** Repairs every active fault and injects no further one. */

@@ -3,7 +3,6 @@ package io.tenure.verification.simulator.fault;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
-import io.tenure.runtime.ScheduledTask;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.SimulatedClient;
@@ -49,22 +48,15 @@ final class FreezeFaults {
   private void freezeUnderReadLease() {
     int partition = choices.drawInt(0, cluster.getSpec().partitionCount - 1);
     context.workload.pollPartition(partition);
-    ScheduledTask freeze =
-        cluster
-            .getSimulation()
-            .schedule(
-                choices.drawMillis(50, 200),
-                () -> {
-                  SimulatedNode primary = cluster.getPrimary(partition);
-                  networkFaults.blockLinks(
-                      List.of(primary, context.drawClient()),
-                      cluster.getServers().stream()
-                          .filter(server -> !server.equals(primary))
-                          .toList(),
-                      /* bothDirections= */ true);
-                  freezeHost(primary);
-                });
-    context.scheduleRepair(freeze::cancel);
+    context.scheduleSecondStep(
+        () -> {
+          SimulatedNode primary = cluster.getPrimary(partition);
+          networkFaults.blockLinks(
+              List.of(primary, context.drawClient()),
+              cluster.getServers().stream().filter(server -> !server.equals(primary)).toList(),
+              /* bothDirections= */ true);
+          freezeHost(primary);
+        });
   }
 
   /** Freezes a client at the instant at which it loses the reply to a write (R10). */

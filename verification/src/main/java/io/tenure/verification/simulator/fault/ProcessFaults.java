@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.fault;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
+import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
 import io.tenure.verification.simulator.invariant.Invariant;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.function.Consumer;
 
 /** Pauses, crashes, power loss, graceful restarts and changes of clock drift. */
 final class ProcessFaults {
+  static final String DELAYED_FAILOVER = "delayed_failover";
+
   private final FaultContext context;
   private final RandomChoices choices;
   private final SimulatedCluster cluster;
@@ -51,8 +54,18 @@ final class ProcessFaults {
                         choices.drawBoolean(0.5)
                             ? Invariant.MAX_CLOCK_DRIFT
                             : -Invariant.MAX_CLOCK_DRIFT)),
+        new Fault(DELAYED_FAILOVER, _ -> delayFailover()),
         new Fault("client_pause", _ -> pauseHost(context.drawClient())),
         new Fault("client_crash", _ -> context.crashHost(context.drawClient())));
+  }
+
+  /** Ends a primary whose last records wait in the sockets of its paused secondaries (R11). */
+  private void delayFailover() {
+    int partition = choices.drawInt(0, cluster.getSpec().partitionCount - 1);
+    SimulatedNode primary = cluster.getPrimary(partition);
+    cluster.getSecondaries(partition).forEach(this::pauseHost);
+    context.workload.pollPartition(partition);
+    context.scheduleSecondStep(() -> stopServer(primary, context::crashHost));
   }
 
   private void pauseHost(SimulatedHost host) {

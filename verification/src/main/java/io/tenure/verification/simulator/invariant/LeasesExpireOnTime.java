@@ -1,6 +1,5 @@
 package io.tenure.verification.simulator.invariant;
 
-import io.tenure.core.replication.Replicas;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
@@ -170,22 +169,28 @@ final class LeasesExpireOnTime extends Invariant {
    * the client counts it from before the record's creation (R13).
    */
   private long computeMinLifetimeNanos(int partition, Effect.LeaseChange change) {
-    Replicas replicas =
-        Objects.requireNonNull(Objects.requireNonNull(committingNode).findReplicas());
-    long leftMicros = change.deadlineMicros() - replicas.getTimeMicros(partition);
+    long leftMicros = change.deadlineMicros() - getCommitTimeMicros(partition);
     return (long) (1000.0 * leftMicros / (1 + MAX_CLOCK_DRIFT));
+  }
+
+  private long getCommitTimeMicros(int partition) {
+    return Objects.requireNonNull(Objects.requireNonNull(committingNode).findReplicas())
+        .getTimeMicros(partition);
   }
 
   private void checkNotLate(
       int partition, LogRecord record, long creationNanos, long leaseId, Period period) {
     FrozenClocks clocks = frozenClocks.get(partition);
-    long elapsedNanos = creationNanos - period.startNanos;
-    long leftNanos = (period.deadlineMicros - record.getTimeMicros()) * 1000;
-    // Nothing later raises the time of a primary that serves, and was not frozen.
-    long expiryNanos = elapsedNanos + (record.getKind() == LogRecord.Kind.EFFECTS ? leftNanos : 0);
+    // A new primary has the other members' time only once its epoch-start record commits.
+    boolean atCommit = record.getKind() == LogRecord.Kind.EPOCH_START;
+    long elapsedNanos = (atCommit ? cluster.getNanos() : creationNanos) - period.startNanos;
+    long leftNanos =
+        (period.deadlineMicros
+                - (atCommit ? getCommitTimeMicros(partition) : record.getTimeMicros()))
+            * 1000;
     if (leftNanos > 0
         && !clocks.isLagging(record)
-        && expiryNanos - (clocks.getLostNanos() - period.lostNanos)
+        && elapsedNanos + leftNanos - (clocks.getLostNanos() - period.lostNanos)
             > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT) + MAX_SKEW_NANOS) {
       checkCondition(
           powerLossNanos.getOrDefault(partition, -1L) > period.startNanos,
@@ -194,7 +199,7 @@ final class LeasesExpireOnTime extends Invariant {
           partition,
           leaseId,
           period.durationNanos / 1_000_000,
-          (period.deadlineMicros - record.getTimeMicros()) / 1000,
+          leftNanos / 1_000_000,
           record,
           elapsedNanos / 1_000_000);
     }

@@ -22,18 +22,28 @@ class RandomSeedVariantsTest {
   static Stream<Arguments> listCases() {
     return Stream.of(
         arguments(findVariant("Writes have no order"), "WritesCommitInOrder"),
-        arguments(findVariant("Predecessor without effects gets no record"), "PipelinesMatchModel"),
+        arguments(
+            createVariant("A delete misses an uncommitted put")
+                .replaceSource(
+                    "core.state.serving.WriteEvaluator",
+                    "boolean present =",
+                    "boolean present = state.committed.rows.getEntry(new"
+                        + " Key(key)).getCommittedRow().isPresent() &&"),
+            "PipelinesMatchModel"),
         arguments(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
         arguments(findVariant("A token releases any hold"), "HoldsAreExclusive"),
         arguments(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
         arguments(
-            new BrokenVariant(
-                    "A wait gets any grant of its lease", "RandomSeedVariantsTest.catchesVariant")
+            createVariant("A wait gets any grant of its lease")
                 .replaceSource(
                     "core.state.leases.LeaseTable", "claimId == 0 || claim.id == claimId", "true"),
             "HoldsAreExclusive"),
         arguments(findVariant("Closing reports no loss"), "HoldersAreToldFirst"),
         arguments(findVariant("Failover restarts lease periods"), "LeasesExpireOnTime"));
+  }
+
+  private static BrokenVariant createVariant(String name) {
+    return new BrokenVariant(name, "RandomSeedVariantsTest.catchesVariant");
   }
 
   private static BrokenVariant findVariant(String name) {
