@@ -1,7 +1,6 @@
 package io.tenure.shedlock;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.DeleteOptions;
@@ -11,7 +10,6 @@ import io.tenure.client.TenureClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -101,22 +99,21 @@ final class LockKey {
   }
 
   private CompletableFuture<Boolean> trackWrite(CompletableFuture<Long> write) {
-    return write
-        .<CompletableFuture<Boolean>>handle(
-            (newVersion, failure) -> {
-              if (failure == null) {
-                version = newVersion;
-                outcomeUnknown = false;
-                return completedFuture(true);
-              }
-              Throwable cause = getCause(failure);
-              if (cause instanceof OutcomeUnknownException) {
-                outcomeUnknown = true;
-              }
-              return cause instanceof ConditionFailedException
-                  ? completedFuture(false)
-                  : failedFuture(cause);
-            })
-        .thenCompose(Function.identity());
+    return write.handle(
+        (newVersion, failure) -> {
+          if (failure == null) {
+            version = newVersion;
+            outcomeUnknown = false;
+            return true;
+          }
+          Throwable cause = getCause(failure);
+          if (cause instanceof ConditionFailedException) {
+            return false;
+          }
+          if (cause instanceof OutcomeUnknownException) {
+            outcomeUnknown = true;
+          }
+          throw new CompletionException(cause);
+        });
   }
 }

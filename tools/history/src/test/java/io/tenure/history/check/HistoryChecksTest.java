@@ -245,6 +245,39 @@ class HistoryChecksTest {
   }
 
   @Test
+  void excusesOnlyAGrantThatOneRecordReplacedUnderItsLease() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addAcquire(1, 7);
+          long leaseId = faulty ? 5 : 7;
+          history.addEvent(
+              new FeedChange(
+                  0,
+                  9_000_000,
+                  0,
+                  5,
+                  FeedChange.Kind.LOCK_GRANT,
+                  HistoryBuilder.LOCK,
+                  0,
+                  5,
+                  leaseId));
+          history.addEvent(
+              new FeedChange(
+                  0,
+                  9_000_000,
+                  0,
+                  7,
+                  FeedChange.Kind.LOCK_RELEASE,
+                  HistoryBuilder.LOCK,
+                  0,
+                  5,
+                  leaseId));
+          history.addLockChange(FeedChange.Kind.LOCK_GRANT, 9, 7, 7);
+        });
+  }
+
+  @Test
   void detectsSecondGrantOfSlowAcquireWithoutWait() {
     assertDetects(
         "at most once",

@@ -61,7 +61,7 @@ class ShedLockTest {
           List<SimulatedNode> secondaries = cluster.getSecondaries(0);
           secondaries.forEach(SimulatedHost::pause);
           schedule(ofMillis(1_500), () -> secondaries.forEach(SimulatedHost::resume));
-          acquireLock(scheduler, ofSeconds(3)).orElseThrow();
+          assertThat(acquireLock(scheduler, ofSeconds(3))).isPresent();
         });
     cluster.runFor(ofMillis(2_990));
     assertThat(readKey()).isPresent();
