@@ -127,7 +127,8 @@ final class ArchiveReader implements Closeable {
           continue;
         }
         LogRecord record = LogRecord.decode(reader);
-        if (record.getPreviousIndex() != index - 1) {
+        if (record.getPreviousIndex() != index - 1
+            || (index > header.firstIndex() && record.getIndex() != index)) {
           throw new DataDamagedException(
               "%s holds index %d where %d is expected"
                   .formatted(header.describe(), record.getIndex(), index));

@@ -107,9 +107,17 @@ final class DecoderPropertiesTest {
         new BlockHeader(1, 0, 1, 0, writer.getSize(), payload.length - random.nextInt(2), 0);
     try {
       List<LogRecord> records = new ArchiveReader(null).decodeRecords(header, payload, 3, 8);
-      assertThat(records)
-          .extracting(LogRecord::getIndex)
-          .isEqualTo(List.of(3L, 4L, 5L, 6L, 7L, 8L).subList(0, records.size()));
+      // Only a block's first record, as an epoch start, can cover several indexes.
+      long expectedIndex = 3;
+      for (LogRecord record : records) {
+        assertThat(expectedIndex).isLessThanOrEqualTo(8);
+        if (expectedIndex == 3 && record.getPreviousIndex() == 0) {
+          assertThat(record.getIndex()).isGreaterThanOrEqualTo(expectedIndex);
+        } else {
+          assertThat(record.getIndex()).isEqualTo(expectedIndex);
+        }
+        expectedIndex = record.getIndex() + 1;
+      }
     } catch (DataDamagedException rejection) {
       assertThat(rejection).hasMessageStartingWith(header.describe());
     }

@@ -7,8 +7,8 @@ import io.tenure.core.manager.proto.StoreRecord;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.map.Member;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -44,7 +44,7 @@ public final class StoreRules {
   void registerStore(int nodeId, NodeRecord.Builder node, Registration registration) {
     String storeId = registration.getProcess().getStoreId();
     List<StoreRecord> previousStores = List.copyOf(node.getStoresList());
-    SortedSet<Long> listedIncarnations = listIncarnations(nodeId);
+    NavigableSet<Long> listedIncarnations = listIncarnations(nodeId);
     StoreRecord.Builder present = StoreRecord.newBuilder().setStoreId(storeId);
     node.clearStores().setLossIncarnation(node.getIncarnation());
     for (StoreRecord store : previousStores) {
@@ -74,7 +74,8 @@ public final class StoreRules {
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       NodeRecord node = state.getNode(nodeId);
       if (node.getStoresCount() == 0) {
-        SortedSet<Long> incarnations = listIncarnations(nodeId).tailSet(node.getLossIncarnation());
+        NavigableSet<Long> incarnations =
+            listIncarnations(nodeId).tailSet(node.getLossIncarnation(), /* inclusive= */ true);
         incarnations.add(node.getIncarnation());
         StoreRecord.Builder store =
             StoreRecord.newBuilder()
@@ -108,7 +109,7 @@ public final class StoreRules {
    * Returns the node's incarnations that in-sync sets list. A superseded one that is not among them
    * is never listed again (R2).
    */
-  private SortedSet<Long> listIncarnations(int nodeId) {
+  private NavigableSet<Long> listIncarnations(int nodeId) {
     return state.getConfigsOfNode(nodeId).stream()
         .map(config -> config.findInSync(nodeId))
         .filter(Objects::nonNull)
