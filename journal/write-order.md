@@ -44,5 +44,5 @@ delete of an absent key would not. So after an unknown outcome the client asks f
 - An asynchronous batch starts 1,024 calls at a time, so a later write could precede the rest. Making it wait for the whole batch would stall
   every lock of a client during a bulk load. Instead it starts the batch's remaining calls of its own partition.
 
-Under three times the closed loop's rate of uniform puts from four clients, on three nodes that shared two cores of a machine with a load average of 40 to 60, goodput was
-90,000/s in one run, against 65,000 and 146,000/s for 0.1.0. That shows no collapse from resends, and is too noisy to show more.
+Under three times the closed loop's rate of uniform puts from four clients, on three nodes that shared two cores of a machine with a load average of 28 to 58, goodput was
+90,000 and 57,000/s, against 65,000 and 146,000/s for 0.1.0. All four runs exceeded their closed loop's rate. That shows no collapse from resends, and is too noisy to show more.
