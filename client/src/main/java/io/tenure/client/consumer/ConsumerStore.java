@@ -5,8 +5,10 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
+import io.tenure.client.RefusedException;
 import io.tenure.client.Scan;
 import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.keys.InternalWrites;
@@ -96,6 +98,43 @@ final class ConsumerStore {
             });
   }
 
+  /**
+   * Call it after finding no definition. A forced recovery may have lost one, and nothing in the
+   * partition tells that from a new name. So it fails until the consumer has been deleted since.
+   */
+  CompletableFuture<?> checkNotLost() {
+    return findForcedRecoveryIndex()
+        .thenCompose(
+            recoveryIndex ->
+                recoveryIndex == 0
+                    ? CompletableFuture.completedFuture(null)
+                    : client
+                        .getAsync(getTombstoneKey())
+                        .thenAccept(
+                            tombstone -> {
+                              if (tombstone.map(KeyValue::version).orElse(0L) <= recoveryIndex) {
+                                throw new RefusedException(
+                                    TenureException.Code.CURSOR_EXPIRED,
+                                    "consumer %s does not exist, but a forced recovery of partition %d may have lost it; run 'tenure consumer delete %s' to let it start anew, from a snapshot if it has run before"
+                                        .formatted(name, getPartition(), name));
+                              }
+                            }));
+  }
+
+  private CompletableFuture<Long> findForcedRecoveryIndex() {
+    return engine.publish(
+        CompletableFuture.supplyAsync(
+            () -> engine.getRoutes().getForcedRecoveryIndex(getPartition()), engine.getLoop()));
+  }
+
+  private int getPartition() {
+    return client.getPartition(getDefinitionKey());
+  }
+
+  private String getTombstoneKey() {
+    return keyPrefix + "/deleted";
+  }
+
   /** Stores a definition unless one exists. */
   CompletableFuture<?> createDefinition(String encodedDefinition) {
     Transaction transaction = client.transaction().ifAbsent(getDefinitionKey());
@@ -181,13 +220,27 @@ final class ConsumerStore {
     return saved;
   }
 
-  void deleteKeys(ConsumerDefinition definition) {
+  /**
+   * Deletes the consumer, whose {@code definition} was just read. Returns false if it neither
+   * existed nor can have been lost.
+   */
+  boolean deleteKeys(Optional<ConsumerDefinition> definition) {
+    boolean recovered = Futures.await(findForcedRecoveryIndex()) > 0;
+    if (definition.isEmpty() && !recovered) {
+      return false;
+    }
     Transaction transaction =
-        client.transaction().ifVersion(getDefinitionKey(), definition.version());
+        client
+            .transaction()
+            .ifVersion(getDefinitionKey(), definition.map(ConsumerDefinition::version).orElse(0L));
+    if (recovered) {
+      InternalWrites.addPut(transaction, getTombstoneKey(), new byte[0]);
+    }
     InternalWrites.addDelete(transaction, getDefinitionKey());
     for (int shard = 0; shard < ConsumerDefinition.MAX_SHARDS; shard++) {
       InternalWrites.addDelete(transaction, getShardKey(shard));
     }
     transaction.commit();
+    return true;
   }
 }

@@ -42,6 +42,8 @@ public final class Consumers {
    * instance gets partitions once it polls.
    *
    * @throws IllegalArgumentException if the consumer exists with another filter
+   * @throws RefusedException with {@code CURSOR_EXPIRED} if a forced recovery may have lost the
+   *     consumer, until {@link #deleteConsumer}
    */
   public FeedConsumer openInstance(String name, ConsumerOptions options) {
     return Futures.await(openInstanceAsync(name, options));
@@ -61,7 +63,9 @@ public final class Consumers {
             stored ->
                 stored.isPresent()
                     ? CompletableFuture.completedFuture(stored.get())
-                    : resolveStart(feed)
+                    : store
+                        .checkNotLost()
+                        .thenCompose(checked -> resolveStart(feed))
                         .thenCompose(
                             start -> store.createDefinition(ConsumerDefinition.encode(start, feed)))
                         .thenCompose(created -> findOrCreateDefinition(store, feed)));
@@ -131,7 +135,8 @@ public final class Consumers {
   }
 
   /**
-   * Deletes the consumer with its cursor, and returns whether it existed.
+   * Deletes the consumer with its cursor, and returns whether it existed or a forced recovery may
+   * have lost it.
    *
    * @throws LockHeldException if an instance is running
    */
@@ -146,8 +151,7 @@ public final class Consumers {
       throw new LockHeldException(
           "consumer %s has the running instances %s; stop them first".formatted(name, labels));
     }
-    definition.ifPresent(store::deleteKeys);
-    return definition.isPresent();
+    return store.deleteKeys(definition);
   }
 
   /**

@@ -53,10 +53,10 @@ public final class FeedEngine {
   private boolean reading = true;
   private boolean stopped;
 
-  private FeedEngine(ClientEngine client, FeedOptions options) {
+  private FeedEngine(ClientEngine client, FeedOptions options, FeedFilter filter) {
     this.client = client;
     this.options = options;
-    filter = Filters.toFilter(options);
+    this.filter = filter;
     start = createStartCursor(client, options, filter);
     reader = new BufferedFeedReader(client.getLoop(), client::runCallback, start, this::notifyLoop);
     snapshots = new SnapshotLoader(this, client, filter);
@@ -68,11 +68,41 @@ public final class FeedEngine {
     }
   }
 
-  /** Opens a reader, from any thread. The result completes on the event loop. */
+  /**
+   * Opens a reader, from any thread. The result completes on the event loop or a callback thread.
+   */
   public static CompletableFuture<FeedReader> openReader(ClientEngine client, FeedOptions options) {
-    FeedEngine engine = new FeedEngine(client, options);
+    PositionCursor saved = options.getCursor().map(PositionCursor::of).orElse(null);
+    FeedFilter filter = Filters.toFilter(options);
+    if (saved != null && !saved.getFilter().includesFilter(filter)) {
+      return refuseWiderFilter(client, saved, filter);
+    }
+    FeedEngine engine = new FeedEngine(client, options, filter);
     client.getLoop().execute(engine::start);
     return engine.opened;
+  }
+
+  /**
+   * The cursor may have skipped changes that pass {@code filter} (R15). If it is expired or of
+   * another cluster, no filter would help, so that is the error.
+   */
+  private static CompletableFuture<FeedReader> refuseWiderFilter(
+      ClientEngine client, PositionCursor cursor, FeedFilter filter) {
+    return LagMeasurement.measureLag(client, List.of(cursor))
+        .thenApply(
+            lags -> {
+              int expiredCount = lags.get(0).expiredPartitionCount();
+              throw expiredCount > 0
+                  ? Errors.toException(
+                      ErrorCode.CURSOR_EXPIRED,
+                      "the cursor has expired in %d partitions; start from a snapshot"
+                          .formatted(expiredCount))
+                  : new IllegalArgumentException(
+                      "the cursor was read with %s, so resuming it with %s would skip changes; pass the same filter or a narrower one, or start from a snapshot"
+                          .formatted(
+                              Filters.formatFilter(cursor.getFilter()),
+                              Filters.formatFilter(filter)));
+            });
   }
 
   static int toTicks(long millis) {
@@ -84,7 +114,7 @@ public final class FeedEngine {
     PositionCursor cursor =
         options
             .getCursor()
-            .map(saved -> PositionCursor.of(saved).narrowFilter(filter))
+            .map(saved -> PositionCursor.of(saved).withFilter(filter))
             .orElseGet(
                 () -> {
                   Position[] positions = new Position[client.getRoutes().getPartitionCount()];

@@ -46,13 +46,7 @@ public final class PositionCursor implements FeedCursor {
     return new PositionCursor(clusterId, filter, newPositions);
   }
 
-  /** Refuses a filter that passes a change which this cursor may have skipped (R15). */
-  PositionCursor narrowFilter(FeedFilter newFilter) {
-    if (!filter.includesFilter(newFilter)) {
-      throw new IllegalArgumentException(
-          "the cursor was read with %s, so resuming it with %s would skip changes; pass the same filter or a narrower one, or start from a snapshot"
-              .formatted(Filters.formatFilter(filter), Filters.formatFilter(newFilter)));
-    }
+  PositionCursor withFilter(FeedFilter newFilter) {
     return new PositionCursor(clusterId, newFilter, positions);
   }
 

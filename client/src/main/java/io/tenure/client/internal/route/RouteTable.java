@@ -8,7 +8,9 @@ import io.tenure.protocol.map.RouteNotice;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ public final class RouteTable {
 
   private @Nullable Address[] addresses = new Address[0];
   private long version;
+
+  /** Has only the partitions that have had a forced recovery. */
+  private final Map<Integer, Long> recoveryIndexes = new HashMap<>();
 
   public RouteTable(int partitionCount) {
     primaries = new long[partitionCount];
@@ -51,6 +56,14 @@ public final class RouteTable {
 
   public long getPrimaryEpoch(int partition) {
     return primaries[partition] >>> NODE_BITS;
+  }
+
+  /**
+   * Returns the index after which the partition's last forced recovery continued, or 0. It is
+   * current as of the last response from the partition's primary.
+   */
+  public long getForcedRecoveryIndex(int partition) {
+    return recoveryIndexes.getOrDefault(partition, 0L);
   }
 
   /** Returns up to two other nodes with a replica, in-sync members first. */
@@ -116,6 +129,9 @@ public final class RouteTable {
   }
 
   private void storeConfig(PartitionConfig config) {
+    if (config.forciblyRecovered()) {
+      recoveryIndexes.put(config.partition(), config.generationIndex());
+    }
     int offset = config.partition() * SECONDARY_COUNT;
     primaries[config.partition()] =
         (config.primaryEpoch() << NODE_BITS) | (config.primary().nodeId() + 1);

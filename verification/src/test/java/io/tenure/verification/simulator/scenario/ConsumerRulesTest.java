@@ -15,6 +15,7 @@ import io.tenure.protocol.Keys;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
 import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,6 +132,28 @@ class ConsumerRulesTest extends FeedScenario {
     expireHistory();
 
     assertCode(openInstance(options).pollAsync(POLL_TIMEOUT), TenureException.Code.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void refusesConsumerThatForcedRecoveryHasLost() {
+    SimulatedNode survivor = cluster.getSecondaries(0).getFirst();
+    survivor.kill();
+    cluster.runUntil(() -> cluster.getConfig(0).inSync().size() == 2);
+    ConsumerOptions fromLatest = ConsumerOptions.of(FeedOptions.fromLatest());
+    FeedConsumer running = openInstance(fromLatest);
+    List<SimulatedNode> lostNodes =
+        cluster.getNodes().stream().filter(SimulatedNode::isAlive).toList();
+    lostNodes.forEach(SimulatedNode::kill);
+    lostNodes.forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.awaitResult(cluster.getOperator().recoverPartition(0, /* holdersStopped= */ true));
+    putOrders(5);
+
+    assertCode(
+        new Consumers(client).openInstanceAsync(NAME, fromLatest),
+        TenureException.Code.CURSOR_EXPIRED);
+    assertCode(running.pollAsync(POLL_TIMEOUT), TenureException.Code.CONDITION_FAILED);
   }
 
   private String encodeVersion1Earliest() {

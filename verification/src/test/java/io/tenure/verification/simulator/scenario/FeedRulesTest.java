@@ -1,7 +1,6 @@
 package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
@@ -78,16 +77,37 @@ class FeedRulesTest extends FeedScenario {
 
     for (FeedOptions wider :
         List.of(puts, puts.prefix("order"), puts.prefix("parcel/"), resumed.prefix("order/"))) {
-      assertThatIllegalArgumentException()
-          .isThrownBy(() -> client.openFeedAsync(wider))
-          .withMessageContainingAll(
+      assertThat(awaitFailure(client.openFeedAsync(wider)))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContainingAll(
               "prefix 'order/' and kinds put,delete", "'%s'".formatted(wider.getPrefix()));
     }
     assertThat(readChanges(puts.prefix("order/1"))).map(Change::key).containsExactly("order/1");
     FeedOptions narrowed =
         FeedOptions.from(resolveStart(puts.prefix("order/1"))).kinds(Change.Kind.PUT);
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> client.openFeedAsync(narrowed.prefix("order/")));
+    assertThat(awaitFailure(client.openFeedAsync(narrowed.prefix("order/"))))
+        .isInstanceOf(IllegalArgumentException.class);
+    expireHistory();
+    assertExpired(resumed);
+  }
+
+  @Test
+  void resumesCursorAfterRestartOfEveryReplica() {
+    FeedCursor earlier = resolveStart(FeedOptions.fromLatest());
+    putOrders(2);
+    FeedCursor later = resolveStart(FeedOptions.fromLatest());
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    long version = cluster.awaitResult(client.putAsync("last", ""));
+    assertThat(version).isGreaterThan(1L << 31);
+
+    assertThat(readChanges(FeedOptions.from(earlier)))
+        .map(Change::key)
+        .containsExactly("order/0", "order/1", "last");
+    assertThat(readChanges(FeedOptions.from(later))).map(Change::key).containsExactly("last");
+    assertThat(measureLag(later))
+        .extracting(FeedLag::recordCount, FeedLag::expiredPartitionCount)
+        .containsExactly(2L, 0);
   }
 
   @Test

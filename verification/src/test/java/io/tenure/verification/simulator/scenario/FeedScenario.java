@@ -61,10 +61,14 @@ abstract class FeedScenario {
     assertThat(changes).isEmpty();
   }
 
-  void assertCode(CompletableFuture<?> call, TenureException.Code expectedCode) {
+  Throwable awaitFailure(CompletableFuture<?> call) {
     cluster.runUntil(call::isDone);
     assertThat(call).isCompletedExceptionally();
-    assertThat(call.exceptionNow())
+    return call.exceptionNow();
+  }
+
+  void assertCode(CompletableFuture<?> call, TenureException.Code expectedCode) {
+    assertThat(awaitFailure(call))
         .isInstanceOfSatisfying(
             TenureException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));

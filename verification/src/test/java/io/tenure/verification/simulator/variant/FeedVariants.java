@@ -40,8 +40,8 @@ final class FeedVariants {
                 "Cursor resumes with any filter",
                 "FeedRulesTest.resumesOnlyWithTheSameOrNarrowerFilter")
             .replaceSource(
-                "client.internal.feed.PositionCursor",
-                "!filter.includesFilter(newFilter)",
+                "client.internal.feed.FeedEngine",
+                "!saved.getFilter().includesFilter(filter)",
                 "false"),
         new BrokenVariant(
                 "One replica's missing history counts as expiry",
@@ -87,6 +87,10 @@ final class FeedVariants {
                 "client.consumer.ConsumerInstance",
                 "runThenLeave(CompletableFuture.failedFuture(cause))",
                 "CompletableFuture.failedFuture(cause)"),
+        new BrokenVariant(
+                "Lost consumer starts anew",
+                "ConsumerRulesTest.refusesConsumerThatForcedRecoveryHasLost")
+            .replaceSource("client.consumer.ConsumerStore", "recoveryIndex == 0", "true"),
         new BrokenVariant(
                 "Consumer delivers before its start is saved",
                 "ConsumerRulesTest.savesUnresolvedStartOfFormatVersion1BeforeDelivering")

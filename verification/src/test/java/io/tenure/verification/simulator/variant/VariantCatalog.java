@@ -11,6 +11,7 @@ final class VariantCatalog {
     return Stream.of(
             PromiseVariants.listVariants(),
             CommitVariants.listVariants(),
+            FeedVariants.listVariants(),
             HoldVariants.listVariants(),
             JoinVariants.listVariants(),
             ManagerVariants.listVariants(),
