@@ -173,8 +173,9 @@ final class CallDispatcher {
       // An earlier attempt may have taken effect before the permission was withdrawn.
       call.refusedAttemptCount++;
       failCall(call, failure.code(), failure.message());
-    } else if (lastAttempt || !call.write) {
-      // An earlier attempt's result says nothing about the effect of a later attempt of a write.
+    } else if (lastAttempt || !(call.write || call.isLongPoll())) {
+      // An earlier attempt's result says nothing about the effect of a later attempt of a write,
+      // or of a poll, which replaces the token of a grant from before a restart (R7).
       completeCall(call, result);
     }
   }

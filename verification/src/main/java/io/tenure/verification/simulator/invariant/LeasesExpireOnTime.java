@@ -50,8 +50,13 @@ final class LeasesExpireOnTime extends Invariant {
    */
   private final Map<Integer, Long> powerLossNanos = new HashMap<>();
 
-  /** For each partition that R7 has promoted and that has not committed since, its old members. */
-  private final Map<Integer, List<Member>> restartedMembers = new HashMap<>();
+  /** For each partition, the true time at which each in-sync member was first listed. */
+  private final Map<Integer, Map<Member, Long>> joinTimes = new HashMap<>();
+
+  /** R7's promotions since the last epoch that started, with the join times before the first. */
+  private record Restart(Map<Member, Long> joinTimes, long powerLossNanos) {}
+
+  private final Map<Integer, Restart> restarts = new HashMap<>();
 
   private @Nullable SimulatedNode committingNode;
 
@@ -82,25 +87,36 @@ final class LeasesExpireOnTime extends Invariant {
     if (previous != null && config.generationIndex() > previous.generationIndex()) {
       periodsByPartitionAndLease.remove(config.partition());
     }
+    Map<Member, Long> times = joinTimes.computeIfAbsent(config.partition(), _ -> new HashMap<>());
     if (previous != null && !previous.inSync().contains(config.primary())) {
-      restartedMembers.putIfAbsent(config.partition(), previous.inSync());
+      restarts.merge(
+          config.partition(),
+          new Restart(
+              Map.copyOf(times), cluster.getPrimary(config.partition()).getLastPowerLossNanos()),
+          (first, next) ->
+              new Restart(first.joinTimes, Math.max(first.powerLossNanos, next.powerLossNanos)));
     }
+    times.keySet().retainAll(config.inSync());
+    config.inSync().forEach(member -> times.putIfAbsent(member, cluster.getNanos()));
   }
 
   /**
-   * Notes the last power loss that all replicas which have resumed the partition have in common.
+   * Excuses the power loss of the promoted replicas, unless one that kept power has resumed with
+   * them. Its time may be replaced before it takes an inherited record (R11).
    */
-  private void recordResumption(int partition, List<Member> oldMembers) {
-    List<Member> members = cluster.getConfig(partition).inSync();
-    long lossNanos = cluster.getPrimary(partition).getLastPowerLossNanos();
-    for (Member old : oldMembers) {
-      SimulatedNode node = cluster.getNode(old.nodeId());
-      if (!node.hasLostData(old)
-          && members.stream().anyMatch(member -> member.nodeId() == old.nodeId())) {
-        lossNanos = Math.min(lossNanos, node.getLastPowerLossNanos());
+  private void recordResumption(int partition, Restart restart, boolean inheritsRecords) {
+    List<Integer> nodeIds =
+        cluster.getConfig(partition).inSync().stream().map(Member::nodeId).toList();
+    for (Map.Entry<Member, Long> old : restart.joinTimes.entrySet()) {
+      SimulatedNode node = cluster.getNode(old.getKey().nodeId());
+      if (!inheritsRecords
+          && nodeIds.contains(node.getNodeId())
+          && !node.hasLostData(old.getKey())
+          && node.getLastPowerLossNanos() < old.getValue()) {
+        return;
       }
     }
-    powerLossNanos.merge(partition, lossNanos, Math::max);
+    powerLossNanos.merge(partition, restart.powerLossNanos, Math::max);
   }
 
   @Override
@@ -114,9 +130,12 @@ final class LeasesExpireOnTime extends Invariant {
       return;
     }
     long creationNanos = cluster.getCommittedLog(partition).getCreationNanos(record);
-    List<Member> oldMembers = restartedMembers.remove(partition);
-    if (oldMembers != null) {
-      recordResumption(partition, oldMembers);
+    Restart restart = restarts.remove(partition);
+    if (restart != null) {
+      recordResumption(
+          partition,
+          restart,
+          record.getPosition().primaryEpoch() != cluster.getConfig(partition).primaryEpoch());
     }
     FrozenClocks clocks = frozenClocks.get(partition);
     clocks.recordCommit(record, creationNanos);

@@ -58,11 +58,9 @@ public final class RestartsKeepCommittedRecords extends Invariant {
     int partition = config.partition();
     LogRecord record = cluster.getCommittedLog(partition).findLastRecord();
     SimulatedNode primary = cluster.getNode(config.primary().nodeId());
-    // A node that has ended since its report may have a new disk, and never acts on the promotion.
     if (previous == null
         || previous.primaryEpoch() == config.primaryEpoch()
         || record == null
-        || primary.findReplicas() == null
         || holdsRecord(primary.getLog(partition), record)) {
       return;
     }
@@ -70,7 +68,16 @@ public final class RestartsKeepCommittedRecords extends Invariant {
         "partition %d: %s is promoted at epoch %d, but its %s lacks the committed %s"
             .formatted(partition, primary, config.epoch(), primary.getLog(partition), record);
     RestartPromotion promotion = promotionsByPartition.get(partition);
-    if (forcedPartitions.contains(partition)) {
+    if (primary.findReplicas() == null) {
+      // A node that has ended since its report may have a new disk, and never acts on the
+      // promotion.
+      // Its new incarnation is listed all the same, so an exempt loss is final.
+      if (promotion != null
+          && !isFromEarlierGeneration(partition, record)
+          && isExempt(previous, promotion)) {
+        cluster.reportFailure(new ExemptLossError(description));
+      }
+    } else if (forcedPartitions.contains(partition)) {
       checkCondition(
           previous.inSync().stream().noneMatch(this::runsWithItsData), "%s", description);
       lossAccepted = true;

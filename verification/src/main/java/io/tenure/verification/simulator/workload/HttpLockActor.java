@@ -11,6 +11,7 @@ import io.tenure.protocol.request.Result;
 import io.tenure.verification.simulator.SimulatedClient;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * HTTP callers that share a lease and compete for one lock. Each repeats its request through
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class HttpLockActor extends Actor {
   private static final int ATTEMPT_COUNT = 3;
+  private static final int LEASE_COUNT = 2;
   private static final int CALLER_COUNT = 4;
 
   private final Gateways gateways;
@@ -34,7 +36,8 @@ final class HttpLockActor extends Actor {
   /** Runs the callers of two leases, so that some must wait in the queue. */
   @Override
   CompletableFuture<?> runStep() {
-    return CompletableFuture.allOf(runCallers(), runCallers());
+    return CompletableFuture.allOf(
+        Stream.generate(this::runCallers).limit(LEASE_COUNT).toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> runCallers() {

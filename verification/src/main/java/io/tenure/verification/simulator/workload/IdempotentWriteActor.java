@@ -16,6 +16,7 @@ final class IdempotentWriteActor extends Actor {
 
   private static final int MAX_ATTEMPT_COUNT = 4;
 
+  @SuppressWarnings("ArrayRecordComponent")
   private record Write(Operation operation, byte[] value, byte[] hash, long retryEndNanos) {}
 
   private final Gateways gateways;
