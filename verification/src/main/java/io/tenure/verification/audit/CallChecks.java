@@ -278,11 +278,25 @@ final class CallChecks {
           || (change.kind().equals("delete") && !change.isExpiry())) {
         findings.expect(
             Check.AT_MOST_ONCE,
-            acknowledgedChanges.contains(change) || uncertainCallCount-- > 0,
+            acknowledgedChanges.contains(change)
+                || isReplacedGrant(register, change)
+                || uncertainCallCount-- > 0,
             "a call that can have caused the change",
             change);
       }
     }
+  }
+
+  /** Returns whether one record ended the grant and gave its lease a new token (R7). */
+  private static boolean isReplacedGrant(Register lock, FeedEntry change) {
+    int state = lock.findStateOfVersion(change.token());
+    FeedEntry end = lock.findChange(state + 1);
+    FeedEntry next = lock.findChange(state + 2);
+    return change.kind().equals("lock_grant")
+        && end != null
+        && next != null
+        && next.index() == end.index()
+        && next.lease() == change.lease();
   }
 
   private void addObservation(Call call, String key, Claim claim, long operand) {

@@ -12,6 +12,7 @@ record FeedEntry(
     String key,
     String value,
     long token,
+    long lease,
     boolean isExpiry) {
   static FeedEntry fromChange(Change change) {
     return new FeedEntry(
@@ -22,6 +23,7 @@ record FeedEntry(
         change.key(),
         change.valueAsString(),
         change.token(),
+        change.lease(),
         change.isExpiry());
   }
 

@@ -207,6 +207,7 @@ final class HttpApi implements Api {
               change.path("key").asText(),
               change.path("value").asText(),
               change.path("token").asLong(),
+              change.path("lease").asLong(),
               change.path("expiry").asBoolean()));
     }
     return entries;

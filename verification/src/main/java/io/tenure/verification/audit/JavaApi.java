@@ -14,6 +14,7 @@ import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
+import io.tenure.client.UnavailableException;
 import io.tenure.verification.audit.Reply.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -31,6 +32,7 @@ final class JavaApi implements Api {
 
   private final TenureClient client;
   private @Nullable Lock lock;
+  private long lockPeriodNanos;
 
   JavaApi(TenureClient client) {
     this.client = client;
@@ -63,6 +65,7 @@ final class JavaApi implements Api {
         case TRANSACTION -> commitTransaction(request);
         case ACQUIRE -> acquireLock(request);
         case RELEASE -> {
+          checkSecretKnown();
           client.releaseLock(request.key, request.token);
           yield Reply.ofVersion(0);
         }
@@ -146,6 +149,17 @@ final class JavaApi implements Api {
     return Reply.ofVersion(client.delete(request.key, options).version());
   }
 
+  /**
+   * Refuses a release that might be only a revocation (R20), which the reply would not tell. The
+   * client forgets the secret of a lost lock after two periods.
+   */
+  private void checkSecretKnown() {
+    if (lock != null && System.nanoTime() - lock.deadlineNanos() > lockPeriodNanos) {
+      throw new UnavailableException(
+          "the release was not sent, because the lock was lost a period ago");
+    }
+  }
+
   private Reply commitTransaction(Request request) {
     Transaction transaction =
         client
@@ -153,6 +167,7 @@ final class JavaApi implements Api {
             .put(request.key, request.value.getBytes(StandardCharsets.UTF_8), toPutOptions(request))
             .put(request.secondKey, request.value);
     if (request.releasesLock) {
+      checkSecretKnown();
       transaction = transaction.release(request.fenceLock, request.token);
     }
     return Reply.ofVersion(transaction.commit());
@@ -163,6 +178,7 @@ final class JavaApi implements Api {
         LockOptions.ttl(Duration.ofMillis(request.ttlMillis))
             .waitUpTo(Duration.ofMillis(request.waitMillis));
     lock = client.acquireLock(request.key, request.isRenewed ? options : options.withoutRenewal());
+    lockPeriodNanos = Duration.ofMillis(request.ttlMillis).toNanos();
     return new Reply(Outcome.OK, lock.fencingToken(), "", lock.leaseId(), lock.deadlineNanos());
   }
 

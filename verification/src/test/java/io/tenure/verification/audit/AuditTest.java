@@ -204,6 +204,7 @@ class AuditTest {
         put.key(),
         put.value(),
         0,
+        0,
         false);
   }
 

@@ -101,6 +101,19 @@ final class LeaseRenewer {
     return deadlineNanos;
   }
 
+  /**
+   * Returns how long the lease can outlast its local end: a renewal can take a period to arrive.
+   */
+  long getExpiryBoundNanos() {
+    return 2 * periodNanos;
+  }
+
+  /** Returns whether the application may still work under a lost hold of this lease. */
+  boolean isLossCallbackRunning() {
+    LossCallbacks callbacks = lossCallbacks;
+    return callbacks != null && callbacks.isRunning();
+  }
+
   boolean isEnded() {
     return ended;
   }
@@ -200,8 +213,8 @@ final class LeaseRenewer {
             Math.min(engine.getCallTimeoutNanos(), periodNanos),
             (result, firstSendNanos) -> {
               callback.accept(result);
-              // A renewal that was in flight at the end can take a period to arrive.
-              boolean expired = ended && loop.getNanos() - endNanos > 2 * periodNanos;
+
+              boolean expired = ended && loop.getNanos() - endNanos > getExpiryBoundNanos();
               if (Errors.isTransient(result) && !expired && !engine.isClosing()) {
                 loop.schedule(RETRY_DELAY_NANOS, () -> startRelease(operation, callback));
               }

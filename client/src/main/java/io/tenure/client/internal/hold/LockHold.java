@@ -6,6 +6,7 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ public final class LockHold extends LocalHold implements Lock {
   private final Fence grant;
   private final @Nullable LeaseHold sharedLease;
   private final Map<Fence, LockHold> heldLocks;
+
+  private boolean detached;
 
   LockHold(
       ClientEngine engine,
@@ -55,9 +58,16 @@ public final class LockHold extends LocalHold implements Lock {
 
   @Override
   void detachHold() {
-    if (heldLocks.remove(grant) == null) {
+    if (isReleased() || renewer.getSecret().equals(ReleaseSecret.NONE)) {
+      heldLocks.remove(grant);
+    } else if (!detached) {
+      // A lost grant outlasts the local deadline, and a release by its token needs the secret.
+      engine.getLoop().schedule(renewer.getExpiryBoundNanos(), () -> heldLocks.remove(grant));
+    }
+    if (detached) {
       return;
     }
+    detached = true;
     if (sharedLease == null) {
       renewer.endLease();
     } else {

@@ -24,6 +24,10 @@ public final class LossCallbacks {
     return RUNNING.get() != null;
   }
 
+  synchronized boolean isRunning() {
+    return runningCount > 0;
+  }
+
   synchronized void startCallback(Runnable callback) {
     runningCount++;
     runtime

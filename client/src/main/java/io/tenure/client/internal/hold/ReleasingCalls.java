@@ -58,7 +58,7 @@ public final class ReleasingCalls {
       LockHold hold =
           heldLocks.get(
               new Fence(new String(release.name(), StandardCharsets.UTF_8), release.token()));
-      if (hold != null) {
+      if (hold != null && !hold.renewer.isLossCallbackRunning()) {
         holds.add(hold);
         return new Mutation.Release(release.name(), release.token(), hold.renewer.getSecret());
       }

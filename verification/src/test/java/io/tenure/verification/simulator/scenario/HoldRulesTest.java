@@ -69,6 +69,20 @@ class HoldRulesTest extends ScriptedPartition {
   }
 
   @Test
+  void releasesALostLockByItsTokenOnlyAfterTheLossCallback() {
+    lossCallbackDuration = ofSeconds(2);
+    Lock lock = startMachine(WAITING);
+    cluster.awaitResult(client.revokeLeaseAsync(lock.leaseId()));
+    cluster.runUntil(() -> !lock.isHeld());
+    cluster.awaitResult(holder.releaseLockAsync("lock", lock.fencingToken()));
+    assertThat(getLockInfo()).isPresent();
+
+    cluster.runUntil(() -> !machineRunning);
+    cluster.awaitResult(holder.releaseLockAsync("lock", lock.fencingToken()));
+    assertThat(getLockInfo()).isEmpty();
+  }
+
+  @Test
   void releasesOnCloseWhenTheLossCallbackHasReturned() {
     lossCallbackDuration = ofSeconds(5);
     Lock lock = startMachine(WAITING);

@@ -48,6 +48,13 @@ final class HoldVariants {
                 "HoldRulesTest.releasesOnCloseWhenTheLossCallbackHasReturned")
             .replaceSource(RENEWER, "if (callbacks == null)", "if (true)"),
         new BrokenVariant(
+                "A release by token has the secret during a loss callback",
+                "HoldRulesTest.releasesALostLockByItsTokenOnlyAfterTheLossCallback")
+            .replaceSource(
+                "client.internal.hold.ReleasingCalls",
+                "&& !hold.renewer.isLossCallbackRunning()",
+                ""),
+        new BrokenVariant(
                 "A transaction does not suspend the hold",
                 "HoldRulesTest.suspendsTheHoldUntilAnUnansweredTransactionIsDecided")
             .replaceSource(
