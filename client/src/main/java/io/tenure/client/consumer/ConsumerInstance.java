@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -245,8 +244,8 @@ final class ConsumerInstance {
   /** Returns the outcome of {@code action} once the session has been left after it. */
   private <T> CompletableFuture<T> runThenLeave(CompletableFuture<T> action) {
     return action
-        .handle((value, failure) -> leaveSession())
-        .thenCompose(Function.identity())
+        .handle((value, failure) -> true)
+        .thenCompose(ended -> leaveSession())
         .thenCompose(left -> action);
   }
 

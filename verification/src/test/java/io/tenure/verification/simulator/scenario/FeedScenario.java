@@ -63,7 +63,8 @@ abstract class FeedScenario {
 
   Throwable awaitFailure(CompletableFuture<?> call) {
     cluster.runUntil(call::isDone);
-    assertThat(call).isCompletedExceptionally();
+    // An assertion on the future would print its value, and iterating a reader blocks.
+    assertThat(call.isCompletedExceptionally()).as("the call failed").isTrue();
     return call.exceptionNow();
   }
 
