@@ -34,6 +34,10 @@ With 60 consumers at different positions of 4,096 partitions, on three local nod
 runs, and `tenure status` 12.8 s with 4.6 s of CPU. The load average was above 100 on 32 cores. `status` therefore prints
 consumer warnings last.
 
+A reader uses whichever replica has the history, so the most favorable reply counts: a cursor is expired only if every assigned node
+lacks its next record. Asking only the primary told operators to delete a consumer that could resume. The rows left in a snapshot are
+unknown without a scan, so an unfinished partition counts as one record, and is reported separately.
+
 ## Wrong guesses
 
 - An optional test of the Reactive Streams TCK reported no `onError` "within 10000 ms", which looked like a lost signal. 3,661

@@ -1,0 +1,34 @@
+# A named consumer's steps, batches and lost definitions
+
+## Interrupts
+
+In 0.1.0, `poll` made blocking calls. An interrupt could cancel the commit between two polls, after which the reader moved past a batch that was
+never acknowledged. An interrupt before `poll` returned an empty list, and the following `acknowledge()` covered the previous batch. The
+simulator cannot run blocking code, so it had never run a consumer.
+
+Handling the interrupt at each call would have left the next such call to chance. Instead, joining, committing, rebalancing and reading are
+asynchronous steps that always run to their end, and an interrupt stops only the wait. Changes count as delivered only if the poll's future
+completed with them. The campaign now runs the real consumer, with interrupts, crashes, pauses and partial acknowledgements.
+
+## Batch size
+
+A batch was 1 MiB of changes. At 200 ms per change it outlasted `processingTimeout`, so the instance lost its lease before every commit. A fixed limit of
+500 changes only moves that to 600 ms per change. The limit therefore follows the measured pace, aims at a quarter of the timeout, and at most doubles per poll.
+At 5 ms per change and a timeout of 3 s, a real consumer's batches grew from 1 to 149 changes in eight polls, and none of its 5,856 changes was repeated.
+
+A partial acknowledgement used to close the reader and open it at the committed cursor. A poll now returns a slice of the batch that the instance already has.
+Reading a million one-byte values from three local nodes, in alternating runs at a load average of about 45 on 32 cores, acknowledging 100 changes per poll gave 1.7, 2.5 and 2.6 million
+changes/s, and whole polls 0.8 (the first, cold run), 2.0 and 2.5 million. An earlier measurement of 0.1.0 with 100 per poll gave about 1,000.
+
+## A lost definition
+
+A forced recovery can lose a consumer's definition, and its next instance then started anew, silently. The partition cannot tell that name from a new one.
+
+| Option | Verdict |
+| --- | --- |
+| Copies of the definition in other partitions | The usual forced recovery, of a small cluster from one old node, loses them all |
+| Start such a consumer at the recovery | Skips what it had not read before, and replays old changes to a new consumer |
+| Register names with the managers | Exact, but clients would depend on the managers. Not built |
+| Refuse unknown names in a recovered partition until they are deleted | Chosen. A new name there costs one command |
+
+A restored cluster refuses the consumers of its backup. One created after the backup is unknown there, and still starts anew.

@@ -1,0 +1,50 @@
+# Feed starts, cursors and snapshots
+
+Release 0.1.0 could skip or repeat changes in five ways without any node failing. Each was reproduced on real processes. The
+rejected options were reasoned about, not built.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| A reader from `earliest` skipped expired history | Its cursor stored "earliest", which each resume resolved again | Opening resolves every start to an index |
+| A mirror kept deleted keys | A resumed snapshot left changes beyond its last page to later pages, and no page shows a removal | Every delete and lock end since the start is delivered |
+| A cursor skipped changes under another prefix | It did not store its filter | It does, and refuses a wider one |
+| Orders were shipped again after a snapshot | A row's id differed from that of its change | Both have the row's id |
+| A slow reader got a range twice | A node rewound it once per dropped frame, and frames cached for another reader made it live again in between | One rewind per partition |
+
+## Starts
+
+Resolving every partition at open costs availability: a new reader fails if one partition is down for the call timeout. Resolving each
+partition at its first use would avoid that, but a cursor saved before then is again a start that moves.
+
+A resolved start helps only if it is saved. Iteration, the publisher and HTTP therefore begin with an empty batch, which a loop that saves
+each cursor saves by itself. `poll` does not, because programs and our own tests take the first poll's result for changes, and a caller that polls has
+`cursor()` at hand.
+
+A snapshot now reads each partition's log from its start, so it must finish within the retention. Remembering which rows a reader
+may have applied would need state on the nodes, or a cursor of unbounded size.
+
+## One id
+
+| Option | Verdict |
+| --- | --- |
+| Store the ordinal in each row | Rows of 0.1.0 have none, and their records expire |
+| A second id method | Existing programs stay wrong |
+| Partition, index and a hash of the key | Short, but it changes the ids of rows as well as of changes |
+| Partition, index and the key, as rows already had | Chosen. A record writes a key or grants a lock at most once |
+
+## Epochs
+
+A recovery from old disks can lose records that a reader has seen, so a position names its last record's primary epoch. Reading that record at
+every subscription would add a disk read per reader and partition to each failover. Only a recovery loses committed records, and it always
+skips indexes, so a node reads the record only if its log has a gap at or after it. A reader that waits ahead of a replica escapes
+that check, so a committed gap ends all subscriptions of its partition. If retention has deleted exactly the cursor's record, only the index is compared.
+
+The epoch shares a byte with the position's flags, and indexes are stored as differences. 4,096 positions at up to 100 million records above a
+restored base index of 2^50 take under 5 bytes each (`PositionCursorTest`); version 1 needed 9 there.
+
+## Why the checks missed these
+
+The simulated reader rolled its output back together with its cursor, as only a transactional output can. It always resumed with the
+same filter, and its check accepted any start at or below the discarded history. No check compared ids between a snapshot and the log.
+`MirrorEqualsScan` keeps the output across crashes and compares it with the store. Random seeds never overrun a node's window, and the
+fan-out test had only one stuck reader.
