@@ -92,6 +92,9 @@ The model has one disk per node, so these are reasoned, and the first is simulat
 The way out of a damaged last replica was to restart it and recover by force. R7 now promotes that replica again at once, so a forced recovery
 is allowed while it runs, if no other member is intact.
 
+The model syncs the journal before a member reports, and the first implementation did not. A wiped member could then be promoted, and so listed as intact,
+with records that a power loss would still take. Comparing the two found that; the campaign had not.
+
 Two broken variants of the store records were at first not caught, although they were wrong. In both, the leader seems to have applied a counter that it still had
 in memory to the store, so that it was judged old for another reason. They were replaced by variants that skip the check itself.
 

@@ -146,7 +146,9 @@ public interface LogStore {
 
   /**
    * Makes the counter rise under {@code incarnation}, with every sync and at least once a second.
-   * {@code onDurable} runs when the first such counter is synced.
    */
-  void startIncarnation(long incarnation, Runnable onDurable);
+  void startIncarnation(long incarnation);
+
+  /** Starts a sync. {@code onDurable} runs once every earlier change is durable. */
+  void requestSync(Runnable onDurable);
 }

@@ -64,10 +64,8 @@ final class ModelNode implements ManagerLink.Listener {
                     case "getMapLeaderId" -> {
                       return savedLeaderId;
                     }
-                    case "startIncarnation" -> {
-                      counter = counter.advance((long) arguments[0]);
-                      process.getEventLoop().execute((Runnable) arguments[1]);
-                    }
+                    case "startIncarnation" -> counter = counter.advance((long) arguments[0]);
+                    case "requestSync" -> process.getEventLoop().execute((Runnable) arguments[0]);
                     case "getSyncedCounter" -> {
                       return counter;
                     }

@@ -281,8 +281,12 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
-  public void startIncarnation(long newIncarnation, Runnable onDurable) {
+  public void startIncarnation(long newIncarnation) {
     incarnation = newIncarnation;
+  }
+
+  @Override
+  public void requestSync(Runnable onDurable) {
     journal.requestSync(onDurable);
   }
 

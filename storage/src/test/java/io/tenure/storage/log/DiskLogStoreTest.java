@@ -42,7 +42,8 @@ final class DiskLogStoreTest {
     assertThat(node.store.getSyncedCounter()).isEqualTo(StoreCounter.ZERO);
 
     List<StoreCounter> firstCounters = new ArrayList<>();
-    node.store.startIncarnation(7, () -> firstCounters.add(node.store.getSyncedCounter()));
+    node.store.startIncarnation(7);
+    node.store.requestSync(() -> firstCounters.add(node.store.getSyncedCounter()));
     assertThat(node.store.getSyncedCounter()).isEqualTo(StoreCounter.ZERO);
     node.runForSeconds(5);
     assertThat(firstCounters).containsExactly(new StoreCounter(7, 1));
@@ -51,7 +52,7 @@ final class DiskLogStoreTest {
 
   @Test
   void recoversSyncedCounterAfterPowerLossAndArchiving() throws IOException {
-    node.openStore().startIncarnation(2, () -> {});
+    node.openStore().startIncarnation(2);
     node.appendRecords(0, 1, 100);
     StoreCounter reportedCounter = node.store.getSyncedCounter();
     node.machine.losePower();

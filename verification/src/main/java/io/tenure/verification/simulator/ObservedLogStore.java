@@ -218,9 +218,14 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
-  public void startIncarnation(long incarnation, Runnable onDurable) {
+  public void startIncarnation(long incarnation) {
     node.recordIncarnationStart(incarnation);
-    store.startIncarnation(incarnation, onDurable);
+    store.startIncarnation(incarnation);
+  }
+
+  @Override
+  public void requestSync(Runnable onDurable) {
+    store.requestSync(onDurable);
   }
 
   private Consumer<List<LogRecord>> createReadObserver(int partition) {

@@ -303,7 +303,8 @@ public final class NetworkManagerLink implements ManagerLink {
     sentSecurityStatus = null;
     if (self == null) {
       self = member;
-      logStore.startIncarnation(member.incarnation(), () -> completeRegistration(member));
+      logStore.startIncarnation(member.incarnation());
+      logStore.requestSync(() -> completeRegistration(member));
     }
     sentProposals.clear();
     deferHeartbeat();
@@ -370,6 +371,8 @@ public final class NetworkManagerLink implements ManagerLink {
   }
 
   private final class LeaderListener implements LeaderConnector.Listener {
+    private long connectionNumber;
+
     @Override
     public void onLeaderConnected() {
       announcedLeaderId = 0;
@@ -402,6 +405,7 @@ public final class NetworkManagerLink implements ManagerLink {
 
     @Override
     public void onLeaderLost() {
+      connectionNumber++;
       attached = false;
       unansweredSendNanos.clear();
     }
@@ -424,7 +428,15 @@ public final class NetworkManagerLink implements ManagerLink {
                   .setIndex(position.index()));
         }
       }
-      connector.sendMessage(new LinkFrame(LinkMessage.newBuilder().setPositionReports(reports)));
+      // A promotion lists the sender as intact, so a power loss must not shorten what it reported.
+      long requestConnectionNumber = connectionNumber;
+      logStore.requestSync(
+          () -> {
+            if (connectionNumber == requestConnectionNumber) {
+              connector.sendMessage(
+                  new LinkFrame(LinkMessage.newBuilder().setPositionReports(reports)));
+            }
+          });
     }
   }
 }

@@ -243,6 +243,22 @@ class OldDiskRulesTest extends ScriptedPartition {
     assertRecovery();
   }
 
+  /** A promotion would list the wiped member as intact while a power loss can still empty it. */
+  @Test
+  void reportsOnlySyncedRecords() {
+    evictNodeC();
+    long index = commitWrite();
+    FrameRules.Rule appendsToB = holdAppends(nodeA, nodeB);
+    restartNode(nodeB, nodeB::wipeDisk);
+    nodeB.getDisk().setSyncStuck(true);
+    appendsToB.remove();
+    cluster.runUntil(() -> nodeB.getLog(0).getLastIndex() == index);
+    restartNode(nodeA);
+    assertNoPromotion();
+    nodeB.getDisk().setSyncStuck(false);
+    assertRecovery();
+  }
+
   @Test
   void replaysLogOverRolledBackStateStoreOfSoleSurvivor() {
     Backup oldState = nodeC.takeStateBackup();

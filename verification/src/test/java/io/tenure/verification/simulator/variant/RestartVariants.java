@@ -9,6 +9,7 @@ final class RestartVariants {
 
   private static final String REPORT_QUORUM = "core.manager.cluster.ReportQuorum";
   private static final String STORE_RULES = "core.manager.cluster.StoreRules";
+  private static final String MANAGER_LINK = "core.manager.link.NetworkManagerLink";
   private static final String LOG_STORE = "storage.log.DiskLogStore";
 
   private RestartVariants() {}
@@ -91,9 +92,16 @@ final class RestartVariants {
                 "A node acknowledges before its incarnation is synced",
                 "OldDiskRulesTest.joinsOnlyAfterSyncOfNewIncarnation")
             .replaceSource(
-                LOG_STORE,
-                "incarnation = newIncarnation;",
-                "incarnation = newIncarnation; onDurable.run(); if (incarnation > 0) { return; }"),
+                MANAGER_LINK,
+                "logStore.requestSync(() -> completeRegistration(member));",
+                "completeRegistration(member);"),
+        new BrokenVariant(
+                "A member reports records that it has not synced",
+                "OldDiskRulesTest.reportsOnlySyncedRecords")
+            .replaceSource(
+                MANAGER_LINK,
+                "connectionNumber; logStore.requestSync(",
+                "connectionNumber; loop.execute("),
         new BrokenVariant(
                 "A later registration clears the loss",
                 "OldDiskRulesTest.keepsOldCopyNotIntactAfterFurtherRestart")
@@ -154,10 +162,7 @@ final class RestartVariants {
         new BrokenVariant(
                 "Report names the highest known epoch",
                 "RestartRulesTest.reportsEpochOfLastRecordAndNotHighestKnownEpoch")
-            .replaceSource(
-                "core.manager.link.NetworkManagerLink",
-                "position.primaryEpoch()",
-                "config.primaryEpoch()"),
+            .replaceSource(MANAGER_LINK, "position.primaryEpoch()", "config.primaryEpoch()"),
         new BrokenVariant(
                 "Wiped member counts as intact",
                 "RestartRulesTest.countsWipedMemberThatHasRecordsAgainAsNotIntact")
