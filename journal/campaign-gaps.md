@@ -1,0 +1,69 @@
+# Why 100,000 seeds missed the faults of 0.1.0
+
+## Problem
+
+Release 0.1.0 passed 100,000 seeds. On real processes it then lost updates under a lock, reordered pipelined writes, had two holders of one
+lock, and extended a lock through a failover. More seeds would not have helped: for each fault, the campaign lacked the situation or the check.
+
+| Fault | What was missing |
+| --- | --- |
+| A fenced write in another partition lands after the next holder's read | The check. Fenced puts were blind, and the checker compared only their tokens, which the old design did keep in order |
+| Pipelined writes commit out of order | Both. Bursts had at most six calls. Linearizability allows any order of concurrent calls, and a history did not say which was sent first |
+| Two holders after `close()` or another client's release | The situation. Clients only crashed, and only holders released |
+| `onLost` runs late or never | The check. It read `isHeld()`, which a holder's machine does not poll |
+| Two holders under a slewed clock | The situation. Simulated clocks obeyed the product's own assumption of 0.1% |
+| Stale reads and repeated writes after a freeze | The situation. A pause left the clock running |
+| A failover extends a lock after an idle time | The situation. No partition was idle for 30 s |
+| Two HTTP callers get one token | The situation. The Java client keeps two callers of one lease apart by itself, and nothing else made calls |
+
+The workload had been written from the design's rules, and its faults from the design's assumptions. It therefore tested that the code matched the design.
+The new checks state what an application needs, and use only results and the committed log.
+
+## What each addition finds in 0.1.0
+
+Each row ran on 0.1.0 with only that check reporting. An activity is enabled in about 35% of the seeds, which bounds most rates.
+
+| Check | Seeds that fail |
+| --- | --- |
+| `WritesCommitInOrder` | 105 of 200, as the first failure with every check reporting |
+| `PipelinesMatchModel` | 117 of 500 |
+| `UpdatesAreNotLost` | 83 of 500 |
+| `HoldersAreToldFirst` | 255 of 500 |
+| `HoldsAreExclusive` | 256 of 500 |
+| Those two, with only foreign releases, only closes, or only slews | 21, 17 and 13 of 60 |
+| One grant for two callers of a lease | 11 of 100 |
+| `ReadsAreFresh` | 8 of 1,000 |
+| `RequestsTakeEffectOnce` | 1 of 1,000 |
+| `LeasesExpireOnTime`, without freezes | 1 of 600: a failover to paused secondaries after 185 s of idle time |
+
+The repeated HTTP write is not among them. Its cause was in the code that dates a request, which does not run in the simulator. The workload
+dates requests correctly, so it tests only what lies below.
+
+## Decisions
+
+- **Freezes are aimed.** Freezes at random times gave no stale read and no repeated write in 500 seeds. The first needs a valid read lease and a client that has
+  not heard of the failover; the second needs a lost reply. Two faults now set up exactly that, which gave the rates above.
+- **Long times are idle.** Scaling a whole run to minutes multiplies its cost. An idle phase keeps only heartbeats, renewals and up to two long faults.
+  Such phases take 19% of the campaign's CPU samples.
+- **A lease need not end.** Each record compares the time left with the true time elapsed, so a lease of an hour is tested in a run of 20 s.
+- **Releases race with writes.** Waiting for a paused holder's lease to expire gives one chance per fault. A holder that releases while its put is in flight gives
+  the same race in 30% of its holds.
+- **Exemptions are chosen per seed where possible.** A seed freezes clients or servers, and both only with `read_lease=0`. `ReadsAreFresh` then needs no exception.
+- **A freeze does not excuse a late lease by itself.** `FrozenClocks` follows which members kept the time, and allows lateness only when none did.
+- **Early expiry in a history** was measured against the holder's deadline. With the margin of 12% that would have hidden an expiry 12% early, so it now uses the period.
+
+## What the campaign found in the fixed product
+
+| Finding | Rate | Outcome |
+| --- | --- | --- |
+| After a restart of all replicas, a repeated poll replaced a grant's token while the waiter took the old primary's reply to its first attempt. It held a token that was not current | Once | A poll takes only its last attempt's result, as a write does. `LateGrantReplyTest` |
+| A promoted replica that lost power has an uncommitted record. The other kept power, but its time is replaced before it takes that record. Leases end late by the outage, 0.6 s there | Once | Not fixed. The invariant excuses it; it used to excuse every power loss of the promoted replica |
+| The history checker counted a replaced token as a second grant | 5 seeds | The checker was wrong |
+| An exempt loss was overlooked because the promoted node had just ended, and the next promotion was blamed | Once | The invariant was wrong |
+
+Narrowing the excuse for power loss took three wrong attempts. An epoch-start record is stamped before the primary has the others' time. A replica can have been off since before the lease began.
+And the managers can commit a join after the joiner's power loss.
+
+## Cost
+
+A seed has 144,000 events on average, up from 90,000.
