@@ -1,5 +1,11 @@
 package io.tenure.core;
 
+import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.Worker;
@@ -12,4 +18,12 @@ public record NodeContext(
     EventLoop loop,
     Network network,
     Worker.Factory workers,
-    Counters counters) {}
+    Counters counters) {
+  /** Opens a connection to another node, and introduces this one as {@code self}. */
+  public Connection connectToNode(
+      NodeInfo target, Role role, Member self, ConnectionHandler handler) {
+    Connection connection = network.connect(target.address(), handler);
+    connection.send(new Hello(clusterId, role, self));
+    return connection;
+  }
+}

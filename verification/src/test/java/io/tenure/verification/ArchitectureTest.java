@@ -123,19 +123,24 @@ class ArchitectureTest {
         .check(CLASSES.that(resideInAPackage("io.tenure." + moduleName + "..")));
   }
 
-  @Test
-  void clientPackagesDependOnlyDownward() {
-    List<String> layers =
-        List.of("facade", "keys", "feed", "hold", "call", "route", "link", "support");
+  @ParameterizedTest
+  @CsvSource({
+    "client.internal,facade keys feed hold call route link support",
+    "core,node health rebuild replication log admission",
+    "core,node health peer replication log state admission",
+    "core,node health feed replication"
+  })
+  void packagesDependOnlyDownward(String parent, String layerNames) {
+    List<String> layers = List.of(layerNames.split(" "));
     for (int index = 1; index < layers.size(); index++) {
       noClasses()
           .that()
-          .resideInAPackage("io.tenure.client.internal." + layers.get(index))
+          .resideInAPackage("io.tenure.%s.%s..".formatted(parent, layers.get(index)))
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage(
               layers.subList(0, index).stream()
-                  .map(layer -> "io.tenure.client.internal." + layer)
+                  .map(layer -> "io.tenure.%s.%s..".formatted(parent, layer))
                   .toArray(String[]::new))
           .check(CLASSES);
     }

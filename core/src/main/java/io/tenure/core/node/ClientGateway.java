@@ -3,7 +3,6 @@ package io.tenure.core.node;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.manager.ManagerLink;
-import io.tenure.core.replication.Replicas;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;

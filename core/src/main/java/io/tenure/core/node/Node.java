@@ -6,7 +6,6 @@ import io.tenure.core.log.Checkpointer;
 import io.tenure.core.log.LogReplay;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
-import io.tenure.core.replication.Replicas;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;

@@ -1,7 +1,6 @@
 package io.tenure.core.node;
 
 import io.tenure.core.NodeContext;
-import io.tenure.core.replication.Replicas;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;

@@ -1,9 +1,12 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
+import io.tenure.core.admission.RateLimiter;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.Member;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A primary's stream of records to one incarnation of a secondary or learner, and that follower's
  * progress.
  */
-final class FollowerStream {
+public final class FollowerStream {
   private static final int MAX_APPEND_BYTES = 1 << 20;
 
   /** A blocked partition sends a snapshot to a learner that lacks more records than this. */
@@ -37,12 +40,12 @@ final class FollowerStream {
     READ_IN_FLIGHT
   }
 
-  private final ReplicationContext context;
+  private final NodeContext node;
   private final Primary primary;
   private final ReplicaLog log;
-  private final PeerLink link;
-  private final LagTimer lagTimer = new LagTimer();
-  private final LagTimer syncTimer = new LagTimer();
+  private final FollowerLink link;
+  private final LogStore store;
+  private final RateLimiter rebuildLimiter;
   private final FollowerClock clock = new FollowerClock();
   private Mode mode = Mode.WAITING;
   private long round;
@@ -58,31 +61,30 @@ final class FollowerStream {
 
   private boolean divergent;
 
-  FollowerStream(ReplicationContext context, Primary primary, ReplicaLog log, PeerLink link) {
-    this.context = context;
+  FollowerStream(
+      NodeContext node,
+      Primary primary,
+      FollowerLink link,
+      LogStore store,
+      RateLimiter rebuildLimiter) {
+    this.node = node;
     this.primary = primary;
-    this.log = log;
+    this.log = primary.getLog();
     this.link = link;
+    this.store = store;
+    this.rebuildLimiter = rebuildLimiter;
   }
 
-  PeerLink getLink() {
+  FollowerLink getLink() {
     return link;
   }
 
-  Member getMember() {
+  public Member getMember() {
     return link.getMember();
   }
 
-  LagTimer getLagTimer() {
-    return lagTimer;
-  }
-
-  LagTimer getSyncTimer() {
-    return syncTimer;
-  }
-
   /** Returns the index up to which the follower's log is known to match and to be durable. */
-  long getSyncedIndex() {
+  public long getSyncedIndex() {
     return syncedIndex;
   }
 
@@ -90,19 +92,19 @@ final class FollowerStream {
    * Returns the last answer on the current connection. Only with one does the link's read lease
    * cover this partition.
    */
-  @Nullable Acknowledgement getLastAcknowledgement() {
+  public @Nullable Acknowledgement getLastAcknowledgement() {
     return lastAcknowledgement;
   }
 
-  boolean isStreaming() {
+  public boolean isStreaming() {
     return mode == Mode.STREAMING;
   }
 
-  boolean isUrgent() {
+  public boolean isUrgent() {
     return primary.getMembership().isCommitBlockedOn(this);
   }
 
-  boolean isDivergent() {
+  public boolean isDivergent() {
     return divergent;
   }
 
@@ -121,7 +123,7 @@ final class FollowerStream {
   }
 
   /** Forgets the follower's progress, and asks for it again if the link is up. */
-  void restart() {
+  public void restart() {
     startRound();
     lastAcknowledgement = null;
     if (link.isEstablished()) {
@@ -135,10 +137,10 @@ final class FollowerStream {
    * Asks for an acknowledgement, at most once per heartbeat interval. Each answer causes a review
    * of every learner, so with two learners a request per review would double with each round trip.
    */
-  void requestClockSample() {
-    long nowNanos = context.loop.getNanos();
+  public void requestClockSample() {
+    long nowNanos = node.loop().getNanos();
     if (nowNanos >= nextSampleRequestNanos) {
-      nextSampleRequestNanos = nowNanos + context.settings.heartbeatInterval.toNanos();
+      nextSampleRequestNanos = nowNanos + node.settings().heartbeatInterval.toNanos();
       requestAcknowledgement();
     }
   }
@@ -147,7 +149,7 @@ final class FollowerStream {
     sendAppend(Append.Order.APPEND, List.of());
   }
 
-  void orderDiscard() {
+  public void orderDiscard() {
     divergent = false;
     sendOrder(Append.Order.DISCARD);
   }
@@ -160,7 +162,7 @@ final class FollowerStream {
     }
   }
 
-  void sendRecords() {
+  public void sendRecords() {
     if (mode == Mode.STREAMING && sentPosition.index() < log.getTailBaseIndex()) {
       startCatchUp();
     }
@@ -205,7 +207,7 @@ final class FollowerStream {
       return;
     }
     if (acknowledgement.index() > syncedIndex) {
-      link.getHealth().recordProgress();
+      link.recordProgress();
     }
     matched = true;
     syncedIndex = acknowledgement.index();
@@ -215,7 +217,7 @@ final class FollowerStream {
         mode = Mode.STREAMING;
         sendRecords();
       }
-      link.getCatchUpQueue().startReads();
+      link.startWaitingReads();
     }
   }
 
@@ -225,7 +227,7 @@ final class FollowerStream {
    *
    * @param peerClockNanos the follower's node clock in an answer that has just arrived
    */
-  void compareClocks(long peerClockNanos, long roundTripNanos) {
+  public void compareClocks(long peerClockNanos, long roundTripNanos) {
     if (lastAcknowledgement == null || mode != Mode.STREAMING) {
       return;
     }
@@ -248,9 +250,7 @@ final class FollowerStream {
         && FollowerClock.isClose(lastAcknowledgement, primary.getTimeMicros())
         && (isTimeCounted(lastAcknowledgement)
             || clock.isRecentlyReplaced(
-                lastAcknowledgement,
-                context.loop.getNanos(),
-                context.timeouts.getFailureTimeoutNanos()));
+                lastAcknowledgement, node.loop().getNanos(), link.getFailureTimeoutNanos()));
   }
 
   /**
@@ -270,7 +270,7 @@ final class FollowerStream {
       return Append.TimeOrder.RAISE;
     }
     return primary.isEpochStarted()
-        ? clock.takeLearnerOrder(context.loop.getNanos(), context.timeouts.getFailureTimeoutNanos())
+        ? clock.takeLearnerOrder(node.loop().getNanos(), link.getFailureTimeoutNanos())
         : Append.TimeOrder.REPLACE_BEFORE_EFFECTS;
   }
 
@@ -279,44 +279,38 @@ final class FollowerStream {
   }
 
   /** Reads and sends the next records that have left the tail. */
-  void readStoredRecords(int maxBytes) {
+  public void readStoredRecords(int maxBytes) {
     long missingCount =
-        context
-            .logs
-            .getStore()
-            .countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
+        store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
     if (missingCount > MAX_URGENT_CATCH_UP_RECORDS && primary.getMembership().needsReplacement()) {
       orderSnapshot();
       return;
     }
-    context.counters.increment(Counters.Event.CATCH_UP_READS);
+    node.counters().increment(Counters.Event.CATCH_UP_READS);
     long readRound = round;
     // With the tail pinned, a read that reaches it can continue from memory however fast the log
     // grows.
     log.pinTail();
-    context
-        .logs
-        .getStore()
-        .read(
-            log.getPartition(),
-            sentPosition.index() + 1,
-            log.getTailBaseIndex(),
-            maxBytes,
-            records -> {
-              if (round == readRound) {
-                sendStoredRecords(records);
-              }
-              log.unpinTail();
-            });
+    store.read(
+        log.getPartition(),
+        sentPosition.index() + 1,
+        log.getTailBaseIndex(),
+        maxBytes,
+        records -> {
+          if (round == readRound) {
+            sendStoredRecords(records);
+          }
+          log.unpinTail();
+        });
   }
 
   private void startCatchUp() {
     releaseWindow();
     mode = Mode.READING;
-    if (sentPosition.index() + 1 < context.logs.getStore().getFirstIndex(log.getPartition())) {
+    if (sentPosition.index() + 1 < store.getFirstIndex(log.getPartition())) {
       orderSnapshot();
     } else {
-      link.getCatchUpQueue().addStream(this);
+      link.requestReadWindow(this);
     }
   }
 
@@ -325,7 +319,7 @@ final class FollowerStream {
       orderSnapshot();
       return;
     }
-    context.rebuildLimiter.chargeRecords(records, context.loop.getNanos());
+    rebuildLimiter.chargeRecords(records, node.loop().getNanos());
     sendAppend(Append.Order.APPEND, records);
     inFlightReadIndex = sentPosition.index();
     mode = sentPosition.index() < log.getTailBaseIndex() ? Mode.READ_IN_FLIGHT : Mode.STREAMING;
@@ -343,7 +337,7 @@ final class FollowerStream {
   }
 
   private void startRound() {
-    round = ++context.lastRound;
+    round = primary.startRound();
     mode = Mode.WAITING;
     matched = false;
     syncedIndex = 0;
@@ -353,12 +347,12 @@ final class FollowerStream {
 
   private void releaseWindow() {
     inFlightReadIndex = Long.MAX_VALUE;
-    link.getCatchUpQueue().removeStream(this);
+    link.releaseReadWindow(this);
   }
 
   private void sendAppend(Append.Order order, List<LogRecord> records) {
     PartitionConfig config = primary.getMembership().getConfig();
-    link.send(
+    link.sendAppend(
         new Append(
             config.partition(),
             config.epoch(),

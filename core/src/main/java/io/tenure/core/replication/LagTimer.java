@@ -1,7 +1,7 @@
 package io.tenure.core.replication;
 
 /** Measures how long one replica has lacked a record that the others have. */
-final class LagTimer {
+public final class LagTimer {
   private long targetIndex;
   private long startNanos;
 
@@ -9,7 +9,7 @@ final class LagTimer {
    * Returns how long the replica at {@code ownIndex} has been behind an index that the others had
    * reached.
    */
-  long measureLagNanos(long ownIndex, long othersIndex, long runningNanos) {
+  public long measureLagNanos(long ownIndex, long othersIndex, long runningNanos) {
     if (ownIndex >= Math.min(targetIndex, othersIndex)) {
       targetIndex = othersIndex;
       startNanos = runningNanos;

@@ -1,6 +1,7 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.manager.Proposal;
+import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
@@ -12,11 +13,27 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A primary's followers, and which of them commits and reads must wait for (R1). */
-final class Membership {
-  private final ReplicationContext context;
-  private final Peers peers;
-  private final Function<PeerLink, FollowerStream> streamFactory;
+/**
+ * A primary's followers, which of them commits and reads must wait for (R1), and which changes of
+ * that are safe to propose (R3, R4, R6, R11).
+ */
+public final class Membership {
+  /** What keeps a learner from joining. */
+  public enum JoinObstacle {
+    NONE,
+    /** It has not acknowledged the epoch-start record in this epoch (R6). */
+    LOG,
+    /** Its partition time is not known to be close (R11). */
+    TIME,
+    /** It has not acknowledged the commit index (R6). */
+    COMMIT_INDEX
+  }
+
+  private final Primary primary;
+  private final Member self;
+  private final FollowerLink.Pool links;
+  private final Function<FollowerLink, FollowerStream> streamFactory;
+  private final ProgressListener listener;
   private final BitSet listedNodeIds = new BitSet();
   private PartitionConfig config;
   private @Nullable Proposal proposal;
@@ -25,30 +42,33 @@ final class Membership {
   private boolean requiresEndedIncarnation = true;
 
   Membership(
-      ReplicationContext context,
-      Peers peers,
+      Primary primary,
       PartitionConfig config,
-      Function<PeerLink, FollowerStream> streamFactory) {
-    this.context = context;
-    this.peers = peers;
+      FollowerLink.Pool links,
+      Function<FollowerLink, FollowerStream> streamFactory,
+      ProgressListener listener) {
+    this.primary = primary;
+    this.self = config.primary();
+    this.links = links;
+    this.listener = listener;
     this.config = config;
     this.streamFactory = streamFactory;
   }
 
-  PartitionConfig getConfig() {
+  public PartitionConfig getConfig() {
     return config;
   }
 
-  boolean hasPendingProposal() {
+  public boolean hasPendingProposal() {
     return proposal != null;
   }
 
   boolean isHandingOver() {
-    return proposal != null && !proposal.primary().equals(context.self);
+    return proposal != null && !proposal.primary().equals(self);
   }
 
   /** Returns a stream for every other assigned node. The caller must not modify the array. */
-  FollowerStream[] getStreams() {
+  public FollowerStream[] getStreams() {
     return streams;
   }
 
@@ -56,7 +76,7 @@ final class Membership {
    * Returns the streams to the members of the configuration and of the pending proposal. The caller
    * must not modify the array.
    */
-  FollowerStream[] getRequiredStreams() {
+  public FollowerStream[] getRequiredStreams() {
     return requiredStreams;
   }
 
@@ -66,6 +86,10 @@ final class Membership {
    */
   boolean requiresEndedIncarnation() {
     return requiresEndedIncarnation;
+  }
+
+  boolean hasLearner() {
+    return requiredStreams.length < streams.length;
   }
 
   @Nullable FollowerStream findStream(Member member) {
@@ -86,7 +110,7 @@ final class Membership {
     return listedNodeIds.get(nodeId);
   }
 
-  boolean isInSync(FollowerStream stream) {
+  public boolean isInSync(FollowerStream stream) {
     return config.inSync().contains(stream.getMember());
   }
 
@@ -94,7 +118,7 @@ final class Membership {
    * Returns whether no secondary is left that could acknowledge, so that R3 blocks the partition
    * until a learner joins.
    */
-  boolean needsReplacement() {
+  public boolean needsReplacement() {
     for (FollowerStream stream : streams) {
       if (isInSync(stream) && !stream.getLink().isSuspected()) {
         return false;
@@ -121,8 +145,8 @@ final class Membership {
     // pipelines.
     List<FollowerStream> newStreams = new ArrayList<>();
     for (int nodeId : config.assigned()) {
-      if (nodeId != context.self.nodeId()) {
-        PeerLink link = peers.getLink(nodeId);
+      if (nodeId != self.nodeId()) {
+        FollowerLink link = links.getLink(nodeId);
         FollowerStream stream = findStream(link.getMember());
         newStreams.add(stream != null ? stream : streamFactory.apply(link));
       }
@@ -144,21 +168,79 @@ final class Membership {
     }
   }
 
-  boolean needsWindowExtension(long lastIndex) {
-    return config.window().needsExtension(lastIndex, config.generationIndex());
+  public JoinObstacle findJoinObstacle(FollowerStream learner) {
+    Acknowledgement acknowledgement = learner.getLastAcknowledgement();
+    if (acknowledgement == null
+        || acknowledgement.epoch() != config.epoch()
+        || learner.getSyncedIndex() < primary.getEpochStartIndex()) {
+      return JoinObstacle.LOG;
+    }
+    if (!learner.hasJoinableTime()) {
+      return JoinObstacle.TIME;
+    }
+    return learner.getSyncedIndex() < primary.getLog().getCommitIndex()
+        ? JoinObstacle.COMMIT_INDEX
+        : JoinObstacle.NONE;
   }
 
-  void submitProposal(Member primary, List<Member> inSync, long lastIndex) {
+  /** A successor skips the wait of R4, so this primary's own wait must be over. */
+  public boolean canTakeOver(FollowerStream successor) {
+    return isInSync(successor) && successor.getSyncedIndex() >= primary.getEpochStartIndex();
+  }
+
+  /** Proposes exactly these secondaries if that is safe, and returns whether it did. */
+  public boolean proposeSecondaries(List<FollowerStream> secondaries) {
+    List<Member> inSync = new ArrayList<>(List.of(self));
+    for (FollowerStream stream : secondaries) {
+      if (!isInSync(stream) && findJoinObstacle(stream) != JoinObstacle.NONE) {
+        return false;
+      }
+      inSync.add(stream.getMember());
+    }
+    return submitProposal(self, inSync);
+  }
+
+  /**
+   * Proposes a handover and stops serving if that is safe, and returns whether it did.
+   *
+   * @param leaves whether this replica also leaves the in-sync set
+   */
+  public boolean proposeHandover(FollowerStream successor, boolean leaves) {
+    List<Member> inSync = new ArrayList<>(config.inSync());
+    if (leaves) {
+      inSync.remove(self);
+    }
+    if (!canTakeOver(successor) || !submitProposal(successor.getMember(), inSync)) {
+      return false;
+    }
+    primary.stopServing();
+    return true;
+  }
+
+  /** Asks for a higher limit (R7), unless the epoch's one proposal may be needed for a join. */
+  void extendWindowIfDue() {
+    if (config.window().needsExtension(primary.getLastIndex(), config.generationIndex())
+        && !needsReplacement()) {
+      submitProposal(self, config.inSync());
+    }
+  }
+
+  /** There is one proposal per epoch (R1), and none goes below the floor (R3). */
+  private boolean submitProposal(Member proposedPrimary, List<Member> inSync) {
+    if (hasPendingProposal() || inSync.size() < PartitionConfig.MIN_IN_SYNC) {
+      return false;
+    }
     Proposal submitted =
         new Proposal(
             config.partition(),
             config.epoch(),
-            primary,
+            proposedPrimary,
             List.copyOf(inSync),
-            config.window().computeLimitIndex(lastIndex, config.generationIndex()));
+            config.window().computeLimitIndex(primary.getLastIndex(), config.generationIndex()));
     proposal = submitted;
     updateRequiredStreams();
-    context.manager.submitProposal(submitted);
+    listener.onProposed(submitted);
+    return true;
   }
 
   private void updateRequiredStreams() {
@@ -166,7 +248,7 @@ final class Membership {
     if (proposal != null) {
       members.addAll(proposal.inSync());
     }
-    members.remove(context.self);
+    members.remove(self);
     listedNodeIds.clear();
     members.forEach(member -> listedNodeIds.set(member.nodeId()));
     List<FollowerStream> required = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.tenure.core.replication;
 
-import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;
@@ -13,6 +14,7 @@ import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +25,20 @@ import org.jspecify.annotations.Nullable;
  * that commits (R4). It stops serving while a handover is pending, and for good when a higher
  * primary epoch appears.
  */
-final class Primary implements PrimaryLog {
+public final class Primary implements PrimaryLog {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_COMMIT_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
 
   /** Timers are rescheduled once the time has jumped by this much in total. */
   private static final long MIN_REPORTED_JUMP_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
 
-  private final ReplicationContext context;
+  private final NodeContext node;
+  private final Primaries primaries;
+  private final RunningClock runningClock;
   private final Replica replica;
   private final ReplicaLog log;
   private final Membership membership;
-  private final MembershipPolicy policy;
+  private final MembershipAdvisor advisor;
   private final ReplyQueue replies;
   private final Scrub scrub;
   private final LagTimer commitTimer = new LagTimer();
@@ -42,6 +46,7 @@ final class Primary implements PrimaryLog {
   private final List<Runnable> timeJumpListeners = new ArrayList<>();
   private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
+  private long lastRound;
   private long uncommittedBytes;
   private long uncommittedCount;
   private boolean serving;
@@ -51,33 +56,36 @@ final class Primary implements PrimaryLog {
   private boolean sendDeferred;
 
   Primary(
-      ReplicationContext context,
-      Peers peers,
+      NodeContext node,
+      Primaries primaries,
       Replica replica,
-      ReplicaLog log,
-      PartitionConfig config) {
-    this.context = context;
+      PartitionConfig config,
+      FollowerLink.Pool links,
+      RunningClock runningClock,
+      Function<Primary, MembershipAdvisor> advisorFactory) {
+    this.node = node;
+    this.primaries = primaries;
+    this.runningClock = runningClock;
     this.replica = replica;
-    this.log = log;
-
+    this.log = replica.getLog();
     this.membership =
         new Membership(
-            context, peers, config, link -> new FollowerStream(context, this, log, link));
-    this.policy = new MembershipPolicy(context, this, log, membership);
-    this.replies = new ReplyQueue(context, peers, log, membership);
-    this.scrub = new Scrub(context, membership, replica::markDivergent);
+            this, config, links, link -> primaries.createStream(this, link), replica.getListener());
+    this.replies = new ReplyQueue(node, runningClock, links, log, membership);
+    this.scrub = new Scrub(node, membership, replica);
+    this.advisor = advisorFactory.apply(this);
   }
 
   /** Contacts the followers, and starts the epoch once {@code leaseEndNanos} has passed. */
   void start(long leaseEndNanos) {
-    long startNanos = context.loop.getNanos();
+    long startNanos = node.loop().getNanos();
     membership.updateConfig(membership.getConfig());
     if (leaseEndNanos > startNanos) {
-      context.loop.schedule(leaseEndNanos - startNanos, this::startEpoch);
+      node.loop().schedule(leaseEndNanos - startNanos, this::startEpoch);
     } else {
       startEpoch();
     }
-    policy.reviewMembership();
+    advisor.reviewMembership();
   }
 
   void close() {
@@ -89,8 +97,21 @@ final class Primary implements PrimaryLog {
     stopServing();
   }
 
-  Membership getMembership() {
+  public Membership getMembership() {
     return membership;
+  }
+
+  public ReplicaLog getLog() {
+    return log;
+  }
+
+  public ReplyQueue getReplies() {
+    return replies;
+  }
+
+  /** Returns a round that no stream of this primary has used. */
+  long startRound() {
+    return ++lastRound;
   }
 
   Scrub getScrub() {
@@ -109,22 +130,22 @@ final class Primary implements PrimaryLog {
     return log.getCommitIndex() >= epochStartIndex;
   }
 
-  boolean isServing() {
+  public boolean isServing() {
     return serving;
   }
 
   /** Returns whether a commit or a read has been waiting for longer than an eviction takes. */
-  boolean isStalled() {
+  public boolean isStalled() {
     return stalled;
   }
 
-  boolean shouldHandOver() {
-    return context.health.shouldHandOver() || replica.isDivergent();
+  public boolean isDivergent() {
+    return replica.isDivergent();
   }
 
   @Override
   public int getPartitionCount() {
-    return context.map.getPartitionCount();
+    return replica.getPartitionCount();
   }
 
   @Override
@@ -134,7 +155,7 @@ final class Primary implements PrimaryLog {
 
   @Override
   public long getTimeMicros() {
-    return log.getClock().getTimeMicros(context.loop.getNanos());
+    return log.getClock().getTimeMicros(node.loop().getNanos());
   }
 
   @Override
@@ -144,7 +165,7 @@ final class Primary implements PrimaryLog {
 
   /** Adopts a member's partition time if it is later (R11). */
   void raiseTime(long timeMicros) {
-    unreportedJumpMicros += log.getClock().raiseTime(timeMicros, context.loop.getNanos());
+    unreportedJumpMicros += log.getClock().raiseTime(timeMicros, node.loop().getNanos());
     if (unreportedJumpMicros >= MIN_REPORTED_JUMP_MICROS) {
       unreportedJumpMicros = 0;
       timeJumpListeners.forEach(Runnable::run);
@@ -163,21 +184,18 @@ final class Primary implements PrimaryLog {
 
   @Override
   public LogRecord appendRecord() {
-    return appendRecord(new LogRecord(context.recordWriter.toByteArray()));
+    return appendRecord(new LogRecord(primaries.getRecordWriter().toByteArray()));
   }
 
   private LogRecord appendRecord(LogRecord record) {
     log.appendRecord(record);
     uncommittedCount++;
-    context.backlog.addRecord();
+
     uncommittedBytes += record.getSize();
-    context.uncommittedBytes += record.getSize();
-    if (membership.getRequiredStreams().length < membership.getStreams().length) {
-      context.rebuildLimiter.creditBytes(record.getSize());
-    }
+    primaries.addUncommittedRecord(record.getSize(), membership.hasLearner());
     if (!sendDeferred) {
       sendDeferred = true;
-      context.unsentPrimaries.add(this);
+      primaries.deferSend(this);
     }
     markActive();
     return record;
@@ -185,17 +203,11 @@ final class Primary implements PrimaryLog {
 
   @Override
   public @Nullable ErrorCode checkAdmission() {
-    if (context.uncommittedBytes > context.settings.maxUncommittedBytes
-        || context.logs.getStates().isBacklogged()
-        || (context.backlog.isFull() && isCommitDelayed())) {
-      context.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
-      return ErrorCode.OVERLOADED;
-    }
-    return context.logs.getStore().isNearlyFull() ? ErrorCode.DISK_FULL : null;
+    return primaries.checkAdmission(this);
   }
 
   /** Spares the healthy partitions of a node whose backlog belongs to a blocked one. */
-  private boolean isCommitDelayed() {
+  boolean isCommitDelayed() {
     return log.getCommitIndex() < log.getLastIndex()
         && getTimeMicros() - log.getRecord(log.getCommitIndex() + 1).getTimeMicros()
             > MAX_COMMIT_DELAY_MICROS;
@@ -213,7 +225,7 @@ final class Primary implements PrimaryLog {
   }
 
   /** Gives {@code callback} the commit index under R8, or -1 if serving stops first. */
-  void readCommitIndex(ClockRange clockRange, LongConsumer callback) {
+  public void readCommitIndex(ClockRange clockRange, LongConsumer callback) {
     if (canReply(0, clockRange)) {
       callback.accept(log.getAppliedIndex());
       return;
@@ -238,7 +250,7 @@ final class Primary implements PrimaryLog {
   void updateConfig(PartitionConfig config) {
     membership.updateConfig(config);
     advanceCommitIndex();
-    policy.reviewMembership();
+    advisor.reviewMembership();
   }
 
   void handleAcknowledgement(Member sender, Acknowledgement acknowledgement) {
@@ -246,9 +258,8 @@ final class Primary implements PrimaryLog {
     if (stream != null) {
       stream.handleAcknowledgement(acknowledgement);
       advanceCommitIndex();
-      if (membership.getRequiredStreams().length < membership.getStreams().length
-          && !membership.isInSync(stream)) {
-        policy.reviewMembership();
+      if (membership.hasLearner() && !membership.isInSync(stream)) {
+        advisor.reviewMembership();
       }
     }
   }
@@ -267,7 +278,7 @@ final class Primary implements PrimaryLog {
     long syncedIndex =
         membership.requiresEndedIncarnation()
             ? 0
-            : Math.min(log.getSyncedIndex(), policy.getCommitLimit());
+            : Math.min(log.getSyncedIndex(), advisor.getCommitLimit());
     for (FollowerStream stream : membership.getRequiredStreams()) {
       syncedIndex = Math.min(syncedIndex, stream.getSyncedIndex());
     }
@@ -282,7 +293,7 @@ final class Primary implements PrimaryLog {
       serving = true;
       stalled = false;
       log.getState().startServing(this);
-      replica.reportServingChange(List.of());
+      replica.getListener().onServingChanged(log.getPartition(), List.of());
     }
   }
 
@@ -294,7 +305,7 @@ final class Primary implements PrimaryLog {
       List<LongConsumer> callbacks = List.copyOf(commitIndexCallbacks);
       commitIndexCallbacks.clear();
       callbacks.forEach(callback -> callback.accept(-1));
-      replica.reportServingChange(log.getState().stopServing());
+      replica.getListener().onServingChanged(log.getPartition(), log.getState().stopServing());
     }
   }
 
@@ -308,13 +319,13 @@ final class Primary implements PrimaryLog {
         log.getCommitIndex() < log.getLastIndex() || replies.hasUnconfirmedReplies();
     if (outstanding) {
       advanceCommitIndex();
-      policy.detectLag();
-      replies.detectLag();
+      advisor.detectLag();
+
       markActive();
     }
     long commitDelayNanos =
         commitTimer.measureLagNanos(
-            log.getCommitIndex(), log.getLastIndex(), context.health.getRunningNanos());
+            log.getCommitIndex(), log.getLastIndex(), runningClock.getNanos());
     stalled = Math.max(commitDelayNanos, replies.getDelayNanos()) >= STALL_NANOS;
     for (FollowerStream stream : membership.getStreams()) {
       stream.sendCommitIndex();
@@ -322,8 +333,9 @@ final class Primary implements PrimaryLog {
   }
 
   /** Runs a few times per second, and whenever the health of a node changes. */
-  void runMaintenance(long nowNanos) {
-    policy.reviewMembership();
+  public void runMaintenance(long nowNanos) {
+    advisor.reviewMembership();
+    membership.extendWindowIfDue();
     if (serving && scrub.isDue(nowNanos)) {
       writeHeader(LogRecord.Kind.SCRUB, getTimeMicros());
       scrub.start(appendRecord().getIndex(), nowNanos);
@@ -343,7 +355,7 @@ final class Primary implements PrimaryLog {
   }
 
   private ByteWriter writeHeader(LogRecord.Kind kind, long timeMicros) {
-    ByteWriter writer = context.recordWriter;
+    ByteWriter writer = primaries.getRecordWriter();
     writer.truncate(0);
     LogRecord.writeHeader(
         writer, kind, log.getLastIndex() + 1, membership.getConfig().primaryEpoch(), timeMicros);
@@ -352,15 +364,15 @@ final class Primary implements PrimaryLog {
 
   private void releaseRecords(long recordCount, long byteCount) {
     uncommittedCount -= recordCount;
-    context.backlog.removeRecords(recordCount);
+
     uncommittedBytes -= byteCount;
-    context.uncommittedBytes -= byteCount;
+    primaries.removeUncommittedRecords(recordCount, byteCount);
   }
 
   private void markActive() {
     if (!active) {
       active = true;
-      context.activePrimaries.add(this);
+      primaries.requestTick(this);
     }
   }
 }

@@ -1,18 +1,19 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
 import io.tenure.core.replication.message.DigestReport;
-import io.tenure.core.state.ClientCall;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.MalformedDataException;
-import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,14 +25,16 @@ import org.slf4j.LoggerFactory;
  * epoch seen, and a {@link Secondary} on an append at that epoch. A higher primary epoch in any
  * message ends either role (R4).
  */
-final class Replica implements ReplicaLog.Listener {
+public final class Replica implements ReplicaLog.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
-  private final ReplicationContext context;
-  private final Peers peers;
-  private final Replicas.Listener listener;
+  private final NodeContext node;
+  private final Member self;
+  private final ClusterMap map;
+  private final Primaries primaries;
+  private final ProgressListener listener;
   private final ReplicaLog log;
-  private final ReplicaRebuild rebuild;
+  private final ReplicaTransfer transfer;
   private final int partition;
   private long highestEpoch;
   private long highestPrimaryEpoch;
@@ -47,36 +50,53 @@ final class Replica implements ReplicaLog.Listener {
   private @Nullable Primary primary;
   private @Nullable Secondary secondary;
 
-  Replica(ReplicationContext context, Peers peers, Replicas.Listener listener, ReplicaLog log) {
-    this.context = context;
-    this.peers = peers;
+  /**
+   * Creates the replica without a role.
+   *
+   * @param startNanos when this incarnation started, after the last read lease grant of an earlier
+   *     one
+   */
+  public Replica(
+      NodeContext node,
+      Member self,
+      ClusterMap map,
+      ReplicaLog log,
+      Primaries primaries,
+      ProgressListener listener,
+      Function<Replica, ReplicaTransfer> transferFactory,
+      long startNanos) {
+    this.node = node;
+    this.self = self;
+    this.map = map;
+    this.primaries = primaries;
     this.listener = listener;
     this.log = log;
     this.partition = log.getPartition();
-    this.rebuild = new ReplicaRebuild(context, this, log);
+    this.transfer = transferFactory.apply(this);
+    log.setListener(this);
     log.getState().setDamageListener(this::handleStateDamage);
-    if (context.self.incarnation() > 1) {
-      grantedLeaseEndNanos = context.health.getStartNanos() + NodeSettings.MAX_READ_LEASE.toNanos();
+    if (self.incarnation() > 1) {
+      grantedLeaseEndNanos = startNanos + NodeSettings.MAX_READ_LEASE.toNanos();
     }
   }
 
-  ReplicaLog getLog() {
+  public ReplicaLog getLog() {
     return log;
   }
 
-  ReplicaRebuild getRebuild() {
-    return rebuild;
+  public ReplicaTransfer getTransfer() {
+    return transfer;
   }
 
-  @Nullable Primary getPrimary() {
+  public @Nullable Primary getPrimary() {
     return primary;
   }
 
-  @Nullable Secondary getSecondary() {
+  public @Nullable Secondary getSecondary() {
     return secondary;
   }
 
-  boolean isDivergent() {
+  public boolean isDivergent() {
     return divergent;
   }
 
@@ -87,7 +107,7 @@ final class Replica implements ReplicaLog.Listener {
   /** The replica hands over, and is deleted only after it has left the in-sync set (R16). */
   private void handleStateDamage(DataDamagedException damage) {
     if (!divergent) {
-      context.counters.increment(Counters.Event.STATE_CORRUPTIONS);
+      node.counters().increment(Counters.Event.STATE_CORRUPTIONS);
       LOGGER.error(
           "The state of partition {} is damaged; this replica is rebuilt once two others are in"
               + " sync: {}",
@@ -96,37 +116,37 @@ final class Replica implements ReplicaLog.Listener {
       divergent = true;
     }
     reportDivergence();
-    context.health.requestReview();
+    listener.onDivergenceFound();
   }
 
   void reportDivergence() {
     if (divergent && secondary != null) {
-      secondary.getSession().send(new DigestReport(partition, DigestReport.DIVERGENT_INDEX, 0));
+      secondary.getLink().send(new DigestReport(partition, DigestReport.DIVERGENT_INDEX, 0));
     }
   }
 
   /** Acts on the partition's configuration in the map. */
-  void applyConfig() {
-    PartitionConfig config = context.map.findConfig(partition);
+  public void applyConfig() {
+    PartitionConfig config = map.findConfig(partition);
     if (config == null) {
       return;
     }
     observeEpochs(config.epoch(), config.primaryEpoch());
-    boolean assigned = config.assigned().contains(context.self.nodeId());
+    boolean assigned = config.assigned().contains(self.nodeId());
     if (!assigned) {
       unassignedEpoch = config.epoch();
     }
     boolean promoted =
-        config.primary().equals(context.self) && config.primaryEpoch() == highestPrimaryEpoch;
+        config.primary().equals(self) && config.primaryEpoch() == highestPrimaryEpoch;
     if (!promoted) {
-      rebuild.saveLostRecords(config.window().recoveries());
+      transfer.saveLostRecords(config.window().recoveries());
     }
     if (primary != null) {
       primary.updateConfig(config);
     } else if (!assigned
-        || (divergent && config.findInSync(context.self.nodeId()) == null && secondary == null)) {
+        || (divergent && config.findInSync(self.nodeId()) == null && secondary == null)) {
       deleteData(config.epoch());
-    } else if (promoted && !rebuild.isReplacing()) {
+    } else if (promoted && !transfer.isReplacing()) {
       becomePrimary(config);
     }
   }
@@ -136,45 +156,45 @@ final class Replica implements ReplicaLog.Listener {
    * the deletion started.
    */
   boolean deleteData(long orderEpoch) {
-    if (orderEpoch < highestEpoch || rebuild.isReplacing()) {
+    if (orderEpoch < highestEpoch || transfer.isReplacing()) {
       return false;
     }
     divergent = false;
-    return rebuild.deleteData();
+    return transfer.deleteData();
   }
 
-  void handleAppend(PeerSession session, Append append) {
-    if (secondary == null || secondary.getSession() != session) {
-      checkSender(session.getMember(), append);
+  public void handleAppend(PrimaryLink link, Append append) {
+    if (secondary == null || secondary.getLink() != link) {
+      checkSender(link.getMember(), append);
     }
     observeEpochs(append.epoch(), append.primaryEpoch());
     if (append.primaryEpoch() < highestPrimaryEpoch) {
-      revokeLease(session);
+      revokeLease(link);
       return;
     }
     if (append.epoch() <= unassignedEpoch || primary != null) {
       return;
     }
-    if (secondary != null && secondary.getSession() != session) {
+    if (secondary != null && secondary.getLink() != link) {
       // Only one connection can be told of a revocation, so the older one must grant no more.
       if (append.round() < secondary.getRound()) {
-        session.close();
+        link.close();
         return;
       }
-      secondary.getSession().close();
+      secondary.getLink().close();
       endSecondaryRole();
     }
     if (secondary == null) {
-      secondary = new Secondary(context, this, log, session);
+      secondary = new Secondary(node, this, log, link);
       reportDivergence();
-      rebuild.resumeHistoryDownload(session.getMember().nodeId());
+      transfer.resumeHistoryDownload(link.getMember().nodeId());
       hadRole = true;
     }
     secondary.handleAppend(append);
   }
 
   private void checkSender(Member sender, Append append) {
-    PartitionConfig config = context.map.findConfig(partition);
+    PartitionConfig config = map.findConfig(partition);
     if (sender.incarnation() < 1
         || (config != null
             && config.primaryEpoch() == append.primaryEpoch()
@@ -185,7 +205,7 @@ final class Replica implements ReplicaLog.Listener {
     }
   }
 
-  void handleAcknowledgement(Member sender, Acknowledgement acknowledgement) {
+  public void handleAcknowledgement(Member sender, Acknowledgement acknowledgement) {
     observeEpochs(acknowledgement.epoch(), acknowledgement.primaryEpoch());
     if (primary != null && acknowledgement.primaryEpoch() == highestPrimaryEpoch) {
       primary.handleAcknowledgement(sender, acknowledgement);
@@ -193,17 +213,17 @@ final class Replica implements ReplicaLog.Listener {
   }
 
   /** Passes a digest to the primary, on this node or another. */
-  void handleDigest(Member sender, DigestReport report) {
+  public void handleDigest(Member sender, DigestReport report) {
     if (primary != null) {
       primary.getScrub().addDigest(sender, report);
-    } else if (secondary != null && sender.equals(context.self)) {
-      secondary.getSession().send(report);
+    } else if (secondary != null && sender.equals(self)) {
+      secondary.getLink().send(report);
     }
   }
 
   Acknowledgement createAcknowledgement(
       long round, Acknowledgement.Status status, long index, long replacementCount) {
-    long nowNanos = context.loop.getNanos();
+    long nowNanos = node.loop().getNanos();
     return new Acknowledgement(
         partition,
         highestEpoch,
@@ -216,11 +236,15 @@ final class Replica implements ReplicaLog.Listener {
         replacementCount);
   }
 
-  void reportServingChange(List<ClientCall> unansweredCalls) {
-    listener.onServingChanged(partition, unansweredCalls);
+  ProgressListener getListener() {
+    return listener;
   }
 
-  void reportLogReset() {
+  int getPartitionCount() {
+    return map.getPartitionCount();
+  }
+
+  public void reportLogReset() {
     listener.onLogReset(partition);
   }
 
@@ -242,15 +266,13 @@ final class Replica implements ReplicaLog.Listener {
     if (record.getKind() == LogRecord.Kind.SCRUB && isInSync()) {
       log.getState()
           .computeDigest(
-              digest ->
-                  handleDigest(
-                      context.self, new DigestReport(partition, record.getIndex(), digest)));
+              digest -> handleDigest(self, new DigestReport(partition, record.getIndex(), digest)));
     }
   }
 
-  boolean isInSync() {
-    PartitionConfig config = context.map.findConfig(partition);
-    return config != null && config.inSync().contains(context.self);
+  public boolean isInSync() {
+    PartitionConfig config = map.findConfig(partition);
+    return config != null && config.inSync().contains(self);
   }
 
   private void observeEpochs(long epoch, long primaryEpoch) {
@@ -260,7 +282,7 @@ final class Replica implements ReplicaLog.Listener {
     }
     highestPrimaryEpoch = primaryEpoch;
     if (secondary != null) {
-      revokeLease(secondary.getSession());
+      revokeLease(secondary.getLink());
       endSecondaryRole();
     }
     Primary deposed = primary;
@@ -268,46 +290,45 @@ final class Replica implements ReplicaLog.Listener {
     if (deposed != null) {
       deposed.close();
     }
-    rebuild.cancelSnapshotDownload();
+    transfer.cancelSnapshotDownload();
   }
 
   /**
-   * Tells the session's primary of the higher primary epoch, ahead of any later lease on that
+   * Tells the link's primary of the higher primary epoch, ahead of any later lease on that
    * connection (R8).
    */
-  private void revokeLease(PeerSession session) {
-    session.send(createAcknowledgement(0, Acknowledgement.Status.RESEND, 0, 0));
+  private void revokeLease(PrimaryLink link) {
+    link.send(createAcknowledgement(0, Acknowledgement.Status.RESEND, 0, 0));
   }
 
   private void endSecondaryRole() {
     if (secondary != null) {
-      grantedLeaseEndNanos =
-          Math.max(grantedLeaseEndNanos, secondary.getSession().getLeaseEndNanos());
+      grantedLeaseEndNanos = Math.max(grantedLeaseEndNanos, secondary.getLink().getLeaseEndNanos());
       secondary.close();
       secondary = null;
     }
   }
 
   private void becomePrimary(PartitionConfig config) {
-    log.raiseTimeToLastRecord(context.loop.getNanos());
-    rebuild.handlePromotion(config.primaryEpoch());
+    log.raiseTimeToLastRecord(node.loop().getNanos());
+    transfer.handlePromotion(config.primaryEpoch());
     if (log.getLastIndex() < config.generationIndex()) {
       divergent = false;
-      rebuild.startGeneration(config);
+      transfer.startGeneration(config);
       return;
     }
-    context.counters.increment(Counters.Event.PROMOTIONS);
+    node.counters().increment(Counters.Event.PROMOTIONS);
     if (config.primaryEpoch() > 1 && !config.handedOver()) {
-      context.counters.increment(Counters.Event.FAILOVERS);
+      node.counters().increment(Counters.Event.FAILOVERS);
     }
-    if (!hadRole && context.self.incarnation() > 1) {
-      context.counters.increment(Counters.Event.RESTART_PROMOTIONS);
+    if (!hadRole && self.incarnation() > 1) {
+      node.counters().increment(Counters.Event.RESTART_PROMOTIONS);
     }
     hadRole = true;
     if (log.takeHistoryUnverified()) {
-      rebuild.restoreHistory();
+      transfer.restoreHistory();
     }
-    Primary promoted = new Primary(context, peers, this, log, config);
+    Primary promoted = primaries.createPrimary(this, config);
     primary = promoted;
     promoted.start(config.handedOver() ? 0 : grantedLeaseEndNanos);
   }

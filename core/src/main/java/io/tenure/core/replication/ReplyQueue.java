@@ -1,6 +1,8 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.protocol.request.ClockRange;
 import java.util.ArrayDeque;
@@ -14,7 +16,7 @@ import java.util.Queue;
  * Holds a primary's replies until every required member has confirmed its role (R8, R21) and the
  * observed records have committed (R9).
  */
-final class ReplyQueue {
+public final class ReplyQueue {
   private record Reply(
       long observedIndex,
       long observedNanos,
@@ -27,17 +29,24 @@ final class ReplyQueue {
   private static final Comparator<Reply> COMMIT_ORDER =
       Comparator.comparingLong(Reply::observedIndex).thenComparingLong(Reply::order);
 
-  private final ReplicationContext context;
-  private final Peers peers;
+  private final NodeContext node;
+  private final RunningClock runningClock;
+  private final FollowerLink.Pool links;
   private final ReplicaLog log;
   private final Membership membership;
   private final Queue<Reply> unconfirmedReplies = new ArrayDeque<>(0);
   private final Queue<Reply> uncommittedReplies = new PriorityQueue<>(1, COMMIT_ORDER);
   private long replyCount;
 
-  ReplyQueue(ReplicationContext context, Peers peers, ReplicaLog log, Membership membership) {
-    this.context = context;
-    this.peers = peers;
+  ReplyQueue(
+      NodeContext node,
+      RunningClock runningClock,
+      FollowerLink.Pool links,
+      ReplicaLog log,
+      Membership membership) {
+    this.node = node;
+    this.runningClock = runningClock;
+    this.links = links;
     this.log = log;
     this.membership = membership;
   }
@@ -46,7 +55,7 @@ final class ReplyQueue {
     if (observedIndex > log.getAppliedIndex() || membership.requiresEndedIncarnation()) {
       return false;
     }
-    long nowNanos = context.loop.getNanos();
+    long nowNanos = node.loop().getNanos();
     boolean leased = true;
     for (FollowerStream stream : membership.getRequiredStreams()) {
       leased &=
@@ -60,24 +69,24 @@ final class ReplyQueue {
     Reply reply =
         new Reply(
             observedIndex,
-            context.loop.getNanos(),
+            node.loop().getNanos(),
             clockRange,
-            context.health.getRunningNanos(),
-            context.lastPingSequence,
+            runningClock.getNanos(),
+            links.getLastPingSequence(),
             replyCount++,
             action);
     if (!confirmReply(reply)) {
-      context.counters.increment(Counters.Event.READS_DELAYED);
+      node.counters().increment(Counters.Event.READS_DELAYED);
       unconfirmedReplies.add(reply);
       return;
     }
     uncommittedReplies.add(reply);
     if (observedIndex <= log.getAppliedIndex()) {
-      context.loop.defer(this::releaseReplies);
+      node.loop().defer(this::releaseReplies);
     }
   }
 
-  void releaseReplies() {
+  public void releaseReplies() {
     while (!unconfirmedReplies.isEmpty() && confirmReply(unconfirmedReplies.element())) {
       uncommittedReplies.add(unconfirmedReplies.remove());
     }
@@ -92,34 +101,17 @@ final class ReplyQueue {
   }
 
   /** Returns how long the oldest reply has waited for confirmation. */
-  long getDelayNanos() {
+  public long getDelayNanos() {
     return unconfirmedReplies.isEmpty()
         ? 0
-        : context.health.getRunningNanos() - unconfirmedReplies.element().runningNanos;
+        : runningClock.getNanos() - unconfirmedReplies.element().runningNanos;
   }
 
-  /**
-   * Marks the secondaries that have not confirmed a reply within the replica timeout although
-   * another one has.
-   */
-  void detectLag() {
-    long timeoutNanos = context.timeouts.getReplicaTimeoutNanos();
-    if (getDelayNanos() < timeoutNanos) {
-      return;
-    }
-    FollowerStream[] streams = membership.getRequiredStreams();
-    List<FollowerStream> silentStreams =
-        Arrays.stream(streams)
-            .filter(stream -> !confirmWithFollower(unconfirmedReplies.element(), stream))
-            .toList();
-    if (silentStreams.size() < streams.length) {
-      silentStreams.forEach(
-          stream ->
-              stream
-                  .getLink()
-                  .getHealth()
-                  .reportOverdue(timeoutNanos, "a read is unconfirmed after replica_timeout"));
-    }
+  /** Returns the required members that have not confirmed the oldest waiting reply. */
+  public List<FollowerStream> listSilentStreams() {
+    return Arrays.stream(membership.getRequiredStreams())
+        .filter(stream -> !confirmWithFollower(unconfirmedReplies.element(), stream))
+        .toList();
   }
 
   void clear() {
@@ -137,7 +129,7 @@ final class ReplyQueue {
       confirmed &= confirmWithFollower(reply, stream);
     }
     if (!confirmed) {
-      peers.awaitPong(this);
+      links.awaitPong(this);
     }
     return confirmed;
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
 import io.tenure.core.replication.message.DigestReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
@@ -18,21 +19,21 @@ import org.slf4j.LoggerFactory;
 final class Scrub {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrub.class);
 
-  private final ReplicationContext context;
+  private final NodeContext node;
   private final Membership membership;
-  private final Runnable onOwnDivergence;
+  private final Replica replica;
   private final Map<Member, Long> digests = new LinkedHashMap<>();
   private List<Member> members = List.of();
   private long index;
   private long dueNanos;
 
-  Scrub(ReplicationContext context, Membership membership, Runnable onOwnDivergence) {
-    this.context = context;
+  Scrub(NodeContext node, Membership membership, Replica replica) {
+    this.node = node;
     this.membership = membership;
-    this.onOwnDivergence = onOwnDivergence;
+    this.replica = replica;
     this.dueNanos =
-        context.loop.getNanos()
-            + context.loop.getRandom().nextLong(context.settings.scrubInterval.toNanos());
+        node.loop().getNanos()
+            + node.loop().getRandom().nextLong(node.settings().scrubInterval.toNanos());
   }
 
   boolean isDue(long nowNanos) {
@@ -42,7 +43,7 @@ final class Scrub {
 
   void start(long scrubIndex, long nowNanos) {
     index = scrubIndex;
-    dueNanos = nowNanos + context.settings.scrubInterval.toNanos();
+    dueNanos = nowNanos + node.settings().scrubInterval.toNanos();
     members = membership.getConfig().inSync();
     digests.clear();
   }
@@ -54,7 +55,7 @@ final class Scrub {
         && members.contains(member)
         && digests.put(member, report.digest()) == null
         && digests.size() == members.size()) {
-      context.counters.increment(Counters.Event.SCRUBS_COMPLETED);
+      node.counters().increment(Counters.Event.SCRUBS_COMPLETED);
       compareDigests();
     }
   }
@@ -70,7 +71,7 @@ final class Scrub {
     if (outvoted.isEmpty()) {
       return;
     }
-    context.counters.increment(Counters.Event.SCRUB_MISMATCHES);
+    node.counters().increment(Counters.Event.SCRUB_MISMATCHES);
     LOGGER.error(
         "Partition {} has different state digests at index {}: {}",
         membership.getConfig().partition(),
@@ -86,9 +87,9 @@ final class Scrub {
     FollowerStream stream = membership.findStream(member);
     if (stream != null) {
       stream.markDivergent();
-    } else if (member.equals(context.self)) {
-      onOwnDivergence.run();
+    } else if (member.equals(membership.getConfig().primary())) {
+      replica.markDivergent();
     }
-    context.health.requestReview();
+    replica.getListener().onDivergenceFound();
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
@@ -12,11 +13,12 @@ import java.util.List;
  * A replica's role as the follower of one primary over one connection. A learner behaves the same;
  * only the primary tells them apart.
  */
-final class Secondary {
-  private final ReplicationContext context;
+public final class Secondary {
+  private final NodeContext node;
   private final Replica replica;
   private final ReplicaLog log;
-  private final PeerSession session;
+  private final ReplicaTransfer transfer;
+  private final PrimaryLink link;
   private long round;
 
   /**
@@ -30,15 +32,16 @@ final class Secondary {
   private boolean throttled;
   private boolean closed;
 
-  Secondary(ReplicationContext context, Replica replica, ReplicaLog log, PeerSession session) {
-    this.context = context;
+  Secondary(NodeContext node, Replica replica, ReplicaLog log, PrimaryLink link) {
+    this.node = node;
+    this.transfer = replica.getTransfer();
     this.replica = replica;
     this.log = log;
-    this.session = session;
+    this.link = link;
   }
 
-  PeerSession getSession() {
-    return session;
+  public PrimaryLink getLink() {
+    return link;
   }
 
   long getRound() {
@@ -57,26 +60,22 @@ final class Secondary {
       replacementCount = 0;
     }
     updateClock(append);
-    replica.getRebuild().saveLostRecords(append.recoveries());
-    if (resendRequested || throttled || replica.getRebuild().isReplacing()) {
+    transfer.saveLostRecords(append.recoveries());
+    if (resendRequested || throttled || transfer.isReplacing()) {
       return;
     }
-    if (replica.getRebuild().hasLostState()) {
-      replica
-          .getRebuild()
-          .downloadSnapshot(
-              session.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ true);
+    if (transfer.hasLostState()) {
+      transfer.downloadSnapshot(
+          link.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ true);
       return;
     }
     switch (append.order()) {
       case APPEND, COMMIT -> acceptRecords(append);
       case DOWNLOAD_SNAPSHOT, DOWNLOAD_SNAPSHOT_URGENTLY ->
-          replica
-              .getRebuild()
-              .downloadSnapshot(
-                  session.getMember().nodeId(),
-                  append.primaryEpoch(),
-                  append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY);
+          transfer.downloadSnapshot(
+              link.getMember().nodeId(),
+              append.primaryEpoch(),
+              append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY);
       case DISCARD -> {
         if (!replica.deleteData(append.epoch())) {
           requestResend();
@@ -86,10 +85,10 @@ final class Secondary {
   }
 
   /** Acknowledges the records that are both matched and durable. */
-  void acknowledgeRecords() {
-    if (matchedIndex >= 0 && !resendRequested && !replica.getRebuild().isReplacing()) {
+  public void acknowledgeRecords() {
+    if (matchedIndex >= 0 && !resendRequested && !transfer.isReplacing()) {
       sendAcknowledgement(
-          replica.getRebuild().isHistoryIncomplete()
+          transfer.isHistoryIncomplete()
               ? Acknowledgement.Status.SYNCED_WITHOUT_HISTORY
               : Acknowledgement.Status.SYNCED,
           Math.min(matchedIndex, log.getSyncedIndex()));
@@ -97,7 +96,7 @@ final class Secondary {
   }
 
   /** Asks for the records after the commit index, and ignores the rest of this round. */
-  void requestResend() {
+  public void requestResend() {
     throttled = false;
     if (!closed) {
       resendRequested = true;
@@ -112,7 +111,7 @@ final class Secondary {
    * deadlines that were set meanwhile, so its time is replaced before it receives their records.
    */
   private void updateClock(Append append) {
-    long nowNanos = context.loop.getNanos();
+    long nowNanos = node.loop().getNanos();
     boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
     replacementCount += ordered ? 1 : 0;
     if (ordered || append.commitIndex() > log.getLastIndex()) {
@@ -128,13 +127,12 @@ final class Secondary {
       requestResend();
       return;
     }
-    if (!records.isEmpty() && context.health.isDiskBehind()) {
+    if (!records.isEmpty() && link.isDiskBehind()) {
       throttled = true;
-      context.throttledSecondaries.add(this);
+      link.awaitDisk(this::requestResend);
       return;
     }
     long endIndex = append.previous().index();
-
     for (LogRecord record : records) {
       if (record.getPreviousIndex() != endIndex) {
         throw new MalformedDataException(
@@ -143,7 +141,7 @@ final class Secondary {
       endIndex = record.getIndex();
 
       if (log.truncateOnConflict(record)) {
-        context.counters.increment(Counters.Event.LOG_TRUNCATIONS);
+        node.counters().increment(Counters.Event.LOG_TRUNCATIONS);
       }
     }
     long lastIndexBefore = log.getLastIndex();
@@ -151,7 +149,7 @@ final class Secondary {
       if (record.getIndex() > lastIndexBefore) {
         if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS
             && record.getKind() == LogRecord.Kind.EFFECTS) {
-          log.getClock().replaceTime(append.timeMicros(), context.loop.getNanos());
+          log.getClock().replaceTime(append.timeMicros(), node.loop().getNanos());
         }
         log.appendRecord(record);
       }
@@ -164,6 +162,6 @@ final class Secondary {
   }
 
   private void sendAcknowledgement(Acknowledgement.Status status, long index) {
-    session.send(replica.createAcknowledgement(round, status, index, replacementCount));
+    link.send(replica.createAcknowledgement(round, status, index, replacementCount));
   }
 }

@@ -5,7 +5,7 @@ import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.StatusRequest;
-import io.tenure.core.replication.Replicas;
+import io.tenure.core.node.Replicas;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.protocol.Limits;

@@ -2,7 +2,7 @@ package io.tenure.http.monitor;
 
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.proto.ManagerStatus;
-import io.tenure.core.replication.Replicas;
+import io.tenure.core.node.Replicas;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.server.process.NodeAssembly;

@@ -2,7 +2,7 @@ package io.tenure.server.process;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
-import io.tenure.core.replication.Replicas;
+import io.tenure.core.node.Replicas;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.runtime.Network;
 import io.tenure.server.security.CertificateKind;

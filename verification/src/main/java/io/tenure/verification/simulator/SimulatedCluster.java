@@ -5,7 +5,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
-import io.tenure.core.replication.Replicas;
+import io.tenure.core.node.Replicas;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;

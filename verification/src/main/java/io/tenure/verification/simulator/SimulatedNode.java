@@ -2,7 +2,7 @@ package io.tenure.verification.simulator;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
-import io.tenure.core.replication.Replicas;
+import io.tenure.core.node.Replicas;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.map.Member;

@@ -1,6 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
-import io.tenure.core.replication.Replicas;
+import io.tenure.core.node.Replicas;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.request.ClockRange;

@@ -6,7 +6,7 @@ import java.util.List;
 final class CommitVariants {
   private static final String PRIMARY = "core.replication.Primary";
   private static final String MEMBERSHIP = "core.replication.Membership";
-  private static final String POLICY = "core.replication.MembershipPolicy";
+
   private static final String CONFIG_RULES = "core.manager.cluster.ConfigRules";
 
   private CommitVariants() {}
@@ -31,7 +31,7 @@ final class CommitVariants {
         new BrokenVariant(
                 "Primary replaces its pending proposal",
                 "CommitRulesTest.makesNoSecondProposalInOneEpoch")
-            .replaceSource(POLICY, "membership.hasPendingProposal()", "membership.isHandingOver()"),
+            .replaceSource(MEMBERSHIP, "return proposal != null;", "return isHandingOver();"),
         new BrokenVariant(
                 "Refused proposal keeps the epoch",
                 "CommitRulesTest.raisesEpochWhenProposedLearnerHasRestartedAgain")

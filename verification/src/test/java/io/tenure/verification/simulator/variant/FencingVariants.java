@@ -25,7 +25,7 @@ final class FencingVariants {
             .replaceSource(
                 REPLICA,
                 "append.primaryEpoch() < highestPrimaryEpoch",
-                "context.map.findConfig(partition) instanceof PartitionConfig known &&"
+                "map.findConfig(partition) instanceof PartitionConfig known &&"
                     + " append.primaryEpoch() < known.primaryEpoch()"),
         new BrokenVariant(
                 "Replica truncates to the primary's length",

@@ -6,7 +6,7 @@ import java.util.List;
 final class JoinVariants {
   private static final String REPLICA = "core.replication.Replica";
   private static final String MEMBERSHIP = "core.replication.Membership";
-  private static final String POLICY = "core.replication.MembershipPolicy";
+  private static final String POLICY = "core.health.MembershipPolicy";
 
   private JoinVariants() {}
 
@@ -16,7 +16,7 @@ final class JoinVariants {
                 "Learner joins without the epoch-start record",
                 "JoinRulesTest.proposesLearnerOnlyAfterItSyncsEpochStartRecord")
             .replaceSource(
-                POLICY, "|| learner.getSyncedIndex() < primary.getEpochStartIndex()", ""),
+                MEMBERSHIP, "|| learner.getSyncedIndex() < primary.getEpochStartIndex()", ""),
         new BrokenVariant(
                 "Restarted member rejoins on its old acknowledgements",
                 "JoinRulesTest.creditsNoAcknowledgementToLaterIncarnation")
@@ -24,7 +24,11 @@ final class JoinVariants {
                 POLICY,
                 "prepareJoin(stream, blocked)",
                 "(membership.getConfig().findInSync(stream.getMember().nodeId()) != null ||"
-                    + " prepareJoin(stream, blocked))"),
+                    + " prepareJoin(stream, blocked))")
+            .replaceSource(
+                MEMBERSHIP,
+                "!isInSync(stream) && findJoinObstacle(stream)",
+                "!isListed(stream.getMember().nodeId()) && findJoinObstacle(stream)"),
         new BrokenVariant(
                 "Learner receives only committed records",
                 "JoinRulesTest.replacesFailedMemberByLearnerWhileCommitsAreStalled")
@@ -41,12 +45,11 @@ final class JoinVariants {
                 "Learner progress survives an epoch change",
                 "JoinRulesTest.discardsLearnerProgressFromEarlierEpoch")
             .replaceSource(MEMBERSHIP, "stream.restart();", "")
-            .replaceSource(
-                POLICY, "|| acknowledgement.epoch() != membership.getConfig().epoch()", ""),
+            .replaceSource(MEMBERSHIP, "|| acknowledgement.epoch() != config.epoch()", ""),
         new BrokenVariant(
                 "Snapshot discards a longer log",
                 "JoinRulesTest.keepsAcknowledgedRecordsWhenOlderSnapshotArrives")
             .replaceSource(
-                "core.replication.ReplicaRebuild", "log.containsPosition(position)", "false"));
+                "core.rebuild.ReplicaRebuild", "log.containsPosition(position)", "false"));
   }
 }

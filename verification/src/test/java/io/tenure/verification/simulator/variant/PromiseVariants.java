@@ -26,12 +26,11 @@ final class PromiseVariants {
         new BrokenVariant(
                 "Feed delivers uncommitted records",
                 "FeedResumptionTest.resumes60ReadersAfterDivergentTailsAndOnRebuiltReplica")
-            .replaceSource(REPLICA, "private final Replicas.Listener", "final Replicas.Listener")
             .replaceSource(
                 PRIMARY,
                 "log.appendRecord(record);",
                 "log.appendRecord(record); if (serving)"
-                    + " replica.listener.onCommitted(log.getPartition(), record);")
+                    + " replica.getListener().onCommitted(log.getPartition(), record);")
             .replaceSource(
                 REPLICA,
                 "listener.onCommitted(",
@@ -61,9 +60,9 @@ final class PromiseVariants {
                 "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")
             .replaceSource(
                 REPLICA,
-                "log.raiseTimeToLastRecord(context.loop.getNanos());",
-                "log.getClock().replaceTime(0, context.loop.getNanos());"
-                    + " log.raiseTimeToLastRecord(context.loop.getNanos());")
+                "log.raiseTimeToLastRecord(node.loop().getNanos());",
+                "log.getClock().replaceTime(0, node.loop().getNanos());"
+                    + " log.raiseTimeToLastRecord(node.loop().getNanos());")
             .replaceSource(PRIMARY, "raiseTime(timeMicros,", "raiseTime(0,"),
         new BrokenVariant(
                 "Failover advances the partition clock",

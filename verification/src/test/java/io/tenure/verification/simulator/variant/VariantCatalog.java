@@ -14,6 +14,8 @@ final class VariantCatalog {
             FeedVariants.listVariants(),
             HoldVariants.listVariants(),
             JoinVariants.listVariants(),
+            ServerClockVariants.listVariants(),
+            BaseIndexVariants.listVariants(),
             ManagerVariants.listVariants(),
             OrderVariants.listVariants(),
             FencingVariants.listVariants(),

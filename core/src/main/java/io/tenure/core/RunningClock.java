@@ -1,0 +1,34 @@
+package io.tenure.core;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A coarse clock that omits this process's pauses. Peers are timed by it, so that a paused node
+ * blames nobody.
+ */
+public final class RunningClock {
+  private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private long lastTickNanos;
+  private long runningNanos;
+  private long lastStepNanos;
+
+  public RunningClock(long nowNanos) {
+    lastTickNanos = nowNanos;
+  }
+
+  public void handleTick(long nowNanos) {
+    lastStepNanos = Math.min(nowNanos - lastTickNanos, PAUSE_THRESHOLD_NANOS);
+    runningNanos += lastStepNanos;
+    lastTickNanos = nowNanos;
+  }
+
+  public long getNanos() {
+    return runningNanos;
+  }
+
+  /** Returns by how much the last tick advanced the clock. */
+  public long getLastStepNanos() {
+    return lastStepNanos;
+  }
+}

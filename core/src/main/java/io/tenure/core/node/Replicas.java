@@ -1,0 +1,350 @@
+package io.tenure.core.node;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
+import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.feed.CommittedLogs;
+import io.tenure.core.health.HealthMonitor;
+import io.tenure.core.log.DiskLoad;
+import io.tenure.core.log.ReplicaLogs;
+import io.tenure.core.manager.ManagerLink;
+import io.tenure.core.manager.Proposal;
+import io.tenure.core.peer.Peers;
+import io.tenure.core.rebuild.Transfers;
+import io.tenure.core.replication.Primaries;
+import io.tenure.core.replication.Primary;
+import io.tenure.core.replication.ProgressListener;
+import io.tenure.core.replication.Replica;
+import io.tenure.core.replication.Secondary;
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.PartitionState;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Acceptor;
+import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.ClockRange;
+import io.tenure.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of a registered node, connected to their peers, transfers and health. */
+public final class Replicas implements CommittedLogs {
+
+  /** Receives commits and changes of role. */
+  public interface Listener extends CommittedLogs.Listener {
+    /**
+     * Reports that {@code partition} started or stopped serving. {@code unansweredCalls} were
+     * evaluated and may still take effect.
+     */
+    void onServingChanged(int partition, List<ClientCall> unansweredCalls);
+  }
+
+  private final NodeContext node;
+  private final Member self;
+  private final ClusterMap map;
+  private final ManagerLink manager;
+  private final ReplicaLogs logs;
+  private final Listener listener;
+  private final Events events = new Events();
+  private final long startNanos;
+  private final RunningClock runningClock;
+  private final DiskLoad diskLoad;
+  private final Peers peers;
+  private final Transfers transfers;
+  private final HealthMonitor health;
+  private final Primaries primaries;
+  private final @Nullable Replica[] replicasByPartition;
+  private final List<Replica> replicas = new ArrayList<>();
+  private boolean diskWasFull;
+
+  public Replicas(
+      NodeContext node,
+      Member self,
+      ClusterMap map,
+      ManagerLink manager,
+      ReplicaLogs logs,
+      Listener listener) {
+    this.node = node;
+    this.self = self;
+    this.map = map;
+    this.manager = manager;
+    this.logs = logs;
+    this.listener = listener;
+    this.diskWasFull = !logs.getStore().hasCapacityForHistory();
+    this.replicasByPartition = new Replica[map.getPartitionCount()];
+    this.startNanos = node.loop().getNanos();
+    this.runningClock = new RunningClock(startNanos);
+    this.diskLoad = new DiskLoad(node.settings(), logs, startNanos);
+    RateLimiter rebuildLimiter = new RateLimiter(node.settings().rebuildBytesPerSecond);
+    this.peers = new Peers(node, self, map, runningClock, diskLoad, rebuildLimiter, events);
+    this.transfers = new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica);
+    this.health = new HealthMonitor(node, self, runningClock, diskLoad, peers);
+    this.primaries =
+        new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);
+  }
+
+  /** Acts on the map, and then starts to accept peers (R4). */
+  public void start(Acceptor acceptor) {
+    logs.listLogs().forEach(log -> getReplica(log.getPartition()));
+    handleMapUpdate(map.createUpdate(0));
+    acceptor.addService(Role.REPLICATION, peers::acceptConnection);
+    acceptor.addService(Role.TRANSFER, (connection, _) -> transfers.acceptConnection(connection));
+  }
+
+  public void handleMapUpdate(MapUpdate update) {
+    BitSet updatedPartitions = new BitSet();
+    for (PartitionConfig config : update.configs()) {
+      if (replicasByPartition[config.partition()] != null
+          || config.assigned().contains(self.nodeId())) {
+        getReplica(config.partition()).applyConfig();
+        updatedPartitions.set(config.partition());
+      }
+    }
+    if (!update.nodes().isEmpty()) {
+      // A peer's new incarnation needs new streams, even where the configuration is unchanged.
+      for (Replica replica : List.copyOf(replicas)) {
+        if (!updatedPartitions.get(replica.getLog().getPartition())) {
+          replica.applyConfig();
+        }
+      }
+    }
+    if (!updatedPartitions.isEmpty() || !update.nodes().isEmpty()) {
+      BitSet peerIds = new BitSet();
+      for (PartitionConfig config : listAssignedConfigs()) {
+        config.assigned().forEach(peerIds::set);
+      }
+      peerIds.clear(self.nodeId());
+      peers.retainLinks(peerIds);
+    }
+  }
+
+  public void handleTick(long nowNanos) {
+    runningClock.handleTick(nowNanos);
+    diskLoad.handleTick(nowNanos);
+    peers.handleTick(nowNanos);
+    restoreHistoryAfterFullDisk();
+    for (int partition : logs.getStore().takeDamagedPartitions()) {
+      getReplica(partition).getTransfer().restoreHistory();
+    }
+    primaries.handleTick(nowNanos);
+    peers.resumeThrottledSecondaries();
+    if (health.startReviewIfDue(nowNanos)) {
+      for (Replica replica : replicas) {
+        Primary primary = replica.getPrimary();
+        if (primary != null) {
+          primary.runMaintenance(nowNanos);
+        }
+      }
+    }
+  }
+
+  private void restoreHistoryAfterFullDisk() {
+    if (logs.getStore().isNearlyFull()) {
+      diskWasFull = true;
+    } else if (diskWasFull && logs.getStore().hasCapacityForHistory()) {
+      diskWasFull = false;
+      for (Replica replica : replicas) {
+        replica.getTransfer().restoreHistory();
+      }
+    }
+  }
+
+  /** Makes every primary hand over. */
+  public void beginShutdown() {
+    health.getLocalHealth().markStopping();
+  }
+
+  /** Returns whether this node has no primary left that a running secondary could take over. */
+  public boolean canStop() {
+    return listAssignedConfigs().stream()
+        .filter(config -> config.primary().equals(self))
+        .noneMatch(config -> config.inSync().stream().anyMatch(this::isRunningPeer));
+  }
+
+  /**
+   * Returns the state that evaluates requests for {@code primaryEpoch}, if this node serves that
+   * epoch now.
+   */
+  public @Nullable PartitionState findServingState(int partition, long primaryEpoch) {
+    Primary primary = findServingPrimary(partition);
+    return primary != null && primary.getMembership().getConfig().primaryEpoch() == primaryEpoch
+        ? getReplica(partition).getLog().getState()
+        : null;
+  }
+
+  /**
+   * Returns whether the partition's serving primary has long been waiting for a replica that it
+   * cannot evict.
+   */
+  public boolean isStalled(int partition) {
+    Primary primary = findServingPrimary(partition);
+    return primary != null && primary.isStalled();
+  }
+
+  /**
+   * Returns the position that the replica reports under R7, or null while its data is being
+   * replaced.
+   */
+  public @Nullable LogPosition getLastPosition(int partition) {
+    Replica replica = getReplica(partition);
+    return replica.getTransfer().isReplacing() ? null : replica.getLog().getLastPosition();
+  }
+
+  public boolean isStateDamaged(int partition) {
+    return getReplica(partition).isDivergent();
+  }
+
+  @Override
+  public int getNodeId() {
+    return self.nodeId();
+  }
+
+  @Override
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  @Override
+  public long getAppliedIndex(int partition) {
+    Replica replica = replicasByPartition[partition];
+    return replica == null ? 0 : replica.getLog().getAppliedIndex();
+  }
+
+  @Override
+  public long getAppliedEpoch(int partition) {
+    return getReplica(partition).getLog().getState().getAppliedPosition().primaryEpoch();
+  }
+
+  @Override
+  public long getTimeMicros(int partition) {
+    return getReplica(partition).getLog().getClock().getTimeMicros(node.loop().getNanos());
+  }
+
+  @Override
+  public boolean isCurrent(int partition) {
+    Replica replica = replicasByPartition[partition];
+    if (replica == null || replica.getTransfer().isReplacing()) {
+      return false;
+    }
+    Primary primary = replica.getPrimary();
+    if (primary != null) {
+      // A primary that hears from no secondary cannot know whether it was deposed.
+      return !primary.getMembership().needsReplacement();
+    }
+    Secondary secondary = replica.getSecondary();
+    return secondary != null
+        && secondary.getLink().isAlive()
+        && replica.isInSync()
+        && !replica.getTransfer().hasLostState();
+  }
+
+  @Override
+  public void confirmCommitIndex(int partition, LongConsumer callback) {
+    readCommitIndex(partition, ClockRange.NONE, callback);
+  }
+
+  /** Gives {@code callback} the commit index under R8 and R21, or -1 if this node cannot serve. */
+  public void readCommitIndex(int partition, ClockRange clockRange, LongConsumer callback) {
+    Primary primary = findServingPrimary(partition);
+    if (primary == null || primary.isStalled()) {
+      callback.accept(-1);
+    } else {
+      primary.readCommitIndex(clockRange, callback);
+    }
+  }
+
+  private boolean isRunningPeer(Member member) {
+    return !member.equals(self) && map.isRunning(member);
+  }
+
+  private List<PartitionConfig> listAssignedConfigs() {
+    List<PartitionConfig> configs = new ArrayList<>();
+    for (Replica replica : replicas) {
+      PartitionConfig config = map.findConfig(replica.getLog().getPartition());
+      if (config != null && config.assigned().contains(self.nodeId())) {
+        configs.add(config);
+      }
+    }
+    return configs;
+  }
+
+  private @Nullable Primary findServingPrimary(int partition) {
+    Replica replica = replicasByPartition[partition];
+    Primary primary = replica == null ? null : replica.getPrimary();
+    return primary != null && primary.isServing() ? primary : null;
+  }
+
+  /**
+   * Returns the partition's replica. A new one starts with the epochs in the map, and none is ever
+   * dropped, so that fences survive a deletion.
+   */
+  private Replica getReplica(int partition) {
+    if (partition >= replicasByPartition.length) {
+      throw new MalformedDataException(
+          "partition is %d; the cluster has %d partitions"
+              .formatted(partition, replicasByPartition.length));
+    }
+    Replica replica = replicasByPartition[partition];
+    if (replica == null) {
+      replica =
+          new Replica(
+              node,
+              self,
+              map,
+              logs.getLog(partition),
+              primaries,
+              events,
+              transfers::createTransfer,
+              startNanos);
+      replicasByPartition[partition] = replica;
+      replicas.add(replica);
+      replica.applyConfig();
+    }
+    return replica;
+  }
+
+  private final class Events implements ProgressListener, Peers.Listener {
+    @Override
+    public void onCommitted(int partition, LogRecord record) {
+      listener.onCommitted(partition, record);
+    }
+
+    @Override
+    public void onLogReset(int partition) {
+      listener.onLogReset(partition);
+    }
+
+    @Override
+    public void onServingChanged(int partition, List<ClientCall> unansweredCalls) {
+      listener.onServingChanged(partition, unansweredCalls);
+    }
+
+    @Override
+    public void onProposed(Proposal proposal) {
+      manager.submitProposal(proposal);
+    }
+
+    @Override
+    public void onDivergenceFound() {
+      health.getLocalHealth().requestReview();
+    }
+
+    @Override
+    public Replica getReplica(int partition) {
+      return Replicas.this.getReplica(partition);
+    }
+
+    @Override
+    public void onSuspectsChanged(List<Member> suspects) {
+      manager.reportSuspects(suspects);
+      health.getLocalHealth().requestReview();
+    }
+  }
+}

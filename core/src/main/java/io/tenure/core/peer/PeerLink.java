@@ -1,0 +1,369 @@
+package io.tenure.core.peer;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
+import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.replication.FollowerLink;
+import io.tenure.core.replication.FollowerStream;
+import io.tenure.core.replication.message.Acknowledgement;
+import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.DigestReport;
+import io.tenure.core.replication.message.Ping;
+import io.tenure.core.replication.message.Pong;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.request.ClockRange;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.GrowingTimeout;
+import io.tenure.runtime.MalformedDataException;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection on which this node's primaries reach one incarnation of a peer, with its
+ * heartbeats and read lease.
+ *
+ * <p>A lease (R8) belongs to a connection. The peer sends a revocation before any later grant, so
+ * the order of frames does the work of a list of revoked partitions.
+ */
+public final class PeerLink implements FollowerLink, ConnectionHandler {
+  private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int RECONNECT_FAILURE_TIMEOUTS = 4;
+  private static final long NO_LEASE = Long.MIN_VALUE;
+
+  private final NodeContext node;
+  private final RunningClock runningClock;
+  private final Timeouts timeouts;
+  private final Peers peers;
+  private final Member member;
+  private final long creationRunningNanos;
+  private final CatchUpQueue catchUpQueue;
+
+  private final Set<FollowerStream> streams = new LinkedHashSet<>();
+
+  /** The streams that have unsent records, in the order in which they continue. */
+  private final SequencedSet<FollowerStream> blockedStreams = new LinkedHashSet<>();
+
+  private boolean resumingStreams;
+  private final GrowingTimeout silenceTimeout = new GrowingTimeout();
+  private @Nullable Connection connection;
+  private boolean established;
+  private boolean pingDeferred;
+  private long lastActivityRunningNanos;
+  private long lastHeardRunningNanos;
+  private long lastProgressRunningNanos;
+  private boolean refused;
+  private long lastPingSequence;
+  private long lastPingNanos;
+  private long answeredPingSequence;
+  private long leaseNanos;
+
+  /** When the last answered ping was sent. */
+  private long leaseStartNanos = NO_LEASE;
+
+  private long syncLatencyNanos;
+  private long syncAllowanceNanos;
+  private long roundTripNanos;
+  private long lastClockComparisonNanos;
+
+  PeerLink(
+      NodeContext node,
+      Peers peers,
+      Member member,
+      RunningClock runningClock,
+      RateLimiter rebuildLimiter) {
+    this.node = node;
+    this.peers = peers;
+    this.member = member;
+    this.runningClock = runningClock;
+    this.timeouts = peers.getTimeouts();
+    this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
+    this.creationRunningNanos = runningClock.getNanos();
+    this.lastHeardRunningNanos = creationRunningNanos;
+  }
+
+  @Override
+  public Member getMember() {
+    return member;
+  }
+
+  public long getCreationRunningNanos() {
+    return creationRunningNanos;
+  }
+
+  public long getSilenceNanos() {
+    return runningClock.getNanos() - lastHeardRunningNanos;
+  }
+
+  /** Returns how long ago the peer last synced further records of any partition. */
+  public long getProgressAgeNanos() {
+    return runningClock.getNanos() - lastProgressRunningNanos;
+  }
+
+  /** Returns how long a sync may take on the peer's disk under its current load. */
+  public long getSyncAllowanceNanos() {
+    return syncAllowanceNanos;
+  }
+
+  @Override
+  public void recordProgress() {
+    lastProgressRunningNanos = runningClock.getNanos();
+  }
+
+  @Override
+  public long getFailureTimeoutNanos() {
+    return timeouts.getFailureTimeoutNanos();
+  }
+
+  @Override
+  public void requestReadWindow(FollowerStream stream) {
+    catchUpQueue.addStream(stream);
+  }
+
+  @Override
+  public void releaseReadWindow(FollowerStream stream) {
+    catchUpQueue.removeStream(stream);
+  }
+
+  @Override
+  public void startWaitingReads() {
+    catchUpQueue.startReads();
+  }
+
+  public long getSyncLatencyNanos() {
+    return syncLatencyNanos;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  void recordActivity() {
+    if (established) {
+      timeouts.recordPause(member.nodeId(), getSilenceNanos());
+    }
+    lastHeardRunningNanos = runningClock.getNanos();
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return established;
+  }
+
+  @Override
+  public boolean isSuspected() {
+    return refused || getSilenceNanos() >= getFailureTimeoutNanos();
+  }
+
+  /** Returns whether the manager considers the peer running, and not about to stop. */
+  public boolean isUp() {
+    return getNodeInfo().up();
+  }
+
+  public NodeInfo getNodeInfo() {
+    return peers.getNodeInfo(member.nodeId());
+  }
+
+  @Override
+  public boolean isWritable() {
+    return connection != null
+        && connection.isWritable()
+        && (resumingStreams || blockedStreams.isEmpty());
+  }
+
+  @Override
+  public void awaitWritable(FollowerStream stream) {
+    blockedStreams.add(stream);
+  }
+
+  @Override
+  public void addStream(FollowerStream stream) {
+    streams.add(stream);
+  }
+
+  @Override
+  public void removeStream(FollowerStream stream) {
+    streams.remove(stream);
+    blockedStreams.remove(stream);
+  }
+
+  @Override
+  public void sendAppend(Append append) {
+    if (connection != null) {
+      connection.send(append);
+    }
+  }
+
+  @Override
+  public boolean useLease(long nowNanos, ClockRange clockRange) {
+    if (nowNanos - lastPingNanos > leaseNanos / 2) {
+      deferPing();
+    }
+    return isCovered(leaseStartNanos, nowNanos, clockRange);
+  }
+
+  @Override
+  public boolean confirmObservation(long observedNanos, ClockRange clockRange, long pingSequence) {
+    if (isCovered(leaseStartNanos, observedNanos, clockRange)
+        || answeredPingSequence > pingSequence) {
+      return true;
+    }
+    if (lastPingSequence <= pingSequence && !isCovered(lastPingNanos, observedNanos, clockRange)) {
+      deferPing();
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a lease from {@code startNanos} covers an observation. This machine's clock
+   * omits a freeze, but the caller's estimate includes any freeze after its sample (R21).
+   */
+  private boolean isCovered(long startNanos, long observedNanos, ClockRange clockRange) {
+    return clockRange.sampleNanos() < startNanos
+        && Math.max(observedNanos, clockRange.upperEstimateNanos()) < startNanos + leaseNanos;
+  }
+
+  void connect() {
+    connection = peers.connectToPeer(member.nodeId(), this);
+    connection.prioritizeInput();
+    lastActivityRunningNanos = runningClock.getNanos();
+  }
+
+  void disconnect() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    blockedStreams.clear();
+    leaseStartNanos = NO_LEASE;
+    answeredPingSequence = 0;
+    syncLatencyNanos = 0;
+    roundTripNanos = 0;
+    if (established) {
+      established = false;
+      streams.forEach(FollowerStream::restart);
+    }
+  }
+
+  void handleTick(long nowNanos) {
+    long heartbeatNanos = node.settings().heartbeatInterval.toNanos();
+    long inactiveNanos = runningClock.getNanos() - lastActivityRunningNanos;
+    long silenceTimeoutNanos =
+        MAX_PING_INTERVAL_NANOS + RECONNECT_FAILURE_TIMEOUTS * timeouts.getFailureTimeoutNanos();
+    if (connection == null
+        ? inactiveNanos >= heartbeatNanos
+        : silenceTimeout.checkExpiry(inactiveNanos, silenceTimeoutNanos)) {
+      disconnect();
+      connect();
+    } else if (nowNanos - lastPingNanos
+        >= (getSilenceNanos() >= heartbeatNanos ? heartbeatNanos : MAX_PING_INTERVAL_NANOS)) {
+      deferPing();
+    }
+    catchUpQueue.startReads();
+  }
+
+  @Override
+  public void onFrame(int type, ByteReader body) {
+    lastActivityRunningNanos = runningClock.getNanos();
+    if (!established) {
+      completeHandshake(type == FrameTypes.WELCOME && Welcome.decode(body).sender().equals(member));
+      return;
+    }
+    recordActivity();
+    switch (type) {
+      case FrameTypes.ACKNOWLEDGEMENT -> {
+        Acknowledgement acknowledgement = Acknowledgement.decode(body);
+        peers
+            .getReplica(acknowledgement.partition())
+            .handleAcknowledgement(member, acknowledgement);
+      }
+      case FrameTypes.PONG -> handlePong(Pong.decode(body));
+      case FrameTypes.DIGEST -> {
+        DigestReport report = DigestReport.decode(body);
+        peers.getReplica(report.partition()).handleDigest(member, report);
+      }
+      default ->
+          throw new MalformedDataException(
+              "frame type %d is not valid from a follower".formatted(type));
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    resumingStreams = true;
+    while (!blockedStreams.isEmpty() && isWritable()) {
+      blockedStreams.removeFirst().sendRecords();
+    }
+    resumingStreams = false;
+  }
+
+  @Override
+  public void onClose(CloseReason reason, String detail) {
+    boolean wasEstablished = established;
+    disconnect();
+    if (wasEstablished) {
+      // A refusal of the new connection proves that the process has ended, without any timeout.
+      connect();
+    } else if (reason == CloseReason.REFUSED || reason == CloseReason.RESET) {
+      reportRefusal();
+    }
+  }
+
+  private void completeHandshake(boolean accepted) {
+    if (!accepted) {
+      disconnect();
+      return;
+    }
+    established = true;
+    silenceTimeout.reset();
+    lastHeardRunningNanos = runningClock.getNanos();
+    refused = false;
+    deferPing();
+    streams.forEach(FollowerStream::restart);
+  }
+
+  private void reportRefusal() {
+    refused = true;
+    peers.reportSuspects();
+  }
+
+  private void handlePong(Pong pong) {
+    answeredPingSequence = pong.ping().sequence();
+    leaseNanos =
+        Limits.discountDrift(Math.min(pong.leaseNanos(), node.settings().readLease.toNanos()));
+    leaseStartNanos = pong.ping().sentNanos();
+    syncLatencyNanos = pong.syncLatencyNanos();
+    syncAllowanceNanos = pong.syncAllowanceNanos();
+    roundTripNanos = node.loop().getNanos() - pong.ping().sentNanos();
+    if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS) {
+      lastClockComparisonNanos = pong.ping().sentNanos();
+      streams.forEach(stream -> stream.compareClocks(pong.clockNanos(), roundTripNanos));
+    }
+    peers.releaseConfirmedReplies();
+  }
+
+  private void deferPing() {
+    if (established && !pingDeferred) {
+      pingDeferred = true;
+      node.loop().defer(this::sendPing);
+    }
+  }
+
+  private void sendPing() {
+    pingDeferred = false;
+    if (established && connection != null) {
+      lastPingSequence = peers.takePingSequence();
+      lastPingNanos = node.loop().getNanos();
+      connection.send(new Ping(lastPingSequence, lastPingNanos));
+    }
+  }
+}

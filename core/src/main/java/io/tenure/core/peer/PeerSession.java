@@ -1,0 +1,138 @@
+package io.tenure.core.peer;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
+import io.tenure.core.log.DiskLoad;
+import io.tenure.core.replication.PrimaryLink;
+import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.Ping;
+import io.tenure.core.replication.message.Pong;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.map.Member;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Message;
+import java.util.concurrent.TimeUnit;
+
+/** The connection on which a peer's primaries reach this node. It grants their read leases. */
+final class PeerSession implements PrimaryLink, ConnectionHandler {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final NodeContext node;
+  private final RunningClock runningClock;
+  private final DiskLoad diskLoad;
+  private final Peers peers;
+  private final Connection connection;
+  private final Member member;
+  private long leaseEndNanos;
+  private long lastFrameRunningNanos = -1;
+  private boolean open = true;
+
+  PeerSession(
+      NodeContext node,
+      Peers peers,
+      RunningClock runningClock,
+      DiskLoad diskLoad,
+      Connection connection,
+      Member member) {
+    this.node = node;
+    this.runningClock = runningClock;
+    this.diskLoad = diskLoad;
+    this.peers = peers;
+    this.connection = connection;
+    this.member = member;
+    connection.prioritizeInput();
+    node.loop().schedule(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
+  }
+
+  @Override
+  public Member getMember() {
+    return member;
+  }
+
+  @Override
+  public long getLeaseEndNanos() {
+    return leaseEndNanos;
+  }
+
+  @Override
+  public boolean isAlive() {
+    PeerLink link = peers.findLink(member);
+    return open && link != null && !link.isSuspected();
+  }
+
+  @Override
+  public void send(Message message) {
+    connection.send(message);
+  }
+
+  @Override
+  public boolean isDiskBehind() {
+    return diskLoad.isDiskBehind();
+  }
+
+  @Override
+  public void awaitDisk(Runnable task) {
+    peers.awaitDisk(task);
+  }
+
+  @Override
+  public void onFrame(int type, ByteReader body) {
+    recordActivity();
+    switch (type) {
+      case FrameTypes.APPEND -> {
+        Append append = Append.decode(body);
+        peers.getReplica(append.partition()).handleAppend(this, append);
+      }
+      case FrameTypes.PING -> grantLease(Ping.decode(body));
+      default ->
+          throw new MalformedDataException(
+              "frame type %d is not valid from a primary".formatted(type));
+    }
+  }
+
+  @Override
+  public void onClose(CloseReason reason, String detail) {
+    open = false;
+  }
+
+  @Override
+  public void close() {
+    open = false;
+    connection.close();
+  }
+
+  private void grantLease(Ping ping) {
+    long nowNanos = node.loop().getNanos();
+    long leaseNanos = node.settings().readLease.toNanos();
+    leaseEndNanos = nowNanos + leaseNanos;
+    connection.send(
+        new Pong(
+            ping,
+            leaseNanos,
+            diskLoad.getSyncLatencyNanos(nowNanos),
+            diskLoad.getSyncAllowanceNanos(),
+            nowNanos));
+  }
+
+  private void recordActivity() {
+    if (lastFrameRunningNanos != runningClock.getNanos()) {
+      lastFrameRunningNanos = runningClock.getNanos();
+      PeerLink link = peers.findLink(member);
+      if (link != null) {
+        link.recordActivity();
+      }
+    }
+  }
+
+  private void closeIfIdle() {
+    if (runningClock.getNanos() - lastFrameRunningNanos > IDLE_TIMEOUT_NANOS) {
+      close();
+    } else if (open) {
+      node.loop().schedule(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.tenure.core.peer;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
+import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.log.DiskLoad;
+import io.tenure.core.replication.FollowerLink;
+import io.tenure.core.replication.Replica;
+import io.tenure.core.replication.ReplyQueue;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links to the nodes that share a partition with this one, and the failure detection over them.
+ */
+public final class Peers implements FollowerLink.Pool {
+  /** The rest of the node. */
+  public interface Listener {
+    /** Returns the replica that receives the messages of {@code partition}. */
+    Replica getReplica(int partition);
+
+    void onSuspectsChanged(List<Member> suspects);
+  }
+
+  private final NodeContext node;
+  private final Member self;
+  private final ClusterMap map;
+  private final RunningClock runningClock;
+  private final DiskLoad diskLoad;
+  private final RateLimiter rebuildLimiter;
+  private final Listener listener;
+  private final Timeouts timeouts;
+  private final Map<Integer, PeerLink> linksByNodeId = new TreeMap<>();
+  private final List<Runnable> throttledTasks = new ArrayList<>();
+  private Set<ReplyQueue> unconfirmedQueues = new LinkedHashSet<>();
+  private List<Member> reportedSuspects = List.of();
+  private long lastPingSequence;
+
+  public Peers(
+      NodeContext node,
+      Member self,
+      ClusterMap map,
+      RunningClock runningClock,
+      DiskLoad diskLoad,
+      RateLimiter rebuildLimiter,
+      Listener listener) {
+    this.node = node;
+    this.self = self;
+    this.map = map;
+    this.runningClock = runningClock;
+    this.diskLoad = diskLoad;
+    this.rebuildLimiter = rebuildLimiter;
+    this.listener = listener;
+    this.timeouts = new Timeouts(node.settings(), node.loop().getNanos());
+  }
+
+  public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
+    return new PeerSession(node, this, runningClock, diskLoad, connection, hello.sender());
+  }
+
+  public Timeouts getTimeouts() {
+    return timeouts;
+  }
+
+  public Collection<PeerLink> listLinks() {
+    return Collections.unmodifiableCollection(linksByNodeId.values());
+  }
+
+  @Override
+  public long getLastPingSequence() {
+    return lastPingSequence;
+  }
+
+  long takePingSequence() {
+    return ++lastPingSequence;
+  }
+
+  NodeInfo getNodeInfo(int nodeId) {
+    return map.getNode(nodeId);
+  }
+
+  Connection connectToPeer(int nodeId, PeerLink link) {
+    return node.connectToNode(map.getNode(nodeId), Role.REPLICATION, self, link);
+  }
+
+  void awaitDisk(Runnable task) {
+    throttledTasks.add(task);
+  }
+
+  Replica getReplica(int partition) {
+    return listener.getReplica(partition);
+  }
+
+  @Override
+  public PeerLink getLink(int nodeId) {
+    NodeInfo peer = map.getNode(nodeId);
+    PeerLink link = findLink(peer.toMember());
+    if (link == null) {
+      link = new PeerLink(node, this, peer.toMember(), runningClock, rebuildLimiter);
+      PeerLink replaced = linksByNodeId.put(nodeId, link);
+      if (replaced != null) {
+        replaced.disconnect();
+      }
+      link.connect();
+    }
+    return link;
+  }
+
+  @Nullable PeerLink findLink(Member member) {
+    PeerLink link = linksByNodeId.get(member.nodeId());
+    return link != null && link.getMember().equals(member) ? link : null;
+  }
+
+  /** Keeps links to exactly the nodes in {@code nodeIds}. */
+  public void retainLinks(BitSet nodeIds) {
+    for (PeerLink link : List.copyOf(linksByNodeId.values())) {
+      if (!nodeIds.get(link.getMember().nodeId())) {
+        linksByNodeId.remove(link.getMember().nodeId());
+        link.disconnect();
+      }
+    }
+    nodeIds.stream().forEach(this::getLink);
+  }
+
+  public void handleTick(long nowNanos) {
+    timeouts.handleTick(
+        nowNanos, linksByNodeId.values().stream().mapToLong(PeerLink::getRoundTripNanos).toArray());
+    for (PeerLink link : linksByNodeId.values()) {
+      link.handleTick(nowNanos);
+    }
+    reportSuspects();
+  }
+
+  /** Resumes the secondaries that dropped records, if the disk has caught up. */
+  public void resumeThrottledSecondaries() {
+    if (!diskLoad.isDiskBehind()) {
+      List<Runnable> tasks = List.copyOf(throttledTasks);
+      throttledTasks.clear();
+      tasks.forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * Returns whether a peer's process has just ended. The manager then evicts it in one entry, which
+   * a proposal per partition would only delay.
+   */
+  public boolean isFailoverExpected() {
+    for (PeerLink link : linksByNodeId.values()) {
+      if (link.isSuspected()
+          && link.isUp()
+          && link.getSilenceNanos() < node.settings().replicaTimeout.toNanos()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void reportSuspects() {
+    List<Member> suspects = new ArrayList<>();
+    for (PeerLink link : linksByNodeId.values()) {
+      if (link.isSuspected()) {
+        suspects.add(link.getMember());
+      }
+    }
+    if (!suspects.equals(reportedSuspects)) {
+      reportedSuspects = List.copyOf(suspects);
+      listener.onSuspectsChanged(reportedSuspects);
+    }
+  }
+
+  @Override
+  public void awaitPong(ReplyQueue queue) {
+    unconfirmedQueues.add(queue);
+  }
+
+  void releaseConfirmedReplies() {
+    if (!unconfirmedQueues.isEmpty()) {
+      Set<ReplyQueue> queues = unconfirmedQueues;
+      unconfirmedQueues = new LinkedHashSet<>();
+      queues.forEach(ReplyQueue::releaseReplies);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.tenure.core.rebuild;
+
+import io.tenure.core.Counters;
+import io.tenure.core.log.ReplicaLog;
+import io.tenure.core.store.LogStore;
+import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.RecoveryPoint;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds a replica's records that a promotion from reports has left out, and saves them (R7). The
+ * replica cannot know whether they were acknowledged.
+ */
+final class LostRecords {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LostRecords.class);
+  private static final int MAX_FILE_RECORD_BYTES = 1 << 20;
+
+  private final ReplicaLog log;
+  private final LogStore store;
+  private final Counters counters;
+
+  /** The recoveries up to this primary epoch have been dealt with. */
+  private long checkedPrimaryEpoch;
+
+  private boolean stateLost;
+
+  LostRecords(ReplicaLog log, LogStore store, Counters counters) {
+    this.log = log;
+    this.store = store;
+    this.counters = counters;
+  }
+
+  /** Returns whether lost records have committed here, so that only a snapshot can remove them. */
+  boolean isStateLost() {
+    return stateLost;
+  }
+
+  long getCheckedPrimaryEpoch() {
+    return checkedPrimaryEpoch;
+  }
+
+  /** Notes that the replica's data is the partition's history as of {@code primaryEpoch}. */
+  void markCurrent(long primaryEpoch) {
+    checkedPrimaryEpoch = Math.max(checkedPrimaryEpoch, primaryEpoch);
+    stateLost = false;
+  }
+
+  /**
+   * Starts to save what {@code recoveries} have lost, and returns whether there is anything. The
+   * log must then not change until {@code onSaved} runs.
+   */
+  boolean startSaving(List<RecoveryPoint> recoveries, Runnable onSaved) {
+    if (recoveries.isEmpty() || recoveries.getLast().primaryEpoch() <= checkedPrimaryEpoch) {
+      return false;
+    }
+    List<RecoveryPoint> points =
+        recoveries.stream().filter(point -> point.primaryEpoch() > checkedPrimaryEpoch).toList();
+    checkedPrimaryEpoch = points.getLast().primaryEpoch();
+    if (!RecoveryPoint.mayHaveLost(points, log.getLastPosition())) {
+      return false;
+    }
+    stateLost |= RecoveryPoint.mayHaveLost(points, log.getCommitPosition());
+    counters.increment(Counters.Event.LOST_RECORD_ALARMS);
+    LOGGER.error(
+        "Partition {} was recovered without this replica's records up to {}, {}. They are saved in"
+            + " the files journal/lost-records-{}-*.tsv; see TenureLostRecords in the runbook. The"
+            + " recoveries were {}",
+        log.getPartition(),
+        log.getLastPosition(),
+        stateLost ? "some of which were acknowledged" : "which may have been acknowledged",
+        log.getPartition(),
+        points);
+    saveChunk(points, log.getLastIndex(), onSaved);
+    return true;
+  }
+
+  private void saveChunk(List<RecoveryPoint> points, long toIndex, Runnable onSaved) {
+    store.readBackward(
+        log.getPartition(),
+        toIndex,
+        MAX_FILE_RECORD_BYTES,
+        records -> {
+          List<LogRecord> lost =
+              records.stream()
+                  .filter(record -> RecoveryPoint.mayHaveLost(points, record.getPosition()))
+                  .toList();
+          if (lost.isEmpty() && toIndex < log.getLastIndex()) {
+            onSaved.run();
+            return;
+          }
+          // Without a retained record, an empty file still raises the alarm.
+          LogPosition position =
+              lost.isEmpty() ? log.getLastPosition() : lost.getLast().getPosition();
+          store.saveLostRecords(
+              log.getPartition(),
+              position,
+              lost,
+              lost.isEmpty() || lost.size() < records.size()
+                  ? onSaved
+                  : () -> saveChunk(points, lost.getFirst().getPreviousIndex(), onSaved));
+        });
+  }
+}

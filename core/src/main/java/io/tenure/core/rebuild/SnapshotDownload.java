@@ -1,0 +1,66 @@
+package io.tenure.core.rebuild;
+
+import io.tenure.core.log.ReplicaLog;
+import io.tenure.core.replication.message.TransferChunk;
+import io.tenure.core.replication.message.TransferRequest;
+import io.tenure.core.state.PartitionState;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** Stages a snapshot of the primary's state. */
+final class SnapshotDownload extends Download {
+  private final ReplicaRebuild rebuild;
+  private final ReplicaLog log;
+  private final long primaryEpoch;
+  private final ByteWriter receivedRows = new ByteWriter();
+  private PartitionState.@Nullable SnapshotSink sink;
+
+  SnapshotDownload(
+      EventLoop loop,
+      Transfers transfers,
+      ReplicaRebuild rebuild,
+      ReplicaLog log,
+      int sourceNodeId,
+      long primaryEpoch) {
+    super(loop, transfers, sourceNodeId);
+    this.rebuild = rebuild;
+    this.log = log;
+    this.primaryEpoch = primaryEpoch;
+  }
+
+  void cancel() {
+    end();
+    if (sink != null) {
+      sink.abort();
+    }
+  }
+
+  @Override
+  TransferRequest createRequest() {
+    return new TransferRequest(
+        TransferRequest.Content.SNAPSHOT, log.getPartition(), primaryEpoch, 0, isUrgent());
+  }
+
+  @Override
+  void handleChunk(TransferChunk chunk) {
+    if (sink == null) {
+      sink = log.getState().beginInstall();
+    }
+    receivedRows.writeRaw(chunk.snapshot(), 0, chunk.snapshot().length);
+    if (chunk.continued()) {
+      requestChunk();
+    } else if (receivedRows.getSize() > 0) {
+      sink.writeChunk(receivedRows.toByteArray(), this::requestChunk);
+      receivedRows.truncate(0);
+    } else {
+      end();
+      rebuild.installSnapshot(chunk.position(), sink, getSourceNodeId());
+    }
+  }
+
+  @Override
+  void handleFailure() {
+    rebuild.handleSnapshotFailure();
+  }
+}

@@ -1,0 +1,67 @@
+package io.tenure.core.rebuild;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.log.ReplicaLogs;
+import io.tenure.core.replication.Replica;
+import io.tenure.core.replication.ReplicaTransfer;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a node's downloads and uploads, and holds the limits that they share. */
+public final class Transfers {
+  private final NodeContext node;
+  private final Member self;
+  private final ClusterMap map;
+  private final ReplicaLogs logs;
+  private final RateLimiter rebuildLimiter;
+  private final IntFunction<Replica> replicas;
+  private final DownloadScheduler downloads = new DownloadScheduler();
+  private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
+
+  public Transfers(
+      NodeContext node,
+      Member self,
+      ClusterMap map,
+      ReplicaLogs logs,
+      RateLimiter rebuildLimiter,
+      IntFunction<Replica> replicas) {
+    this.node = node;
+    this.self = self;
+    this.map = map;
+    this.logs = logs;
+    this.rebuildLimiter = rebuildLimiter;
+    this.replicas = replicas;
+  }
+
+  public ReplicaTransfer createTransfer(Replica replica) {
+    return new ReplicaRebuild(node, self, map, logs.getStore(), this, replica);
+  }
+
+  public ConnectionHandler acceptConnection(Connection connection) {
+    return new UploadSession(
+        node.loop(), map, logs.getStore(), rebuildLimiter, uploads, replicas, connection);
+  }
+
+  DownloadScheduler getDownloads() {
+    return downloads;
+  }
+
+  /** Returns when a download that has just received {@code chunkBytes} may request more. */
+  long reserveNextRequest(int chunkBytes) {
+    long nowNanos = node.loop().getNanos();
+    return downloads.reserveNextRequest(chunkBytes, logs.getSyncLatencyNanos(nowNanos), nowNanos);
+  }
+
+  /** Returns null if the map does not list the source yet. */
+  @Nullable Connection connectToSource(int nodeId, Download download) {
+    NodeInfo source = map.findNode(nodeId);
+    return source == null ? null : node.connectToNode(source, Role.TRANSFER, self, download);
+  }
+}

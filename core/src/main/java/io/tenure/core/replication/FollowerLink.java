@@ -1,0 +1,63 @@
+package io.tenure.core.replication;
+
+import io.tenure.core.replication.message.Append;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.request.ClockRange;
+
+/** The connection on which this node's primaries reach one incarnation of a follower. */
+public interface FollowerLink {
+  /** A node's links. */
+  interface Pool {
+    /** Returns the link to the node's incarnation in the map, and opens it if needed. */
+    FollowerLink getLink(int nodeId);
+
+    /** Returns the sequence of the last ping on any link. */
+    long getLastPingSequence();
+
+    /** Has {@code queue} checked again after the next pong. */
+    void awaitPong(ReplyQueue queue);
+  }
+
+  Member getMember();
+
+  boolean isEstablished();
+
+  boolean isSuspected();
+
+  long getFailureTimeoutNanos();
+
+  /** Has {@code stream} restarted whenever the connection ends or is established. */
+  void addStream(FollowerStream stream);
+
+  void removeStream(FollowerStream stream);
+
+  /** Sends {@code append}, or drops it if there is no connection. */
+  void sendAppend(Append append);
+
+  /** Returns whether a stream may send records without overtaking a blocked one. */
+  boolean isWritable();
+
+  /** Calls {@link FollowerStream#sendRecords} once the link is writable. */
+  void awaitWritable(FollowerStream stream);
+
+  /** Calls {@link FollowerStream#readStoredRecords} once the stream has a share of the window. */
+  void requestReadWindow(FollowerStream stream);
+
+  void releaseReadWindow(FollowerStream stream);
+
+  /** Passes the released shares of the window on. */
+  void startWaitingReads();
+
+  /** Reports that the follower has synced further records of any partition. */
+  void recordProgress();
+
+  /** Returns whether the read lease covers an observation now, and renews it at half-life. */
+  boolean useLease(long nowNanos, ClockRange clockRange);
+
+  /**
+   * Returns whether the follower has confirmed an observation, and asks it to otherwise.
+   *
+   * @param pingSequence {@link Pool#getLastPingSequence} at the time of the observation
+   */
+  boolean confirmObservation(long observedNanos, ClockRange clockRange, long pingSequence);
+}

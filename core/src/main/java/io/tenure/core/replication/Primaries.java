@@ -1,0 +1,102 @@
+package io.tenure.core.replication;
+
+import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
+import io.tenure.core.RunningClock;
+import io.tenure.core.admission.CommitBacklog;
+import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.log.ReplicaLogs;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a node's primaries, batches their sends, passes ticks to the busy ones and limits their
+ * uncommitted records together.
+ */
+public final class Primaries {
+  private final NodeContext node;
+  private final ReplicaLogs logs;
+  private final FollowerLink.Pool links;
+  private final RunningClock runningClock;
+  private final RateLimiter rebuildLimiter;
+  private final Function<Primary, MembershipAdvisor> advisorFactory;
+  private final CommitBacklog backlog = new CommitBacklog();
+  private final ByteWriter recordWriter = new ByteWriter();
+  private final DeferredBatch<Primary> unsentPrimaries;
+  private final List<Primary> activePrimaries = new ArrayList<>();
+  private long uncommittedBytes;
+
+  public Primaries(
+      NodeContext node,
+      ReplicaLogs logs,
+      FollowerLink.Pool links,
+      RunningClock runningClock,
+      RateLimiter rebuildLimiter,
+      Function<Primary, MembershipAdvisor> advisorFactory) {
+    this.node = node;
+    this.logs = logs;
+    this.links = links;
+    this.runningClock = runningClock;
+    this.rebuildLimiter = rebuildLimiter;
+    this.advisorFactory = advisorFactory;
+    this.unsentPrimaries = new DeferredBatch<>(node.loop(), Primary::sendRecords);
+  }
+
+  public void handleTick(long nowNanos) {
+    backlog.handleTick(nowNanos);
+    List<Primary> duePrimaries = List.copyOf(activePrimaries);
+    activePrimaries.clear();
+    duePrimaries.forEach(Primary::handleTick);
+  }
+
+  Primary createPrimary(Replica replica, PartitionConfig config) {
+    return new Primary(node, this, replica, config, links, runningClock, advisorFactory);
+  }
+
+  FollowerStream createStream(Primary primary, FollowerLink link) {
+    return new FollowerStream(node, primary, link, logs.getStore(), rebuildLimiter);
+  }
+
+  /** Returns the writer in which one record at a time is encoded. */
+  ByteWriter getRecordWriter() {
+    return recordWriter;
+  }
+
+  void addUncommittedRecord(int byteCount, boolean hasLearner) {
+    backlog.addRecord();
+    uncommittedBytes += byteCount;
+    if (hasLearner) {
+      rebuildLimiter.creditBytes(byteCount);
+    }
+  }
+
+  void removeUncommittedRecords(long recordCount, long byteCount) {
+    backlog.removeRecords(recordCount);
+    uncommittedBytes -= byteCount;
+  }
+
+  @Nullable ErrorCode checkAdmission(Primary primary) {
+    if (uncommittedBytes > node.settings().maxUncommittedBytes
+        || logs.getStates().isBacklogged()
+        || (backlog.isFull() && primary.isCommitDelayed())) {
+      node.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
+      return ErrorCode.OVERLOADED;
+    }
+    return logs.getStore().isNearlyFull() ? ErrorCode.DISK_FULL : null;
+  }
+
+  /** Has {@code primary} send its records at the end of this iteration of the event loop. */
+  void deferSend(Primary primary) {
+    unsentPrimaries.add(primary);
+  }
+
+  /** Gives {@code primary} the next tick. An idle one gets none. */
+  void requestTick(Primary primary) {
+    activePrimaries.add(primary);
+  }
+}

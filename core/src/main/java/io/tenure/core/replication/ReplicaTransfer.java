@@ -1,0 +1,44 @@
+package io.tenure.core.replication;
+
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
+import java.util.List;
+
+/** Replaces a replica's data as a whole, and copies its history. */
+public interface ReplicaTransfer {
+  /**
+   * Returns whether log and state are being replaced, or saved before that. Meanwhile the replica
+   * accepts no records, makes no report and takes no promotion.
+   */
+  boolean isReplacing();
+
+  boolean isHistoryIncomplete();
+
+  /** Starts to save the records that {@code recoveries} have lost, if there are any (R7). */
+  void saveLostRecords(List<RecoveryPoint> recoveries);
+
+  /** Returns whether lost records have committed here, so that only a snapshot can remove them. */
+  boolean hasLostState();
+
+  /** Notes that this replica is promoted, which makes its data the partition's history. */
+  void handlePromotion(long primaryEpoch);
+
+  void downloadSnapshot(int sourceNodeId, long primaryEpoch, boolean urgent);
+
+  void cancelSnapshotDownload();
+
+  /** Starts to delete the replica, and returns false if it is empty already. */
+  boolean deleteData();
+
+  /**
+   * Keeps what this replica holds, and moves it past every index that the lost history can have
+   * issued (R15).
+   */
+  void startGeneration(PartitionConfig config);
+
+  /** Continues the download of history that a restart may have interrupted. */
+  void resumeHistoryDownload(int sourceNodeId);
+
+  /** Copies the history that this replica lost to a full disk or to damage. */
+  void restoreHistory();
+}

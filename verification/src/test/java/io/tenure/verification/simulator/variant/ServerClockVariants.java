@@ -1,0 +1,70 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects in the partition clock (R11) and in the use of read leases (R21). */
+final class ServerClockVariants {
+  private static final String SECONDARY = "core.replication.Secondary";
+  private static final String STREAM = "core.replication.FollowerStream";
+  private static final String CLOCK = "core.replication.FollowerClock";
+  private static final String LINK = "core.peer.PeerLink";
+
+  private ServerClockVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "A delayed sample lowers a member's time",
+                "PartitionClockRulesTest.keepsDeadlineWhenSecondariesGetDelayedAppendBeforeFailover")
+            .replaceSource(SECONDARY, "if (ordered ||", "if (true ||"),
+        new BrokenVariant(
+                "Primary ignores its members' times",
+                "PartitionClockRulesTest.adoptsMembersTimeBeforeCommittingLeaseAfterFreeze")
+            .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", ""),
+        new BrokenVariant(
+                "Raising adds the message's delay",
+                "PartitionClockRulesTest.advancesNoFasterThanFastestClock")
+            .replaceSource(
+                STREAM,
+                "primary.raiseTime(acknowledgement.timeMicros());",
+                "primary.raiseTime(acknowledgement.timeMicros() + 1_000);"),
+        new BrokenVariant(
+                "Timers ignore a jump of the time",
+                "PartitionClockRulesTest.reschedulesExpiryAfterPrimaryWasFrozen")
+            .replaceSource(
+                "core.replication.Primary", "timeJumpListeners.forEach(Runnable::run);", ""),
+        new BrokenVariant(
+                "An idle primary falls behind",
+                "PartitionClockRulesTest.grantsWholePeriodAfterIdleTimeDespiteDrift")
+            .replaceSource(LINK, "stream.compareClocks(pong.clockNanos(), roundTripNanos)", "{}"),
+        new BrokenVariant(
+                "An idle secondary stays behind",
+                "PartitionClockRulesTest.raisesTimeOfFrozenSecondaryInIdlePartition")
+            .replaceSource(STREAM, "> MAX_IDLE_LAG_MICROS", "> Long.MAX_VALUE"),
+        new BrokenVariant(
+                "A joining replica keeps its time",
+                "PartitionClockRulesTest.replacesTimeOfJoiningReplicaThatIsAhead")
+            .replaceSource(
+                SECONDARY,
+                "if (ordered || append.commitIndex() > log.getLastIndex())",
+                "if (false)")
+            .replaceSource(CLOCK, "lagMicros >= 0 &&", ""),
+        new BrokenVariant(
+                "A replica joins on a delayed sample",
+                "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
+            .replaceSource(CLOCK, "&& lagMicros <= MAX_JOIN_LAG_MICROS", ""),
+        new BrokenVariant(
+                "A power loss forgets the idle time before it",
+                "PartitionClockRulesTest.countsTimeUpToPowerLossOfIdlePartition")
+            .replaceSource("storage.log.LogTable", "+ elapsedNanos / 1000", ""),
+        new BrokenVariant(
+                "A local read ignores the caller's estimate",
+                "ReadLeaseRulesTest.confirmsReadWhoseEstimateIncludesFreeze")
+            .replaceSource(
+                LINK, "Math.max(observedNanos, clockRange.upperEstimateNanos())", "observedNanos"),
+        new BrokenVariant(
+                "A local read ignores the caller's sample",
+                "ReadLeaseRulesTest.confirmsReadWhoseSampleFollowsFreeze")
+            .replaceSource(LINK, "clockRange.sampleNanos() < startNanos &&", ""));
+  }
+}
