@@ -16,7 +16,11 @@ final class JoinVariants {
                 "Learner joins without the epoch-start record",
                 "JoinRulesTest.proposesLearnerOnlyAfterItSyncsEpochStartRecord")
             .replaceSource(
-                MEMBERSHIP, "|| learner.getSyncedIndex() < primary.getEpochStartIndex()", ""),
+                MEMBERSHIP, "|| learner.getSyncedIndex() < primary.getEpochStartIndex()", "")
+            .replaceSource(
+                "core.replication.FollowerStream",
+                "&& acknowledgement.index() >= primary.getEpochStartIndex()",
+                ""),
         new BrokenVariant(
                 "Restarted member rejoins on its old acknowledgements",
                 "JoinRulesTest.creditsNoAcknowledgementToLaterIncarnation")
