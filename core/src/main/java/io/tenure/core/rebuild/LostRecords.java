@@ -59,10 +59,10 @@ final class LostRecords {
     List<RecoveryPoint> points =
         recoveries.stream().filter(point -> point.primaryEpoch() > checkedPrimaryEpoch).toList();
     checkedPrimaryEpoch = points.getLast().primaryEpoch();
-    if (!RecoveryPoint.mayHaveLost(points, log.getLastPosition())) {
+    if (!mayHaveLost(points, log.getLastPosition())) {
       return false;
     }
-    stateLost |= RecoveryPoint.mayHaveLost(points, log.getCommitPosition());
+    stateLost |= mayHaveLost(points, log.getCommitPosition());
     counters.increment(Counters.Event.LOST_RECORD_ALARMS);
     LOGGER.error(
         "Partition {} was recovered without this replica's records up to {}, {}. They are saved in"
@@ -77,6 +77,10 @@ final class LostRecords {
     return true;
   }
 
+  private static boolean mayHaveLost(List<RecoveryPoint> points, LogPosition position) {
+    return RecoveryPoint.mayHaveLost(points, position.primaryEpoch(), position.index());
+  }
+
   private void saveChunk(List<RecoveryPoint> points, long toIndex, Runnable onSaved) {
     store.readBackward(
         log.getPartition(),
@@ -84,9 +88,7 @@ final class LostRecords {
         MAX_FILE_RECORD_BYTES,
         records -> {
           List<LogRecord> lost =
-              records.stream()
-                  .filter(record -> RecoveryPoint.mayHaveLost(points, record.getPosition()))
-                  .toList();
+              records.stream().filter(record -> mayHaveLost(points, record.getPosition())).toList();
           if (lost.isEmpty() && toIndex < log.getLastIndex()) {
             onSaved.run();
             return;

@@ -3,7 +3,6 @@ package io.tenure.protocol.map;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -65,12 +64,12 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
       // The merged point calls every record lost that either of the two did.
       RecoveryPoint oldest = points.remove(0);
       RecoveryPoint next = points.get(0);
+      RecoveryPoint lower =
+          oldest.endsBefore(next.lastPrimaryEpoch(), next.lastIndex()) ? oldest : next;
       points.set(
-          0,
-          new RecoveryPoint(
-              next.primaryEpoch(), Collections.min(List.of(oldest.position(), next.position()))));
+          0, new RecoveryPoint(next.primaryEpoch(), lower.lastPrimaryEpoch(), lower.lastIndex()));
     }
-    long lastIndex = recovery.position().index();
+    long lastIndex = recovery.lastIndex();
     long newBaseIndex = lastIndex > limitIndex ? lastIndex + size : limitIndex;
     return new IndexWindow(newBaseIndex, newBaseIndex + size, List.copyOf(points));
   }

@@ -48,14 +48,13 @@ class IndexWindowTest {
     for (long epoch = 3; epoch < 10; epoch++) {
       window = advanceWindow(window, epoch, new LogPosition(epoch - 1, window.baseIndex() + 5));
     }
-    assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), new LogPosition(1, 11))).isTrue();
-    assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), new LogPosition(1, 10))).isFalse();
-    assertThat(
-            RecoveryPoint.mayHaveLost(window.recoveries(), new LogPosition(9, window.limitIndex())))
-        .isFalse();
+    assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 1, 11)).isTrue();
+    assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 1, 10)).isFalse();
+    assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 9, window.limitIndex())).isFalse();
   }
 
   private static IndexWindow advanceWindow(IndexWindow window, long epoch, LogPosition position) {
-    return window.advancePast(new RecoveryPoint(epoch, position), SIZE);
+    return window.advancePast(
+        new RecoveryPoint(epoch, position.primaryEpoch(), position.index()), SIZE);
   }
 }

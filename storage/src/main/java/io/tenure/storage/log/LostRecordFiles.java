@@ -10,8 +10,8 @@ import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Worker;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 
@@ -119,7 +119,14 @@ final class LostRecordFiles {
   }
 
   private static String encodeBytes(byte[] bytes) {
-    return URLEncoder.encode(
-        new String(bytes, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
+    StringBuilder text = new StringBuilder();
+    for (byte value : bytes) {
+      if (value >= ' ' && value <= '~' && value != '%') {
+        text.append((char) value);
+      } else {
+        HexFormat.of().toHexDigits(text.append('%'), value);
+      }
+    }
+    return text.toString();
   }
 }

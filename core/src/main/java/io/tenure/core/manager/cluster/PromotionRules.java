@@ -96,7 +96,8 @@ public final class PromotionRules {
               .toList();
       ConfigBuilder builder = new ConfigBuilder(config).setInSync(inSync).promoteMember(primary);
       if (promotion.getWindowSize() > 0) {
-        RecoveryPoint recovery = new RecoveryPoint(config.epoch() + 1, highest);
+        RecoveryPoint recovery =
+            new RecoveryPoint(config.epoch() + 1, highest.primaryEpoch(), highest.index());
         builder.setWindow(config.window().advancePast(recovery, promotion.getWindowSize()));
       }
       state.putConfig(builder.build());

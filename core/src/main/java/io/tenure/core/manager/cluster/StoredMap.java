@@ -3,7 +3,6 @@ package io.tenure.core.manager.cluster;
 import com.google.protobuf.ByteString;
 import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.core.manager.proto.WindowRecord;
-import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.MapUpdate;
@@ -72,8 +71,8 @@ final class StoredMap {
       record.addRecoveries(
           WindowRecord.Recovery.newBuilder()
               .setPrimaryEpoch(point.primaryEpoch())
-              .setLastPrimaryEpoch(point.position().primaryEpoch())
-              .setLastIndex(point.position().index()));
+              .setLastPrimaryEpoch(point.lastPrimaryEpoch())
+              .setLastIndex(point.lastIndex()));
     }
     return record.build();
   }
@@ -86,8 +85,7 @@ final class StoredMap {
             .map(
                 point ->
                     new RecoveryPoint(
-                        point.getPrimaryEpoch(),
-                        new LogPosition(point.getLastPrimaryEpoch(), point.getLastIndex())))
+                        point.getPrimaryEpoch(), point.getLastPrimaryEpoch(), point.getLastIndex()))
             .toList());
   }
 

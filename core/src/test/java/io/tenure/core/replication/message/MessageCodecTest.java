@@ -71,7 +71,7 @@ class MessageCodecTest {
                 11,
                 99,
                 Append.TimeOrder.REPLACE,
-                List.of(new RecoveryPoint(7, position)),
+                List.of(new RecoveryPoint(7, 6, 5)),
                 records),
             Append::decode),
         new Example(

@@ -1,0 +1,56 @@
+# The partition clock and the servers' clock
+
+## Problem
+
+In 0.1.0 a secondary kept its best sample of the primary's time for 30 s, and discounted it by twice the drift. Take a 60 s lock, idle for 32 s, pause both
+secondaries, send one put, kill the primary and resume 15 s later: the late append displaced the good sample, and the lock lasted 75 s.
+
+Reading the code around it found a sibling. After a reboot the saved sample was used as it was, and an idle partition saved none. A lock that had
+run for 50 of its 60 s before a power loss got almost its whole period again.
+
+The simulator missed both, because its leases were short and its partitions never idle for 30 s. Its check also waited for the expiry record.
+
+## Decision
+
+Every member keeps the highest time that it has heard from the primary or from a member that commits wait for (R11). A reply states the time left.
+
+| Option | Result |
+| --- | --- |
+| A longer sample window | Moves the fault to longer idle times |
+| Never drop a sample, and keep the discount | The discount grows with the sample's age, so an idle partition's time falls behind without bound |
+| A primary that is behind rewrites unanswered deadlines | The model ends a lease early: a delayed acknowledgement hides the lag, or the primary fails before it rewrites |
+| **Highest time, and the time left in the reply** | No violation in the model, with or without freezes. The window, the discount and the samples per epoch are deleted |
+
+## What the model leaves out
+
+- **Idle partitions.** Members drift apart by up to 0.2% of the idle time, and the first acknowledgement takes that out of the new lease or TTL: 200 ms after 100 s.
+  That is safe, but a short lease could be over at its grant. A heartbeat per partition would cost idle partitions packets. Instead, an acknowledgement carries the
+  follower's node clock beside its partition time, and so does each pong. Once a second the primary derives every member's time from the pong. The lease then loses at most about 2 ms.
+- **Runaway.** My first plan extrapolated the last pong with the primary's own clock. A follower that was raised in between makes that count the drift twice, every time. Only a
+  pong that arrived after the acknowledgement is used, at the moment when it arrives. Offsets are kept in ns and readings rounded down, so rounding adds nothing either.
+- **Joining takes time.** If every append replaced a learner's time, one that is still in flight at the join could lower it by a whole pause. If only the first did, the
+  learner could drift ahead during a long copy. So the primary orders a replacement once per failure timeout, or when it sees the learner ahead, and proposes it only after the answer to the last order.
+- **Restarts.** A replica that kept power knows how long the others were off. I first counted only members that the configuration lists. An existing test failed: its replica had been evicted just before the
+  outage. Until the epoch-start record commits, a learner now counts too once it has every record, and its time is replaced before it takes a record with effects. A replica that lacks a committed record is always replaced, which covers old disks and forced recoveries.
+- **Timers** run on the node's clock, so they are rescheduled after the time has jumped by 10 ms.
+- **Machine uptime** is not provable time, because a volume can move to a machine that has run for long. Only the time since the node's start counts after a reboot.
+
+One window remains, by reasoning only. If the primary and every member freeze while a learner runs, the learner is ahead until the next comparison, for about a second. If in that second a lease
+is granted and all replicas then restart, the learner's time can end that lease early.
+
+## The check had to change
+
+`LeasesExpireOnTime` required a whole period from the record's creation, and 38 of 200 seeds failed, by at most 2 ms. It now requires the time that the primary had left at the commit, also of a primary that
+was frozen, which used to be exempt. Counting that time from the commit still failed 24 seeds: a member is ahead of the primary by its acknowledgement's delay. The client counts from its first send, so the check counts from the record's creation.
+
+## The servers' clock
+
+`CLOCK_BOOTTIME` is slewed by NTP daemons, by 8.3% under chrony's default. Servers read `CLOCK_MONOTONIC_RAW` and add `CLOCK_BOOTTIME − CLOCK_MONOTONIC`, the time suspended. Three calls per reading would triple
+its cost, so the difference is measured at most every 100 µs of raw time. A suspend takes longer than that to begin, so the first reading after one includes it. This was tested with injected clocks, not with a real suspend or slew.
+
+Stored samples are tied to a hash of the boot id and the time namespace. Those of 0.1.0 therefore look like another boot's, and are never compared with the new clock.
+
+## Local reads
+
+A freeze stops the primary's clock, so its read lease looks valid after it was deposed. The primary now compares the lease with the caller's sample and upper estimate (R21). The model needs both: the estimate misses
+a freeze before the sample, and the sample misses one after it. Confirming only the first read after each sample fails for pipelined reads. A call without a range costs one round trip.
