@@ -97,6 +97,20 @@ class BaseIndexRulesTest extends ScriptedPartition {
     assertThat(cluster.awaitResult(client.getAsync("lost"))).isEmpty();
   }
 
+  /** The primary cannot commit without A, so its snapshot is at a position that A's log has. */
+  @Test
+  void replacesLostStateByOlderSnapshot() {
+    List<LogRecord> lostRecords = rollBackNodesBAndC();
+    startNodes(nodeB, nodeC);
+    cluster.runUntil(() -> getConfig().window().baseIndex() > 0);
+
+    nodeA.resume();
+
+    assertSaved(nodeA, lostRecords);
+    assertThat(getCount(nodeA, Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    assertRecovery();
+  }
+
   @Test
   void savesRecordsThatOnlyAppendsTellItAreLost() {
     List<LogRecord> lostRecords = loseRecordsOfNodeA();
@@ -150,8 +164,14 @@ class BaseIndexRulesTest extends ScriptedPartition {
 
   /** Breaks R19's assumption: B and C return on recent copies while A is paused. */
   private List<LogRecord> loseRecordsOfNodeA() {
+    List<LogRecord> lostRecords = rollBackNodesBAndC();
+    recoverWithoutNodeA();
+    return lostRecords;
+  }
+
+  private List<LogRecord> rollBackNodesBAndC() {
     long keptIndex = commitWrite();
-    deliverMessages();
+    cluster.runFor(Duration.ofSeconds(2));
     // The managers then learn no counter that would expose the copies.
     FrameRules.Rule heartbeats =
         rules.dropFrames(
@@ -170,7 +190,6 @@ class BaseIndexRulesTest extends ScriptedPartition {
     markNodesDown(nodeA, nodeB, nodeC);
     backups.forEach(SimulatedServer.Backup::restoreDisk);
     cluster.getCommittedLog(0).acceptLossAfter(keptIndex);
-    recoverWithoutNodeA();
     return lostRecords;
   }
 

@@ -64,6 +64,8 @@ class CommitRulesTest extends ScriptedPartition {
     FrameRules.Rule appendsToB = holdAppends(nodeA, nodeB);
     restartNode(nodeB);
     holdLaterMaps(nodeA);
+    // An acknowledgement from a later epoch would not qualify B.
+    holdLaterMaps(nodeB);
     deliverMessages();
     appendsToC.remove();
     cluster.runUntil(() -> getConfig().inSync().contains(nodeC.getMember()));

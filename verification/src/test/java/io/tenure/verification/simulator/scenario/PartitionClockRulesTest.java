@@ -56,6 +56,8 @@ class PartitionClockRulesTest extends ScriptedPartition {
 
   @Test
   void countsTimeUpToPowerLossOfIdlePartition() {
+    // With drift, the raises would save recent samples.
+    setDrifts(0, 0, 0);
     Duration period = Duration.ofSeconds(60);
     acquireLock(period);
     long grantNanos = cluster.getNanos();

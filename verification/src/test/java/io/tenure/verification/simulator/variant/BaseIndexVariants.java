@@ -48,7 +48,7 @@ final class BaseIndexVariants {
                 "core.replication.Secondary", "transfer.saveLostRecords(append.recoveries());", ""),
         new BrokenVariant(
                 "Lost state survives the snapshot",
-                "BaseIndexRulesTest.savesAcknowledgedRecordsBeforeSnapshotReplacesThem")
+                "BaseIndexRulesTest.replacesLostStateByOlderSnapshot")
             .replaceSource("core.rebuild.ReplicaRebuild", "!hasLostState() &&", ""));
   }
 }
