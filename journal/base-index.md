@@ -35,7 +35,10 @@ A follower matched committed records by index alone, which is wrong once committ
 that is being deleted has no primary. Saving whatever is below the base index would raise an alarm on every replica that was merely behind.
 
 So the configuration lists the end of the promoted log for each such promotion. A record beyond one of these positions, and from an earlier epoch, may be lost. Any other committed record is in the history, by induction over the promotions. A record
-at or before those positions that the primary lacks was therefore never acknowledged, and is truncated without an alarm. The list keeps four entries; merging the oldest two can only add alarms.
+at or before those positions that the primary lacks was therefore never acknowledged, and is truncated without an alarm. The list must be bounded, and merging two entries can only add alarms.
+
+I first kept four entries and merged the oldest, thinking a false alarm harmless. A random seed showed otherwise: an intact member missed five promotions of a crash loop, took its records for lost, and installed
+a snapshot that ended before an acknowledged record. Now the oldest entries are merged only by a proposal whose members have all acknowledged the new epoch. (Requiring only current incarnations was not enough: a machine that stays off keeps its incarnation.) Until then the list grows to eight, and then merges entries between which nothing committed.
 
 Appends carry the list until the logs match, because the append can arrive before the map.
 

@@ -8,11 +8,17 @@ import java.util.List;
  *
  * @param primary the proposer, or the in-sync member to which it hands over
  * @param limitIndex the limit of the index window, unless that is higher already
+ * @param epochStartSynced whether every member of {@code inSync} has the epoch-start record
  */
 public record Proposal(
-    int partition, long baseEpoch, Member primary, List<Member> inSync, long limitIndex) {
+    int partition,
+    long baseEpoch,
+    Member primary,
+    List<Member> inSync,
+    long limitIndex,
+    boolean epochStartSynced) {
   /** Creates a proposal that leaves the index window as it is. */
   public Proposal(int partition, long baseEpoch, Member primary, List<Member> inSync) {
-    this(partition, baseEpoch, primary, inSync, 0);
+    this(partition, baseEpoch, primary, inSync, 0, false);
   }
 }

@@ -236,11 +236,18 @@ public final class Membership {
             config.epoch(),
             proposedPrimary,
             List.copyOf(inSync),
-            config.window().computeLimitIndex(primary.getLastIndex(), config.generationIndex()));
+            config.window().computeLimitIndex(primary.getLastIndex(), config.generationIndex()),
+            inSync.stream().allMatch(this::hasSyncedEpochStart));
     proposal = submitted;
     updateRequiredStreams();
     listener.onProposed(submitted);
     return true;
+  }
+
+  private boolean hasSyncedEpochStart(Member member) {
+    FollowerStream stream = findStream(member);
+    return member.equals(self)
+        || (stream != null && stream.getSyncedIndex() >= primary.getEpochStartIndex());
   }
 
   private void updateRequiredStreams() {

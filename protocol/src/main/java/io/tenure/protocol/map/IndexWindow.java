@@ -14,7 +14,10 @@ import java.util.List;
  * @param recoveries the last promotions from reports, oldest first
  */
 public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> recoveries) {
-  static final int MAX_RECOVERIES = 4;
+  static final int MAX_RECOVERIES = 8;
+
+  /** How many recoveries remain once replicas have joined again. */
+  static final int MAX_SETTLED_RECOVERIES = 4;
 
   /** Lets a partition serve for hours without a manager, and fits 130,000 times in a lease id. */
   private static final long MIN_SIZE = 1L << 32;
@@ -61,17 +64,35 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
     List<RecoveryPoint> points = new ArrayList<>(recoveries);
     points.add(recovery);
     if (points.size() > MAX_RECOVERIES) {
-      // The merged point calls every record lost that either of the two did.
-      RecoveryPoint oldest = points.remove(0);
-      RecoveryPoint next = points.get(0);
-      RecoveryPoint lower =
-          oldest.endsBefore(next.lastPrimaryEpoch(), next.lastIndex()) ? oldest : next;
-      points.set(
-          0, new RecoveryPoint(next.primaryEpoch(), lower.lastPrimaryEpoch(), lower.lastIndex()));
+      // No replica joined between these two, so they concern no committed record of their own.
+      mergeWithNext(points, points.size() - 3);
     }
     long lastIndex = recovery.lastIndex();
     long newBaseIndex = lastIndex > limitIndex ? lastIndex + size : limitIndex;
     return new IndexWindow(newBaseIndex, newBaseIndex + size, List.copyOf(points));
+  }
+
+  /**
+   * Merges the oldest recoveries. A replica that has missed them then takes its records for lost,
+   * so the in-sync set must not list such a replica any more.
+   */
+  public IndexWindow mergeOldRecoveries() {
+    List<RecoveryPoint> points = new ArrayList<>(recoveries);
+    while (points.size() > MAX_SETTLED_RECOVERIES) {
+      mergeWithNext(points, 0);
+    }
+    return new IndexWindow(baseIndex, limitIndex, List.copyOf(points));
+  }
+
+  /** The merged point calls every record lost that either of the two did. */
+  private static void mergeWithNext(List<RecoveryPoint> points, int offset) {
+    RecoveryPoint first = points.remove(offset);
+    RecoveryPoint next = points.get(offset);
+    RecoveryPoint lower =
+        first.endsBefore(next.lastPrimaryEpoch(), next.lastIndex()) ? first : next;
+    points.set(
+        offset,
+        new RecoveryPoint(next.primaryEpoch(), lower.lastPrimaryEpoch(), lower.lastIndex()));
   }
 
   private long computeSize(long lastIndex, long generationIndex) {

@@ -46,8 +46,11 @@ class IndexWindowTest {
   void remembersLostRecordsOfMergedRecoveries() {
     IndexWindow window = advanceWindow(IndexWindow.create(0), 2, new LogPosition(1, 10));
     for (long epoch = 3; epoch < 10; epoch++) {
-      window = advanceWindow(window, epoch, new LogPosition(epoch - 1, window.baseIndex() + 5));
+      window =
+          advanceWindow(window, epoch, new LogPosition(epoch - 1, window.baseIndex() + 5))
+              .mergeOldRecoveries();
     }
+    assertThat(window.recoveries()).hasSize(IndexWindow.MAX_SETTLED_RECOVERIES);
     assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 1, 11)).isTrue();
     assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 1, 10)).isFalse();
     assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 9, window.limitIndex())).isFalse();

@@ -4,6 +4,7 @@ import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Assignment;
 import io.tenure.core.manager.proto.Bootstrap;
 import io.tenure.core.manager.proto.PrimaryProposal;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.List;
@@ -26,12 +27,15 @@ final class ConfigRules {
     Member primary = ManagerMessages.toMember(proposal.getPrimary());
     List<Member> inSync = proposal.getInSyncList().stream().map(ManagerMessages::toMember).toList();
     long limitIndex = Math.min(proposal.getLimitIndex(), ClusterSettings.MAX_BASE_INDEX);
-    ConfigBuilder builder =
-        new ConfigBuilder(config).setWindow(config.window().raiseLimit(limitIndex));
+    IndexWindow window = config.window().raiseLimit(limitIndex);
+    ConfigBuilder builder = new ConfigBuilder(config).setWindow(window);
     if (!isAcceptable(config, primary, inSync)) {
       // The proposal stays pending at the primary until it sees a higher epoch (R1).
       state.putConfig(builder.build());
     } else if (primary.equals(proposer)) {
+      if (proposal.getEpochStartSynced()) {
+        builder.setWindow(window.mergeOldRecoveries());
+      }
       state.putConfig(builder.setInSync(inSync).build());
     } else {
       state.putConfig(builder.setInSync(inSync).promoteMember(primary).markHandedOver().build());

@@ -141,6 +141,7 @@ public final class NetworkManagerLink implements ManagerLink {
         proposal.partition(),
         PrimaryProposal.newBuilder()
             .setLimitIndex(proposal.limitIndex())
+            .setEpochStartSynced(proposal.epochStartSynced())
             .setPartition(proposal.partition())
             .setBaseEpoch(proposal.baseEpoch())
             .setPrimary(ManagerMessages.toMemberId(proposal.primary()))

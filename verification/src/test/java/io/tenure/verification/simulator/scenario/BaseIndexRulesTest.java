@@ -58,6 +58,28 @@ class BaseIndexRulesTest extends ScriptedPartition {
     assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isZero();
   }
 
+  /** C stays listed, so a snapshot would take acknowledged records from an intact member. */
+  @Test
+  void raisesNoAlarmOnMemberThatMissesManyPromotionsInARow() {
+    stopNodes(nodeA, nodeB, nodeC);
+    assertRecovery();
+    holdProposals();
+    holdReports();
+    stopNodes(nodeA, nodeB, nodeC);
+    markNodesDown(nodeA, nodeB, nodeC);
+    for (int i = 0; i < 12; i++) {
+      startNodes(nodeA, nodeB);
+      long baseIndex = getConfig().window().baseIndex();
+      cluster.commitChanges(createRestartPromotion(nodeA, nodeB));
+      assertThat(getConfig().window().baseIndex()).isGreaterThan(baseIndex);
+      cluster.runFor(Duration.ofMillis(1_200));
+      stopNodes(nodeA, nodeB);
+    }
+
+    assertRecovery();
+    assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isZero();
+  }
+
   @Test
   void commitsNothingAboveLimitUntilManagerRaisesIt() {
     evictNodeC();

@@ -23,6 +23,10 @@ final class BaseIndexVariants {
                 "lastIndex > limitIndex ? lastIndex + size : limitIndex",
                 "lastIndex"),
         new BrokenVariant(
+                "A crash loop merges the oldest recoveries",
+                "BaseIndexRulesTest.raisesNoAlarmOnMemberThatMissesManyPromotionsInARow")
+            .replaceSource("protocol.map.IndexWindow", "points.size() - 3", "0"),
+        new BrokenVariant(
                 "Primary commits above its limit",
                 "BaseIndexRulesTest.commitsNothingAboveLimitUntilManagerRaisesIt")
             .replaceSource(
