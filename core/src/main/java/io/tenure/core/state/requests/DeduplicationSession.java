@@ -1,6 +1,7 @@
 package io.tenure.core.state.requests;
 
 import io.tenure.protocol.log.StoredResult;
+import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -42,6 +43,9 @@ public final class DeduplicationSession {
   private int start;
   private int end;
 
+  /** The heap size of the refusals among the results in use. */
+  private long refusalBytes;
+
   DeduplicationSession(long clientId) {
     this.clientId = clientId;
   }
@@ -60,7 +64,14 @@ public final class DeduplicationSession {
 
   void trimResults(long newFirstIncompleteSequence) {
     firstIncompleteSequence = Math.max(firstIncompleteSequence, newFirstIncompleteSequence);
-    start = findSlot(firstIncompleteSequence);
+    int newStart = findSlot(firstIncompleteSequence);
+    if (results != null) {
+      for (int slot = start; slot < newStart; slot++) {
+        refusalBytes -= estimateRefusalBytes(results[slot]);
+        results[slot] = null;
+      }
+    }
+    start = newStart;
   }
 
   void addResult(long sequence, long index, @Nullable Result result) {
@@ -75,16 +86,26 @@ public final class DeduplicationSession {
     if (results != null) {
       System.arraycopy(results, slot, results, slot + 1, end - slot);
       results[slot] = result;
+      refusalBytes += estimateRefusalBytes(result);
     }
     end++;
   }
 
   long estimateBytes() {
-    long bytes = OVERHEAD_BYTES + 8L * pairs.length + (results == null ? 0 : 36L * results.length);
-    // Only the session of an idempotency key, which has one result, can hold a refusal.
-    return results != null && results[0] instanceof Result.Conflict conflict
-        ? bytes + 512 + 2L * conflict.message().length()
-        : bytes;
+    return OVERHEAD_BYTES
+        + 8L * pairs.length
+        + (results == null ? 0 : 36L * results.length)
+        + refusalBytes;
+  }
+
+  private static long estimateRefusalBytes(@Nullable Result result) {
+    if (result instanceof Result.Conflict conflict) {
+      LockStatus lock = conflict.lock();
+      return 128
+          + 2L * conflict.message().length()
+          + (lock == null ? 0 : 128 + lock.name().length + 2L * lock.holder().length());
+    }
+    return result instanceof Result.Failure failure ? 128 + 2L * failure.message().length() : 0;
   }
 
   void encode(ByteWriter writer) {
@@ -160,6 +181,7 @@ public final class DeduplicationSession {
       System.arraycopy(pairs, 2 * start, pairs, 0, 2 * count);
       if (results != null) {
         System.arraycopy(results, start, results, 0, count);
+        Arrays.fill(results, count, end, null);
       }
     }
     start = 0;
