@@ -8,6 +8,10 @@ Keeping ids forever is unbounded, and any longer retention only needs a longer f
 partition keeps the highest such pair that it has discarded. A call carries its origin, a pair from before its first attempt. If the id is unknown and the origin is
 above the floor, the call never had a record. The origin is a raw sample: an extrapolated one can be ahead of a frozen primary's clock.
 
+A pair is only valid if its sample comes from the process that serves its epoch. A client can still hold a dead connection to a machine that has rebooted and become primary again.
+The first attempt then pairs the new epoch with the previous boot's higher clock, the second is applied, and a retry after a freeze is above the floor and is applied again. So each attempt
+lowers the origin to its own pair. An attempt that takes effect has used a connection to the serving process, so no record is below the lowest pair.
+
 ## Not refusing honest calls
 
 Answering `OUTCOME_UNKNOWN` directly would fail the first write of a client whose route or sample is old. Two rules avoid that.

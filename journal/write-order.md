@@ -31,7 +31,11 @@ These were compared by reasoning; only the last was built. Its cost is a record 
 successor from the same client, also from another thread.
 
 A write that ended in `OUTCOME_UNKNOWN` may still be on its way to a primary whose clock was frozen. A later write with a record blocks it, but a
-delete of an absent key would not. So after an unknown outcome the client asks for a record until it has got one.
+delete of an absent key would not. So after an unknown outcome the client asks for a record until it has got one. The first version asked only in writes above the
+highest unknown sequence. But a release times out after one lease period, so it can end before the writes that precede it: in a put, a delete and a release, the abandoned put
+landed after the acknowledged delete. Now every write of the partition asks.
+
+Recorded refusals also count towards the request table's budget. Before this design only an idempotency key's one result could be a refusal, and the estimate counted only that.
 
 ## Keeping the pipeline
 
@@ -42,7 +46,8 @@ delete of an absent key would not. So after an unknown outcome the client asks f
 - Releases are ordered, so a release can now wait behind bulk writes to its own partition. It still passes those of other partitions. Renewals
   and the HTTP API's unrelated callers are unordered.
 - An asynchronous batch starts 1,024 calls at a time, so a later write could precede the rest. Making it wait for the whole batch would stall
-  every lock of a client during a bulk load. Instead it starts the batch's remaining calls of its own partition.
+  every lock of a client during a bulk load. Instead the batch's remaining calls of that partition get a window of their own, and the write waits behind them.
+  Starting them all at once was simpler, but started their timeouts too: with a timeout of 3 s, 40 puts after a batch of 1 GB made the batch fail, which alone took 9 s and succeeded.
 
 Under three times the closed loop's rate of uniform puts from four clients, on three nodes that shared two cores of a machine with a load average of 28 to 58, goodput was
 90,000 and 57,000/s, against 65,000 and 146,000/s for 0.1.0. All four runs exceeded their closed loop's rate. That shows no collapse from resends, and is too noisy to show more.

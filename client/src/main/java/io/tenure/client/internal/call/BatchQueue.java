@@ -1,39 +1,116 @@
 package io.tenure.client.internal.call;
 
+import io.tenure.client.internal.link.Call;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The asynchronous write batches that have unstarted calls, in the order of their submission. Only
- * the first one fills its window, and a later write first starts the calls that precede it in its
- * partition (R22). Runs on the event loop.
+ * The asynchronous write batches that have unstarted calls, in the order of their submission, and
+ * the writes that must follow those calls (R22). Runs on the event loop.
+ *
+ * <p>Only the first batch starts calls. When a write follows, its partition gets a queue of its
+ * own, so that the write waits for no other partition.
  */
 public final class BatchQueue {
-  /** A batch of writes. It starts them with {@link ClientEngine#startCallInTurn}. */
-  public interface QueuedBatch {
+  /** Writes that are started with {@link ClientEngine#startCallInTurn}. */
+  public interface QueuedWrites {
     /** Starts calls up to the window's limit, and returns whether any remain to be started. */
     boolean fillWindow();
-
-    /** Starts all remaining calls of {@code partition}, whatever the window's limit. */
-    void startPartition(int partition);
   }
 
+  /** A batch of writes. */
+  public interface QueuedBatch extends QueuedWrites {
+    /** Moves the unstarted calls of {@code partition}, if any, to a window of their own. */
+    @Nullable QueuedWrites detachPartition(int partition);
+  }
+
+  private final EventLoop loop;
+  private final Consumer<Call> starter;
   private final ArrayDeque<QueuedBatch> batches = new ArrayDeque<>(0);
 
-  public void addBatch(QueuedBatch batch) {
-    batches.add(batch);
-    advanceQueue();
+  /** No queue is empty, and each has all unstarted writes of its partition. */
+  private final Map<Integer, ArrayDeque<QueuedWrites>> queuesByPartition = new LinkedHashMap<>();
+
+  BatchQueue(EventLoop loop, Consumer<Call> starter) {
+    this.loop = loop;
+    this.starter = starter;
   }
 
-  /** Starts the calls for which the first batch's window has room. */
-  public void advanceQueue() {
-    while (!batches.isEmpty() && !batches.element().fillWindow()) {
-      batches.remove();
+  public void addBatch(QueuedBatch batch) {
+    queuesByPartition.forEach((partition, queue) -> moveCalls(batch, partition, queue));
+    batches.add(batch);
+    fillFirstWindow(batches);
+  }
+
+  /** Starts the calls for which a completed call of {@code partition} has made room. */
+  public void advanceQueues(int partition) {
+    fillFirstWindow(batches);
+    ArrayDeque<QueuedWrites> queue = queuesByPartition.get(partition);
+    if (queue != null) {
+      fillFirstWindow(queue);
+      if (queue.isEmpty()) {
+        queuesByPartition.remove(partition);
+      }
     }
   }
 
-  void startPartition(int partition) {
-    if (!batches.isEmpty()) {
-      batches.forEach(batch -> batch.startPartition(partition));
+  /** Takes over {@code call} and returns true, if unstarted calls of its partition precede it. */
+  boolean offerWrite(Call call) {
+    if (batches.isEmpty() && queuesByPartition.isEmpty()) {
+      return false;
+    }
+    ArrayDeque<QueuedWrites> queue =
+        queuesByPartition.computeIfAbsent(call.partition, unused -> new ArrayDeque<>());
+    batches.forEach(batch -> moveCalls(batch, call.partition, queue));
+    advanceQueues(call.partition);
+    return !queue.isEmpty() && queue.add(new QueuedCall(call, queue));
+  }
+
+  private static void moveCalls(QueuedBatch batch, int partition, ArrayDeque<QueuedWrites> queue) {
+    QueuedWrites writes = batch.detachPartition(partition);
+    if (writes != null) {
+      queue.add(writes);
+    }
+  }
+
+  private static void fillFirstWindow(ArrayDeque<? extends QueuedWrites> queue) {
+    while (!queue.isEmpty() && !queue.element().fillWindow()) {
+      queue.remove();
+    }
+  }
+
+  /** A single write, whose timeout runs while it waits. It never stays first in its queue. */
+  private final class QueuedCall implements QueuedWrites {
+    private final Call call;
+    private final ScheduledTask timeout;
+
+    QueuedCall(Call call, ArrayDeque<QueuedWrites> queue) {
+      this.call = call;
+      call.deadlineNanos = loop.getNanos() + call.timeoutNanos;
+      timeout = loop.schedule(call.timeoutNanos, () -> reportTimeout(queue));
+    }
+
+    @Override
+    public boolean fillWindow() {
+      timeout.cancel();
+      starter.accept(call);
+      return false;
+    }
+
+    private void reportTimeout(ArrayDeque<QueuedWrites> queue) {
+      queue.remove(this);
+      String message =
+          "partition %d did not complete an earlier batch of this client within the timeout of %d ms"
+              .formatted(call.partition, TimeUnit.NANOSECONDS.toMillis(call.timeoutNanos));
+      call.listener.onResult(new Result.Failure(ErrorCode.UNAVAILABLE, message), 0);
     }
   }
 }

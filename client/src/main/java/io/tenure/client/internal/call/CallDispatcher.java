@@ -108,10 +108,14 @@ final class CallDispatcher {
   }
 
   Request createAttempt(Call call, NodeClock clock, long nowNanos) {
-    if (call.write && !call.mayTakeEffect()) {
-      call.origin =
+    if (call.write) {
+      CallOrigin origin =
           new CallOrigin(
               call.primaryEpoch, TimeUnit.NANOSECONDS.toMillis(clock.getLatestSampleNanos()));
+      // An earlier attempt's sample may be from a dead connection to the primary's previous boot.
+      if (!call.mayTakeEffect() || origin.compareTo(call.origin) < 0) {
+        call.origin = origin;
+      }
     }
     if (call.attemptCount++ == 0) {
       call.firstSendNanos = nowNanos;

@@ -46,7 +46,7 @@ public final class ClientEngine {
   private final long callTimeoutNanos;
   private final List<Address> endpoints;
   private final ClientCounters counters = new ClientCounters();
-  private final BatchQueue batches = new BatchQueue();
+  private final BatchQueue batches;
   private final NodeLinks links;
   private final Set<Runnable> closeListeners = new LinkedHashSet<>();
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
@@ -61,6 +61,7 @@ public final class ClientEngine {
     this.runtime = runtime;
     this.loop = runtime.loop();
     this.options = options;
+    this.batches = new BatchQueue(loop, this::startCallInTurn);
     this.callTimeoutNanos = options.getCallTimeout().toNanos();
     this.endpoints = options.getEndpoints().stream().map(Address::parse).toList();
     this.links = new NodeLinks(runtime, options, counters, new LinkListener());
@@ -198,10 +199,9 @@ public final class ClientEngine {
 
   /** Starts {@code call}. Its listener never runs during this method. */
   public void startCall(Call call) {
-    if (call.ordered) {
-      batches.startPartition(call.partition);
+    if (!call.ordered || !batches.offerWrite(call)) {
+      startCallInTurn(call);
     }
-    startCallInTurn(call);
   }
 
   /** Starts {@code call}, which no unstarted call of a queued batch precedes. */

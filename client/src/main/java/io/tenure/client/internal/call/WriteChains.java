@@ -22,7 +22,8 @@ final class WriteChains {
 
   /**
    * By partition, the highest sequence that ended in {@code OUTCOME_UNKNOWN}, until a later write
-   * has a record.
+   * has a record. Until then every write asks for one: timeouts differ, so a write with a lower
+   * sequence can follow an unknown outcome too.
    */
   private final Map<Integer, Long> unknownSequences = new HashMap<>();
 
@@ -47,7 +48,7 @@ final class WriteChains {
       unknownSequences.merge(call.partition, call.sequence, Math::max);
     } else if (call.recordRequested
         && !(result instanceof Result.Failure)
-        && followsUnknownOutcome(call)) {
+        && call.sequence > unknownSequences.getOrDefault(call.partition, Long.MAX_VALUE)) {
       unknownSequences.remove(call.partition);
     }
     if (call.predecessor != null) {
@@ -67,7 +68,7 @@ final class WriteChains {
     if (!call.ordered) {
       return WriteOrder.UNORDERED;
     }
-    call.recordRequested = followsUnknownOutcome(call);
+    call.recordRequested = hasUnknownOutcome(call.partition);
     return call.recordRequested ? WriteOrder.AFTER_UNKNOWN_OUTCOME : WriteOrder.ORDERED;
   }
 
@@ -95,8 +96,7 @@ final class WriteChains {
         && !call.refusalExpected;
   }
 
-  private boolean followsUnknownOutcome(Call call) {
-    return !unknownSequences.isEmpty()
-        && call.sequence > unknownSequences.getOrDefault(call.partition, Long.MAX_VALUE);
+  private boolean hasUnknownOutcome(int partition) {
+    return !unknownSequences.isEmpty() && unknownSequences.containsKey(partition);
   }
 }

@@ -36,7 +36,9 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
     final String key;
     final int partition;
     final Operation operation;
-    boolean started;
+
+    /** The window that is to start this element, or null once it has. */
+    BatchQueue.@Nullable QueuedWrites window;
 
     Element(String key, int partition, Operation operation) {
       this.key = key;
@@ -49,6 +51,34 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
     }
   }
 
+  /** Limits the incomplete calls of some elements. */
+  private final class Window implements BatchQueue.QueuedWrites {
+    private final List<Element> candidates;
+    private int nextIndex;
+    private int callCount;
+    private long byteCount;
+
+    Window(List<Element> candidates) {
+      this.candidates = candidates;
+      candidates.forEach(element -> element.window = this);
+    }
+
+    @Override
+    public boolean fillWindow() {
+      while (canStartCalls() && callCount < MAX_WINDOW_CALLS && byteCount < MAX_WINDOW_BYTES) {
+        Element element = candidates.get(nextIndex++);
+        if (equals(element.window)) {
+          startElement(element, this);
+        }
+      }
+      return canStartCalls();
+    }
+
+    private boolean canStartCalls() {
+      return nextIndex < candidates.size() && failures.isEmpty() && !future.isDone();
+    }
+  }
+
   private final ClientEngine engine;
   private final Invoker invoker;
   private final List<Element> elements = new ArrayList<>();
@@ -56,11 +86,11 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
   private final Map<String, T> values = new HashMap<>();
   private final Map<String, TenureException> failures = new LinkedHashMap<>();
   private final CompletableFuture<Map<String, T>> future = new CompletableFuture<>();
-  private @Nullable Map<Integer, List<Element>> remainingByPartition;
+  private final Window mainWindow;
+  private @Nullable Map<Integer, List<Element>> elementsByPartition;
   private boolean pipelined;
-  private int nextIndex;
-  private int windowCalls;
-  private long windowBytes;
+  private int startedCount;
+  private int completedCount;
 
   /**
    * Validates every operation, on any thread. {@code decoder} returns an empty value to omit a key
@@ -79,11 +109,12 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
       Operation operation = operationFactory.apply(key);
       elements.add(new Element(key, invoker.validateOperation(operation), operation));
     }
+    mainWindow = new Window(elements);
   }
 
   /** Returns a future that completes on the event loop. */
   public CompletableFuture<Map<String, T>> submit() {
-    return submitTask(this::fillWindow);
+    return submitTask(mainWindow::fillWindow);
   }
 
   /** Like {@link #submit}, for writes that the caller's next writes must follow (R22). */
@@ -94,57 +125,44 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
 
   @Override
   public boolean fillWindow() {
-    while (canStartCalls() && windowCalls < MAX_WINDOW_CALLS && windowBytes < MAX_WINDOW_BYTES) {
-      startElement(elements.get(nextIndex++));
-    }
-    if (windowCalls == 0 && !future.isDone()) {
-      completeBatch();
-    }
-    return canStartCalls();
+    return mainWindow.fillWindow();
   }
 
   @Override
-  public void startPartition(int partition) {
-    if (!canStartCalls()) {
-      return;
-    }
-    if (remainingByPartition == null) {
-      remainingByPartition =
-          elements.subList(nextIndex, elements.size()).stream()
+  public BatchQueue.@Nullable QueuedWrites detachPartition(int partition) {
+    if (elementsByPartition == null) {
+      elementsByPartition =
+          elements.stream()
               .collect(
                   Collectors.groupingBy(
                       element -> element.partition, HashMap::new, Collectors.toList()));
     }
-    List<Element> remaining = remainingByPartition.remove(partition);
-    if (remaining != null) {
-      remaining.forEach(this::startElement);
-    }
+    List<Element> candidates = elementsByPartition.remove(partition);
+    return candidates == null
+        ? null
+        : new Window(candidates.stream().filter(element -> element.window != null).toList());
   }
 
   private CompletableFuture<Map<String, T>> submitTask(Runnable starter) {
     long totalBytes = elements.stream().mapToLong(Element::getByteCount).sum();
     return invoker.submitTask(
-        (int) Math.min(totalBytes, Limits.MAX_TRANSACTION_BYTES), future, starter);
+        (int) Math.min(totalBytes, Limits.MAX_TRANSACTION_BYTES),
+        future,
+        elements.isEmpty() ? this::completeBatch : starter);
   }
 
-  private boolean canStartCalls() {
-    return nextIndex < elements.size() && failures.isEmpty() && !future.isDone();
-  }
-
-  private void startElement(Element element) {
-    if (element.started) {
-      return;
-    }
-    element.started = true;
-    windowCalls++;
-    windowBytes += element.getByteCount();
+  private void startElement(Element element, Window window) {
+    element.window = null;
+    startedCount++;
+    window.callCount++;
+    window.byteCount += element.getByteCount();
     Call call =
         new Call(
             element.partition,
             element.operation,
             Call.Priority.WINDOWED,
             engine.getCallTimeoutNanos(),
-            (result, firstSendNanos) -> handleResult(element, result));
+            (result, firstSendNanos) -> handleResult(element, window, result));
     if (pipelined) {
       engine.startCallInTurn(call);
     } else {
@@ -152,19 +170,22 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
     }
   }
 
-  private void handleResult(Element element, Result result) {
-    windowCalls--;
-    windowBytes -= element.getByteCount();
+  private void handleResult(Element element, Window window, Result result) {
+    completedCount++;
+    window.callCount--;
+    window.byteCount -= element.getByteCount();
     try {
       decoder.apply(element.key, result).ifPresent(value -> values.put(element.key, value));
     } catch (TenureException failure) {
       failures.put(element.key, failure);
     }
-    if (!pipelined || !canStartCalls()) {
-      fillWindow();
-    }
     if (pipelined) {
-      engine.getBatches().advanceQueue();
+      engine.getBatches().advanceQueues(element.partition);
+    } else {
+      window.fillWindow();
+    }
+    if (completedCount == (failures.isEmpty() ? elements.size() : startedCount)) {
+      completeBatch();
     }
   }
 

@@ -189,6 +189,39 @@ class WriteOrderTest {
   }
 
   @Test
+  void dropsAbandonedPutAfterDeleteThatPrecedesAnAbandonedRelease() {
+    Lock lock = cluster.awaitResult(client.acquireLockAsync(key, LockOptions.ttl(ofSeconds(5))));
+    FrameRules.Rule delayedPut =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                selectFrames(host, primary, FrameTypes.REQUEST)
+                    .and(
+                        frame -> Request.decode(frame.body()).operation() instanceof Mutation.Put));
+    CompletableFuture<Long> put = client.putAsync(key, "abandoned");
+    cluster.runUntil(delayedPut::hasMatched);
+    cluster.getServers().forEach(SimulatedHost::freeze);
+    cluster.runFor(ofSeconds(2));
+
+    // A release times out after one lease period, so before the writes that precede it.
+    CompletableFuture<DeleteResult> deletion = client.deleteAsync(key);
+    CompletableFuture<Void> release = lock.releaseAsync();
+    awaitCompletion(List.of(release, put));
+    assertThat(release.exceptionNow()).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(put.exceptionNow()).isInstanceOf(OutcomeUnknownException.class);
+    cluster.getServers().forEach(SimulatedHost::unfreeze);
+    assertThat(cluster.awaitResult(deletion).existed()).isFalse();
+
+    FrameRules.Rule arrivals =
+        cluster.getFrameRules().countFrames(selectFrames(host, primary, FrameTypes.REQUEST));
+    delayedPut.remove();
+    cluster.runFor(ofMillis(200));
+
+    assertThat(arrivals.hasMatched()).isTrue();
+    assertThat(getValue(key)).isEmpty();
+  }
+
+  @Test
   void releasesLockAfterItsHoldersRefusedWrites() {
     Lock lock = cluster.awaitResult(client.acquireLockAsync(key, LockOptions.ttl(ofSeconds(60))));
     setSyncsStuck(true);

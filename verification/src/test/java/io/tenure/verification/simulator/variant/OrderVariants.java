@@ -38,7 +38,14 @@ final class OrderVariants {
         new BrokenVariant("Abandoned write is evaluated after a later one", ABANDONED_PUT)
             .replaceSource(ADMISSION, "request.sequence() < lastSequence", "false"),
         new BrokenVariant("Write without effects leaves an unknown outcome open", ABANDONED_PUT)
-            .replaceSource(CHAINS, "call.recordRequested = followsUnknownOutcome(call);", ""),
+            .replaceSource(CHAINS, "call.recordRequested = hasUnknownOutcome(call.partition);", ""),
+        new BrokenVariant(
+                "Only the highest unknown outcome requires records",
+                "WriteOrderTest.dropsAbandonedPutAfterDeleteThatPrecedesAnAbandonedRelease")
+            .replaceSource(
+                CHAINS,
+                "= hasUnknownOutcome(call.partition);",
+                "= call.sequence > unknownSequences.getOrDefault(call.partition, Long.MAX_VALUE);"),
         new BrokenVariant(
                 "Release overtakes its holder's writes",
                 "WriteOrderTest.releasesLockAfterItsHoldersRefusedWrites")
@@ -52,7 +59,7 @@ final class OrderVariants {
                 "Write overtakes the unstarted calls of a batch",
                 "WriteOrderTest.ordersWritesAfterBatchesThatExceedTheirWindow")
             .replaceSource(
-                "client.internal.call.ClientEngine", "batches.startPartition(call.partition);", ""),
+                "client.internal.call.ClientEngine", "!batches.offerWrite(call)", "true"),
         new BrokenVariant("Write overtakes its predecessor's row load", CALM_PIPELINE)
             .replaceSource(
                 "core.state.serving.PrimaryState",
@@ -65,7 +72,11 @@ final class OrderVariants {
         new BrokenVariant("Partition has no discard floor", FROZEN_CLIENT)
             .replaceSource(ADMISSION, "requests.mayHaveDiscarded(request.origin())", "false"),
         new BrokenVariant("Every attempt gets a new origin", FROZEN_CLIENT)
-            .replaceSource(DISPATCHER, "call.write && !call.mayTakeEffect()", "call.write"),
+            .replaceSource(DISPATCHER, "!call.mayTakeEffect() ||", "true ||"),
+        new BrokenVariant(
+                "Origin keeps a sample of the previous boot",
+                "CallOriginTest.appliesWriteOnceWhoseFirstAttemptUsedAConnectionFromBeforeThePrimarysReboot")
+            .replaceSource(DISPATCHER, "origin.compareTo(call.origin) < 0", "false"),
         new BrokenVariant(
                 "Record lacks the primary's clock",
                 "DiscardFloorTest.dropsDelayedAttemptAtPrimaryThatWasFrozenBeyondItsRequestId")
@@ -90,8 +101,7 @@ final class OrderVariants {
         new BrokenVariant(
                 "Refused call keeps its origin",
                 "DiscardFloorTest.acceptsNewWriteOfClientThatWasFrozen")
-            .replaceSource(
-                DISPATCHER, "call.write && !call.mayTakeEffect()", "call.attemptCount == 0"),
+            .replaceSource(DISPATCHER, "!call.mayTakeEffect() ||", "call.attemptCount == 0 ||"),
         new BrokenVariant("Upper estimate ignores slew", SLOW_CLOCK)
             .replaceSource(CLOCK, "elapsedNanos + getMaxErrorNanos(elapsedNanos)", "elapsedNanos"),
         new BrokenVariant("Upper estimate counts from the sample's arrival", SLOW_CLOCK)
