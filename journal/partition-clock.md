@@ -35,7 +35,9 @@ Every member keeps the highest time that it has heard from the primary or from a
 - **Timers** run on the node's clock, so they are rescheduled after the time has jumped by 10 ms.
 - **Machine uptime** is not provable time, because a volume can move to a machine that has run for long. Only the time since the node's start counts after a reboot.
 
-One window remains, by reasoning only. If the primary and every member freeze while a learner runs, the learner is ahead until the next comparison, for about a second. If in that second a lease
+An evicted replica that kept power but lacks one record is replaced, even if that record never committed, because nobody can tell. Leases are then late by the outage: 0.6 s in one random seed of 3,000.
+
+One unsafe window remains, by reasoning only. If the primary and every member freeze while a learner runs, the learner is ahead until the next comparison, for about a second. If in that second a lease
 is granted and all replicas then restart, the learner's time can end that lease early.
 
 ## The check had to change
