@@ -21,4 +21,16 @@ The watchdog is done when it has no child, which needs no interpretation of proc
 does and then replaces itself with `bash`; it starts while the lock is being acquired. The client is a subreaper too, and ends what
 is left if the watchdog is killed.
 
+## The caller's environment
+
+The first watchdog inherited whatever configures `bash`. With an exported `SHELLOPTS`, the `tenure` script's own `errexit` reached it, so it
+exited at the very signal that announces the deadline, and the command ran under the next holder. An exported function named `kill` did the same, and so did
+SIGTERM to the watchdog of a paused client. `TMOUT` ended a lock wait, `POSIXLY_CORRECT` replaced the exit code, and `-Xms` in
+`JAVA_TOOL_OPTIONS` stopped the small JVM. The tests had always run in one clean environment.
+
+Now `bash -p` ignores functions and `BASH_ENV`, and the other variables pass the watchdog under another name. An empty environment, restored by
+`env -i NAME=VALUE...`, was rejected because it shows an access token in the process list.
+
+## Limits
+
 Two limits remain. A descendant of another user cannot be signalled, and SIGKILL of both the client and the watchdog leaves the command running.

@@ -22,6 +22,8 @@ final class Libc {
   private static final int O_CLOEXEC = 0x80000;
   private static final int F_SETFD = 2;
   private static final int FD_CLOEXEC = 1;
+  private static final int SIG_SETMASK = 2;
+  private static final int SIGNAL_SET_BYTES = 128;
 
   record Pipe(int readDescriptor, int writeDescriptor) {}
 
@@ -64,6 +66,14 @@ final class Libc {
 
   static void setCloseOnExecute(int descriptor) {
     call("fcntl", descriptor, F_SETFD, FD_CLOEXEC);
+  }
+
+  /** Unblocks every signal in this thread, whose mask lasts through {@link #execute}. */
+  static void unblockSignals() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment emptySet = arena.allocate(SIGNAL_SET_BYTES, Long.BYTES);
+      checkResult("sigprocmask", call("sigprocmask", SIG_SETMASK, emptySet.address(), 0));
+    }
   }
 
   /** Replaces this process with {@code command}. It returns only by throwing. */

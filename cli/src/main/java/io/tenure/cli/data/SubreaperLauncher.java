@@ -16,6 +16,7 @@ public final class SubreaperLauncher {
         Libc.setCloseOnExecute(descriptor);
       }
     }
+    Libc.unblockSignals();
     Libc.execute(command);
   }
 }

@@ -21,6 +21,16 @@ import java.util.stream.Collectors;
  * so it must have no other children.
  */
 final class SupervisedProcess implements AutoCloseable {
+  /** Variables that only the command gets, because they configure the launcher's JVM or bash. */
+  private static final List<String> SAVED_VARIABLES =
+      List.of(
+          "JAVA_TOOL_OPTIONS",
+          "_JAVA_OPTIONS",
+          "JDK_JAVA_OPTIONS",
+          "FUNCNEST",
+          "POSIXLY_CORRECT",
+          "TMOUT");
+
   private final Duration gracePeriod;
   private final Libc.Pipe controlPipe;
   private final Process watchdog;
@@ -51,6 +61,7 @@ final class SupervisedProcess implements AutoCloseable {
                 SubreaperLauncher.class.getName(),
                 List.of(
                     "bash",
+                    "-p", // Ignores BASH_ENV and exported functions.
                     "-c",
                     readWatchdogScript(),
                     "tenure",
@@ -59,7 +70,20 @@ final class SupervisedProcess implements AutoCloseable {
                     Long.toString(gracePeriod.toMillis() / 10))));
     builder.command().addAll(command);
     builder.environment().putAll(environment);
+    isolateWatchdog(builder.environment());
     watchdog = builder.start();
+  }
+
+  private static void isolateWatchdog(Map<String, String> environment) {
+    // Each bash on the way overwrites these with its own options.
+    environment.remove("SHELLOPTS");
+    environment.remove("BASHOPTS");
+    for (String name : SAVED_VARIABLES) {
+      String value = environment.remove(name);
+      if (value != null) {
+        environment.put("tenure_saved_" + name, value);
+      }
+    }
   }
 
   /** Lets the command start, with {@code variables} added to its environment. */

@@ -4,7 +4,7 @@
 #
 # Arguments: the control pipe, the grace period in centiseconds, and the command. The pipe's first
 # line has the command's variables. Each further line is a deadline in centiseconds of /proc/uptime.
-# The exit code is the command's.
+# The exit code is the command's. The command gets each variable tenure_saved_NAME as NAME.
 
 read_uptime() {
   read -r tenure_uptime _ </proc/uptime
@@ -51,23 +51,29 @@ until compute_timeout; do
   read -r -u "$tenure_control" tenure_deadline || exit
 done
 
+# A signal interrupts the wait below. It must not end this process before its descendants.
+trap : HUP INT QUIT TERM USR1
+
 set -m # Without job control, the command would ignore SIGINT and read /dev/null.
 (
   export "${tenure_variables[@]}"
   exec 2>&"$tenure_stderr" {tenure_stderr}>&- {tenure_control}<&-
+  for tenure_name in "${!tenure_saved_@}"; do
+    export "${tenure_name#tenure_saved_}=${!tenure_name}"
+    unset "$tenure_name"
+  done
   exec -- "$@"
 ) &
 tenure_command=$!
 set +m
 
-# The signal interrupts the wait. It is repeated, because the wait may not have begun.
-trap : USR1
+# The signal is repeated, because the wait may not have begun.
 {
   while compute_timeout && read -r -u "$tenure_control" -t "$tenure_timeout" tenure_deadline; do :; done
   while kill -USR1 $$; do sleep 0.01; done
 } &
 wait "$tenure_command"
-trap '' USR1
+trap '' HUP INT QUIT TERM USR1
 
 read_uptime
 tenure_deadline=$((tenure_uptime + tenure_grace))

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /** Runs {@code tenure} commands as processes, whose standard output and error share a pipe. */
 final class CommandProcesses implements AutoCloseable {
@@ -31,7 +32,15 @@ final class CommandProcesses implements AutoCloseable {
   }
 
   Process startCommand(String arguments, String... unsplitArguments) throws IOException {
-    Process process = createCommand(arguments, unsplitArguments).redirectErrorStream(true).start();
+    return startCommand(Map.of(), arguments, unsplitArguments);
+  }
+
+  Process startCommand(
+      Map<String, String> environment, String arguments, String... unsplitArguments)
+      throws IOException {
+    ProcessBuilder builder = createCommand(arguments, unsplitArguments);
+    builder.environment().putAll(environment);
+    Process process = builder.redirectErrorStream(true).start();
     processes.add(process);
     return process;
   }

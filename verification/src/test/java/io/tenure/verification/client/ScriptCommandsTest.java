@@ -7,6 +7,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.verification.ClusterExtension;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,13 +73,35 @@ class ScriptCommandsTest {
         .contains("no-such-program");
   }
 
-  /** The descendant ignores SIGTERM, and has left both the session and its parent. */
   @ParameterizedTest
   @CsvSource({"client,KILL", "client,STOP", "watchdog,KILL", "command,KILL"})
   void endsDetachedDescendantBeforeNextGrant(String target, String signal) throws Exception {
     String lockName = target + signal;
+    Process run = startDetachedDescendant(lockName, Map.of());
+    sendSignal(signal, target.equals("client") ? run.pid() : readPid(target));
+    assertDescendantEndsBeforeNextGrant(lockName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SHELLOPTS,errexit:nounset:noglob", "BASH_FUNC_kill%%,() { exit; }"})
+  void endsDescendantDespiteCallersShellSettings(String name, String value) throws Exception {
+    sendSignal("KILL", startDetachedDescendant(name, Map.of(name, value)).pid());
+    assertDescendantEndsBeforeNextGrant(name);
+  }
+
+  @Test
+  void endsDescendantWhenWatchdogIsTerminatedWhileClientIsPaused() throws Exception {
+    sendSignal("STOP", startDetachedDescendant("terminated", Map.of()).pid());
+    sendSignal("TERM", readPid("watchdog"));
+    assertDescendantEndsBeforeNextGrant("terminated");
+  }
+
+  /** The descendant ignores SIGTERM, and has left both the session and its parent. */
+  private Process startDetachedDescendant(String lockName, Map<String, String> environment)
+      throws Exception {
     Process run =
         commands.startCommand(
+            environment,
             "lock run " + lockName + " --ttl 4s -- sh -c",
             """
             trap '' TERM; cd "$0"; echo $PPID >watchdog; echo $$ >command
@@ -86,10 +109,35 @@ class ScriptCommandsTest {
             """,
             directory.toString());
     waitUntil(() -> Files.exists(directory.resolve("pid")));
-    sendSignal(signal, target.equals("client") ? run.pid() : readPid(target));
+    return run;
+  }
 
+  private void assertDescendantEndsBeforeNextGrant(String lockName) throws IOException {
     client.acquireLock(lockName, LockOptions.defaults().waitUpTo(Duration.ofSeconds(30)));
     assertThat(Path.of("/proc/" + readPid("pid"))).doesNotExist();
+  }
+
+  /** Each variable would break the watchdog or its launcher. */
+  @ParameterizedTest
+  @CsvSource({"JAVA_TOOL_OPTIONS,-Xms64m", "POSIXLY_CORRECT,1", "TMOUT,0.000001"})
+  void passesEnvironmentOnToLockRunCommandOnly(String name, String value) throws Exception {
+    Path output = directory.resolve("output");
+    Process run =
+        commands.startCommand(
+            Map.of(name, value),
+            "lock run environment -- sh -c",
+            "env >\"$0\"; exit 5",
+            output.toString());
+    assertThat(run.waitFor()).isEqualTo(5);
+    assertThat(Files.readAllLines(output))
+        .filteredOn(line -> line.contains(name))
+        .containsExactly(name + "=" + value);
+  }
+
+  @Test
+  void blocksNoSignalInLockRunCommand() throws Exception {
+    assertThat(commands.runCommand(0, "lock run signals -- grep SigBlk /proc/self/status"))
+        .matches("SigBlk:\\s0+");
   }
 
   @Test
@@ -117,17 +165,25 @@ class ScriptCommandsTest {
     assertThat(directory).isEmptyDirectory();
   }
 
-  @Test
-  void doesNotStartCommandAfterItsDeadline() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsCommandOnlyBeforeItsDeadline(boolean deadlineExtended) throws Exception {
     Path script = Path.of("../cli/src/main/resources/io/tenure/cli/data/watchdog.bash");
-    Path control = Files.writeString(directory.resolve("control"), "TOKEN=1\n1\n");
     Path marker = directory.resolve("marker");
+    // The command ignores SIGTERM, so that it would leave the marker even after a late start.
     Process watchdog =
         new ProcessBuilder(
-                "bash", script.toString(), control.toString(), "100", "touch", marker.toString())
+                "sh",
+                "-c",
+                "trap '' TERM; exec bash \"$0\" /dev/stdin 500 touch \"$1\"",
+                script.toString(),
+                marker.toString())
             .start();
-    assertThat(watchdog.waitFor()).isEqualTo(1);
-    assertThat(marker).doesNotExist();
+    try (Writer control = watchdog.outputWriter()) {
+      control.write("TOKEN=1\n1\n" + (deadlineExtended ? "99999999999\n" : ""));
+    }
+    assertThat(watchdog.waitFor()).isEqualTo(deadlineExtended ? 0 : 1);
+    assertThat(Files.exists(marker)).isEqualTo(deadlineExtended);
   }
 
   @ParameterizedTest
