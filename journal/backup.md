@@ -16,6 +16,11 @@ So a configuration carries a base index, not a count, and a restore takes it fro
 clusters share. A cluster that was never restored has indexes tens of generations below that, whatever the clock's error.
 Microseconds keep tokens below 2^53, exact in JSON, for 285 years. [The audit](audit.md#token-order-after-a-restore) added the rule for forced recoveries.
 
+A promotion from reports moves the indexes of a restored cluster up by 2^24, which is 17 s of the clock. The backup at first recorded only
+the generation's start and the indexes of keys. A cluster that was restored, restarted six times and backed up had issued token 32208887363209, and
+its next restore issued 32208854118887. The backup now records each partition's base index. Restarts after the backup remain invisible to it; they matter only while
+they outnumber the 17 s periods since the cluster's own restore.
+
 ## Closing a cluster during its restore
 
 Release 0.1.0 only asked operators to keep applications away. A half-restored cluster served them, the resumed restore overwrote their
@@ -29,4 +34,4 @@ writes, and a backup of it looked complete. The test had itself written to such 
 
 A plain flag is not enough. A part file has a key's snapshot value and then its later changes, so a second run that is still alive
 could write the older value after the first run has finished. Each run therefore raises the id by compare-and-set, and nodes serve only
-the connections that name the current one. `status` stays healthy and warns, because scripts wait for health before they restore.
+the admin connections that name the current one. `status` stays healthy and warns, because scripts wait for health before they restore.

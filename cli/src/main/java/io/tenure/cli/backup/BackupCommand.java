@@ -70,7 +70,8 @@ public final class BackupCommand implements Callable<Integer> {
               (partIndex, progress) -> writePart(partIndex, partCount, progress),
               spec.commandLine().getErr(),
               count -> "copied " + count + " keys and changes");
-      highestIndex.accumulate(BaseIndexes.fetchBaseIndexes(arguments).getMax());
+      highestIndex.accumulate(
+          BaseIndexes.fetchBaseIndexes(arguments, config -> config.window().baseIndex()).getMax());
       manifest =
           new Manifest(
               Manifest.FORMAT_VERSION,

@@ -6,12 +6,14 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.ToLongFunction;
 
-/** Finds the log indexes at which a cluster's current generations start. */
+/** Finds the log indexes above which a cluster's partitions continue. */
 final class BaseIndexes {
   private BaseIndexes() {}
 
-  static LongSummaryStatistics fetchBaseIndexes(ClientArguments arguments)
+  static LongSummaryStatistics fetchBaseIndexes(
+      ClientArguments arguments, ToLongFunction<PartitionConfig> indexGetter)
       throws IOException, InterruptedException {
     try (AdminClient admin = AdminClient.connect(arguments)) {
       List<PartitionConfig> configs = admin.fetchMap().createUpdate(0).configs();
@@ -19,7 +21,7 @@ final class BaseIndexes {
         throw new IOException(
             "the cluster has no partitions yet, because too few nodes have started");
       }
-      return configs.stream().mapToLong(PartitionConfig::generationIndex).summaryStatistics();
+      return configs.stream().mapToLong(indexGetter).summaryStatistics();
     }
   }
 }

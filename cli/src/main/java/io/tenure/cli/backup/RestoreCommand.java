@@ -11,6 +11,7 @@ import io.tenure.client.consumer.Consumers;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.RestoreChange;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Sha256;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -73,7 +74,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restoreKeys(Manifest manifest)
       throws IOException, InterruptedException, ExecutionException {
-    if (BaseIndexes.fetchBaseIndexes(arguments).getMin() <= manifest.highestIndex()) {
+    if (BaseIndexes.fetchBaseIndexes(arguments, PartitionConfig::generationIndex).getMin()
+        <= manifest.highestIndex()) {
       throw new IllegalArgumentException(
           "this cluster would repeat fencing tokens of the backup's cluster; create a new one with 'tenure init --for-restore %s'"
               .formatted(directory));

@@ -3,6 +3,7 @@ package io.tenure.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tenure.cli.TenureCommand;
 import io.tenure.cli.admin.AdminClient;
@@ -10,7 +11,10 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
+import io.tenure.cli.local.LocalProcess;
+import io.tenure.cli.security.SecurityDirectory;
 import io.tenure.client.ClientOptions;
+import io.tenure.client.Credentials;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
@@ -24,15 +28,19 @@ import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.protocol.map.IndexWindow;
+import io.tenure.server.security.AccessFile;
 import io.tenure.testing.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -215,6 +223,60 @@ class BackupCommandsTest {
         assertThatThrownBy(() -> pausedRun.put("key", "late")).hasMessageContaining("replaced");
         assertOutput(target, ExitCodes.CONDITION_FAILED, "already serves", "restore", backup);
         assertThat(application.get("key").orElseThrow().valueAsString()).isEqualTo("new");
+      }
+    }
+  }
+
+  /** A restart moves a restored cluster's indexes up by 17 s of the clock index, at once. */
+  @Test
+  void recordsIndexesThatRestartHasSkipped() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (LocalCluster source = startCluster("source", 3, 1, new RestoreOptions());
+        TenureClient client = TenureClient.connect(source.getEndpoints())) {
+      client.put("key", VALUE);
+      source.getNodes().forEach(LocalProcess::kill);
+      for (LocalProcess node : source.getNodes()) {
+        node.restart();
+      }
+      long token = client.acquireLock("lock", LockOptions.defaults()).fencingToken();
+      assertOutput(source, ExitCodes.SUCCESS, "backed up", "backup", backup);
+
+      assertThat(token).isGreaterThan(IndexWindow.getMinSize(0));
+      assertThat(Manifest.readManifest(backup).highestIndex()).isCloseTo(token, within(100L));
+    }
+  }
+
+  @Test
+  void acceptsRestoreIdOnlyFromAdmin() throws Exception {
+    try (LocalCluster target =
+        LocalCluster.open(
+            directory,
+            ClusterLayout.createOnFreePorts(3, 1, 1),
+            Map.of(),
+            List.of(),
+            /* secure= */ true)) {
+      SecurityDirectory security = Objects.requireNonNull(target.findSecurityDirectory());
+      security.updateAccess(
+          access ->
+              access
+                  .roles
+                  .computeIfAbsent("writer", _ -> new AccessFile.RoleEntry())
+                  .write
+                  .add(""));
+      String token =
+          security.createToken("shop", List.of("writer"), Instant.now().plusSeconds(3600));
+      target.start(
+          new ClusterSettings(
+              1, 3, ClusterSettings.DEFAULT_SCATTER_WIDTH, 1L << 44, /* holdersStopped= */ true));
+      ClientOptions applicationOptions =
+          ClientOptions.endpoints(target.getEndpoints())
+              .credentials(Credentials.token(security.getCaFile(), token))
+              .callTimeout(Duration.ofSeconds(5));
+      try (TenureClient admin = Clients.connectForRestore(target.createClientOptions(), 1);
+          TenureClient application = Clients.connectForRestore(applicationOptions, 1)) {
+        admin.put("key", "restored");
+        assertThatThrownBy(() -> application.put("key", "new"))
+            .hasMessageContaining("tenure restore");
       }
     }
   }

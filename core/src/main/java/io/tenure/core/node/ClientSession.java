@@ -53,7 +53,6 @@ final class ClientSession implements ConnectionHandler {
       ManagerLink manager,
       Connection connection,
       long restoreId) {
-    this.restoreId = restoreId;
     this.loop = loop;
     this.gateway = gateway;
     this.queue = queue;
@@ -62,6 +61,7 @@ final class ClientSession implements ConnectionHandler {
     this.manager = manager;
     this.connection = connection;
     this.principal = Principal.getPeer(connection);
+    this.restoreId = principal.isAdmin() ? restoreId : 0; // Any client can read it from the map.
     this.authorizer = new OperationAuthorizer(principal);
   }
 
