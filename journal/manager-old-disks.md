@@ -55,9 +55,16 @@ record for each leader that changed the map. A term cannot serve as the id, beca
 **An intact manager does not follow a forked leader.** It used to overwrite its committed entries, which may be their last copy. It now
 compares the leader's entries with its committed position, and exits. A snapshot from such a leader cannot be compared.
 
-**The way out** is `tenure manager recover`, which makes one store the group's only member. The nodes check the operator's choice with the
+**The way out** is `tenure manager recover`, which makes one store the group's only voter. The nodes check the operator's choice with the
 same pairs. Accepting an old history was rejected: its in-sync sets, epochs and incarnations are all stale, so it would promote and delete
 the wrong replicas. Without a complete store the cluster is restored from a backup.
+
+**A recovered store cannot start alone.** At first its membership had one member, so it needed no report. A later rollback of that one disk to
+its state just after the command started a second history at once, and the intact managers, which it did not know, deleted their stores at its
+barrier. The membership now has placeholder learners at two other addresses, so the cold start's rule for learners makes it hear from them. That was not enough: a sole voter
+elects itself without a vote request, so it also discards its store if that is behind. A timeout was rejected,
+because the others may be down for longer. The price is that those addresses must be usable again. A manager now also compares a barrier with its
+committed position before it deletes its store; that cannot expose a forked leader whose log has already grown longer.
 
 ## What remains
 

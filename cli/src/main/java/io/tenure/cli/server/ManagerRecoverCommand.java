@@ -42,7 +42,7 @@ final class ManagerRecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--force",
-      description = "Make it the group's only member. Stop every other manager first.")
+      description = "Make it the group's only voter. Stop every other manager first.")
   boolean force;
 
   @Override
@@ -62,12 +62,12 @@ final class ManagerRecoverCommand implements Callable<Integer> {
       if (force) {
         recovery.removeOtherMembers();
         out.printf(
-            "manager %s is now the only member; start it, then start the other managers with empty"
-                + " data directories%n",
-            recovery.getAddress());
+            "manager %s is now the only voter; start it, and the other managers with empty"
+                + " data directories. It waits for %s%n",
+            recovery.getAddress(), recovery.findRequiredPeers());
       } else {
         out.printf(
-            "nothing was changed; --force makes manager %s the only member%n",
+            "nothing was changed; --force makes manager %s the only voter%n",
             recovery.getAddress());
       }
     }

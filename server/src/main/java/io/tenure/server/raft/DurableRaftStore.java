@@ -10,6 +10,7 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
+import io.tenure.runtime.Invariants;
 import io.tenure.server.raft.RaftProto.StoreRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -122,16 +123,11 @@ final class DurableRaftStore implements RaftStore {
   }
 
   /** Makes the next {@link #flush} store the committed position. */
-  void saveCommittedPosition() {
+  private void saveCommittedPosition() {
     if (committedPositionChanged) {
       committedPositionChanged = false;
       addRecord(StoreRecord.newBuilder().setCommittedPosition(committedPosition));
     }
-  }
-
-  /** Returns the last entry that is known to be committed. */
-  RaftProto.Position getCommittedPosition() {
-    return committedPosition;
   }
 
   List<RaftProto.Chunk> getSnapshot() {
@@ -167,6 +163,30 @@ final class DurableRaftStore implements RaftStore {
     memberships.add(
         snapshot.isEmpty() ? getInitialMembership() : snapshot.getFirst().getMembership());
     return memberships;
+  }
+
+  /**
+   * Halts if a log with an entry at {@code position} cannot hold this member's committed entries.
+   * This store may be their last copy, which that leader would overwrite or have deleted.
+   */
+  void checkLeaderPosition(GroupMember sender, RaftProto.Position position) {
+    if ((position.getIndex() <= committedPosition.getIndex()
+            && position.getTerm() > committedPosition.getTerm())
+        || (position.getIndex() >= committedPosition.getIndex()
+            && position.getTerm() < committedPosition.getTerm())) {
+      saveCommittedPosition();
+      flush();
+      Invariants.checkInvariant(
+          false,
+          "the other managers have lost committed entries (R17): leader %s has term %d at log index"
+              + " %d, but this manager has committed term %d at index %d. Keep this manager's data"
+              + " directory, and follow 'Managers lost committed entries' in docs/runbook.md",
+          sender,
+          position.getTerm(),
+          position.getIndex(),
+          committedPosition.getTerm(),
+          committedPosition.getIndex());
+    }
   }
 
   RestoredRaftState toRestoredState() {

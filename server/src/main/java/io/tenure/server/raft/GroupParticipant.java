@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * EMPTY       -> CATCHING_UP  barrier, after the leader added this manager as a learner
  * CATCHING_UP -> CURRENT      the log reached the barrier or the vote floor
  * any         -> EMPTY        barrier, after the leader removed this member to add it anew
+ * WAITING     -> EMPTY        barrier or cold start, if the store is old and lists no other voter
  * any         -> REPLACED     barrier, after the leader removed this member and its address
  * </pre>
  *
@@ -319,13 +320,16 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   private void handleBarrierResult(Envelope envelope) {
     RaftProto.BarrierResult result = envelope.getBarrierResult();
+    if (store != null) {
+      store.checkLeaderPosition(GroupMember.decode(envelope.getSender()), result.getPosition());
+    }
     if (result.getReplaced() && store != null) {
       stopReplica();
       recovery = null;
       store.markReplaced();
       logReplacement();
     } else if (result.getRemoved()) {
-      discardStore();
+      discardStore("was removed from the manager group");
     } else if (replica == null) {
       if (store == null) {
         store =
@@ -363,6 +367,11 @@ final class GroupParticipant implements RaftReplica.Listener {
     recovery.advanceColdStart(reports, loop.getNanos());
     raiseTerm(recovery.getFenceTerm());
     if (replica == null && recovery.canRunRaft()) {
+      // A sole voter elects itself without a vote request, so the vote floor would not stop it.
+      if (isSoleVoter(store) && !recovery.isCaughtUp(store.getLastPosition())) {
+        discardStore("has a store from before the other voters joined");
+        return;
+      }
       replica =
           new RaftReplica(
               loop,
@@ -373,6 +382,14 @@ final class GroupParticipant implements RaftReplica.Listener {
               this);
     }
     finishRecoveryIfCaughtUp();
+  }
+
+  private static boolean isSoleVoter(DurableRaftStore store) {
+    return store
+        .getLastMemberships()
+        .getFirst()
+        .getVotersList()
+        .equals(List.of(store.getIdentity().getMember()));
   }
 
   private void finishRecoveryIfCaughtUp() {
@@ -405,11 +422,9 @@ final class GroupParticipant implements RaftReplica.Listener {
             + " empty manager at its address except to add it with `tenure manager replace`");
   }
 
-  private void discardStore() {
+  private void discardStore(String cause) {
     LOGGER.warn(
-        "Member {} was removed from the manager group and deletes its store. It rejoins under a new"
-            + " id",
-        localMember);
+        "Member {} {} and deletes its store. It rejoins under a new id", localMember, cause);
     stopReplica();
     store = null;
     recovery = null;

@@ -13,7 +13,6 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
-import io.tenure.runtime.Invariants;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -181,10 +180,10 @@ final class RaftReplica {
 
   void handleRpc(GroupMember sender, RaftProto.Rpc rpc) {
     if (rpc.getTerm() >= state.term() && rpc.hasAppend()) {
-      checkLeaderPosition(sender, rpc.getAppend().getPreviousPosition());
+      store.checkLeaderPosition(sender, rpc.getAppend().getPreviousPosition());
       rpc.getAppend()
           .getEntriesList()
-          .forEach(entry -> checkLeaderPosition(sender, entry.getPosition()));
+          .forEach(entry -> store.checkLeaderPosition(sender, entry.getPosition()));
     }
     FollowerState follower =
         state.leaderState() == null || rpc.getTerm() != state.term()
@@ -209,30 +208,6 @@ final class RaftReplica {
       rolledBackFollowers.add(sender);
     }
     node.handle(RpcCodec.decode(sender, rpc));
-  }
-
-  /**
-   * Halts if a log with an entry at {@code position} cannot hold this member's committed entries.
-   * MicroRaft would overwrite them, and this store may be their last copy.
-   */
-  private void checkLeaderPosition(GroupMember sender, RaftProto.Position position) {
-    RaftProto.Position committed = store.getCommittedPosition();
-    if ((position.getIndex() <= committed.getIndex() && position.getTerm() > committed.getTerm())
-        || (position.getIndex() >= committed.getIndex()
-            && position.getTerm() < committed.getTerm())) {
-      store.saveCommittedPosition();
-      store.flush();
-      Invariants.checkInvariant(
-          false,
-          "the other managers have lost committed entries (R17): leader %s has term %d at log index"
-              + " %d, but this manager has committed term %d at index %d. Keep this manager's data"
-              + " directory, and follow 'Managers lost committed entries' in docs/runbook.md",
-          sender,
-          position.getTerm(),
-          position.getIndex(),
-          committed.getTerm(),
-          committed.getIndex());
-    }
   }
 
   /**

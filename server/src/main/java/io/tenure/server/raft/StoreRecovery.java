@@ -1,11 +1,13 @@
 package io.tenure.server.raft;
 
+import io.microraft.report.RaftGroupMembers;
 import io.tenure.core.manager.ConsensusStateMachine;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ClusterStateMachine;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.Directory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,6 +53,19 @@ public final class StoreRecovery implements Closeable {
   /** Returns the state that {@link #removeOtherMembers} would continue from. */
   public @Nullable ClusterState replayLog() {
     ClusterStateMachine stateMachine = new ClusterStateMachine();
+    var _ = replayLogInto(stateMachine);
+    return stateMachine.findState();
+  }
+
+  /** Returns the addresses at which managers must run before the recovered group starts. */
+  public List<Address> findRequiredPeers() {
+    return replayLogInto(new ClusterStateMachine()).getManagerAddresses().stream()
+        .filter(address -> !address.toString().equals(getAddress()))
+        .limit(RaftGroupMembers.MAX_LEARNER_COUNT)
+        .toList();
+  }
+
+  private ReplicatedState replayLogInto(ClusterStateMachine stateMachine) {
     ReplicatedState state =
         new ReplicatedState(
             new OfflineStateMachine(stateMachine),
@@ -65,12 +80,15 @@ public final class StoreRecovery implements Closeable {
     store.getEntries().stream()
         .takeWhile(entry -> !haltsGroup(entry))
         .forEach(entry -> state.runOperation(entry.getPosition().getIndex(), entry.getOperation()));
-    return stateMachine.findState();
+    return state;
   }
 
   /**
-   * Makes this manager the only member, and withdraws a halt. Once it runs, it adds the empty
+   * Makes this manager the only voter, and withdraws a halt. Once it runs, it adds the empty
    * managers at the group's other addresses.
+   *
+   * <p>The membership gets learners that no process is, because a cold start waits for reports from
+   * their addresses. Without them, a later rollback to this store would start a second history.
    */
   public void removeOtherMembers() {
     store.getEntries().stream()
@@ -82,15 +100,19 @@ public final class StoreRecovery implements Closeable {
     RaftProto.Member member = store.getIdentity().getMember();
     var entry =
         RaftProto.Entry.newBuilder().setPosition(LogCodec.encodePosition(store.getTerm(), index));
-    entry
-        .getOperationBuilder()
-        .getMembershipChangeBuilder()
-        .setMode(RaftProto.MembershipChange.Mode.ADD_OR_PROMOTE_TO_FOLLOWER)
-        .setMember(member)
-        .getResultBuilder()
-        .setLogIndex(index)
-        .addMembers(member)
-        .addVoters(member);
+    var membership =
+        entry
+            .getOperationBuilder()
+            .getMembershipChangeBuilder()
+            .setMode(RaftProto.MembershipChange.Mode.ADD_OR_PROMOTE_TO_FOLLOWER)
+            .setMember(member)
+            .getResultBuilder()
+            .setLogIndex(index)
+            .addMembers(member)
+            .addVoters(member);
+    for (Address address : findRequiredPeers()) {
+      membership.addMembers(GroupMember.encode(new GroupMember(store.getTerm(), address)));
+    }
     store.persistLogEntries(List.of(LogCodec.decodeEntry(entry.build())));
     store.recordCommit(index);
     store.flush();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The runbook's steps for managers that have lost their disks or committed entries (R17). */
@@ -63,13 +64,72 @@ class ManagerRecoveryTest {
     assertThat(failures).isEmpty();
   }
 
+  /** The old disk lists its manager as the only voter. */
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,60", "5,0", "5,60"})
+  void toleratesRollbackToTheRecoveredStore(int managerCount, int peerDowntimeSeconds)
+      throws IOException {
+    SimulatedCluster cluster =
+        SimulatedCluster.startCluster(1, spec -> spec.managerCount = managerCount);
+    List<SimulatedManager> managers = cluster.getManagers();
+    SimulatedManager survivor = cluster.awaitManagerLeader();
+    managers.forEach(SimulatedManager::losePower);
+    recoverStore(survivor);
+    SimulatedServer.Backup recoveredDisk = survivor.takeBackup();
+    startGroup(cluster, survivor);
+    assertFailoverWorks(cluster);
+
+    managers.forEach(SimulatedManager::kill);
+    recoveredDisk.restoreDisk();
+    survivor.start();
+    cluster.runFor(Duration.ofSeconds(peerDowntimeSeconds));
+    managers.stream().filter(manager -> !manager.equals(survivor)).forEach(SimulatedManager::start);
+    assertFailoverWorks(cluster);
+  }
+
+  @Test
+  void keepsStoreWithCommittedEntriesThatTheRecoveredGroupLacks() throws IOException {
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+    List<SimulatedManager> managers = cluster.getManagers();
+    SimulatedServer.Backup oldDisk = managers.getFirst().takeBackup();
+    assertFailoverWorks(cluster);
+    cluster.runFor(Duration.ofMinutes(2));
+    cluster.getNodes().forEach(node -> node.pause());
+    managers.forEach(SimulatedManager::kill);
+    List<Throwable> failures = new ArrayList<>();
+    cluster.getSimulation().setFailureHandler((_, failure) -> failures.add(failure));
+
+    oldDisk.restoreDisk();
+    recoverStore(managers.getFirst());
+    managers.forEach(SimulatedManager::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(failures)
+        .hasSize(2)
+        .allSatisfy(failure -> assertThat(failure).hasMessageContaining("Keep this manager's"));
+
+    failures.clear();
+    managers.getFirst().kill();
+    cluster.getNodes().forEach(node -> node.resume());
+    recoverGroup(cluster, managers.getLast());
+    assertFailoverWorks(cluster);
+    assertThat(failures).isEmpty();
+  }
+
   private static void recoverGroup(SimulatedCluster cluster, SimulatedManager survivor)
       throws IOException {
+    recoverStore(survivor);
+    startGroup(cluster, survivor);
+  }
+
+  private static void recoverStore(SimulatedManager survivor) throws IOException {
     try (StoreRecovery recovery =
         StoreRecovery.openStore(survivor.getMachine().getDirectory("raft"))) {
       assertThat(recovery.replayLog().isPlaced()).isTrue();
       recovery.removeOtherMembers();
     }
+  }
+
+  private static void startGroup(SimulatedCluster cluster, SimulatedManager survivor) {
     for (SimulatedManager manager : cluster.getManagers()) {
       if (!manager.equals(survivor)) {
         manager.wipeDisk();
