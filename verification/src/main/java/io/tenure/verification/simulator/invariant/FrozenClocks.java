@@ -45,6 +45,11 @@ final class FrozenClocks {
     return laggingRecords.contains(record.getPosition());
   }
 
+  /** Returns whether the present time of {@code member} may be behind that of another. */
+  boolean isLagging(Member member) {
+    return currentMembers != null && !currentMembers.contains(member);
+  }
+
   void recordFreeze(SimulatedNode node) {
     if (currentMembers == null) {
       currentMembers = new HashSet<>(cluster.getConfig(partition).inSync());
@@ -55,7 +60,7 @@ final class FrozenClocks {
   }
 
   void recordCreation(SimulatedNode primary, LogRecord record) {
-    if (currentMembers != null && !currentMembers.contains(primary.getMember())) {
+    if (isLagging(primary.getMember())) {
       laggingRecords.add(record.getPosition());
     }
   }

@@ -97,7 +97,12 @@ final class LeasesExpireOnTime extends Invariant {
               new Restart(first.joinTimes, Math.max(first.powerLossNanos, next.powerLossNanos)));
     }
     times.keySet().retainAll(config.inSync());
-    config.inSync().forEach(member -> times.putIfAbsent(member, cluster.getNanos()));
+    // The managers may commit a join after its process has ended, even after a power loss.
+    config
+        .inSync()
+        .forEach(
+            member ->
+                times.putIfAbsent(member, cluster.isRunning(member) ? cluster.getNanos() : 0));
   }
 
   /**
@@ -208,7 +213,9 @@ final class LeasesExpireOnTime extends Invariant {
                 - (atCommit ? getCommitTimeMicros(partition) : record.getTimeMicros()))
             * 1000;
     if (leftNanos > 0
-        && !clocks.isLagging(record)
+        && !(atCommit
+            ? clocks.isLagging(cluster.getConfig(partition).primary())
+            : clocks.isLagging(record))
         && elapsedNanos + leftNanos - (clocks.getLostNanos() - period.lostNanos)
             > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT) + MAX_SKEW_NANOS) {
       checkCondition(
