@@ -12,4 +12,6 @@ It now keeps only the protocol, and owns the interfaces that it calls. `Membersh
 | Silence and the adaptive timeouts are in `peer`; grace and backoff are in `health` | A link needs the first to reconnect, and `health` is above it |
 | Rounds are counted per primary, not per node | A follower compares them only within one primary epoch |
 
-The health heuristics were moved, not changed.
+The health heuristics were moved, with one correction. `LagTimer` followed a single record, and started again from zero when that was acknowledged. A secondary that stayed 500 ms behind was
+therefore overdue for only about 40% of the time, and used up its 1.25 s of grace after 5.1 s. `EvictionTest` allows 5 s, and had passed by the phase of its ticks. The timer now gives the age of the oldest unacknowledged record.
+Its effect on evictions under a real peak load was not measured.
