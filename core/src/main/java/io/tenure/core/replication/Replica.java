@@ -164,7 +164,7 @@ public final class Replica implements ReplicaLog.Listener {
   }
 
   public void handleAppend(PrimaryLink link, Append append) {
-    if (secondary == null || secondary.getLink() != link) {
+    if (secondary == null || !secondary.getLink().equals(link)) {
       checkSender(link.getMember(), append);
     }
     observeEpochs(append.epoch(), append.primaryEpoch());
@@ -175,7 +175,7 @@ public final class Replica implements ReplicaLog.Listener {
     if (append.epoch() <= unassignedEpoch || primary != null) {
       return;
     }
-    if (secondary != null && secondary.getLink() != link) {
+    if (secondary != null && !secondary.getLink().equals(link)) {
       // Only one connection can be told of a revocation, so the older one must grant no more.
       if (append.round() < secondary.getRound()) {
         link.close();
