@@ -118,6 +118,11 @@ final class AdminCommandsTest {
     assertThat(runJsonCommand("lock acquire lock").get("token").asLong())
         .isGreaterThan(version + (1L << 39));
     assertOutput("partition show key", ExitCodes.SUCCESS, "base_index     " + (1L << 40));
+
+    String consumerCommand = "feed --consumer billing --until-caught-up --exec true";
+    assertOutput(consumerCommand, ExitCodes.CONDITION_FAILED, "tenure consumer delete billing");
+    runJsonCommand("consumer delete billing");
+    runCommand(consumerCommand).requireExitCode(ExitCodes.SUCCESS);
   }
 
   private void startCluster(int nodeCount, int partitionCount) throws IOException {
