@@ -103,6 +103,7 @@ class DiscardFloorTest {
     }
 
     puts.forEach(this::assertSucceeds);
+    assertThat(puts.stream().map(CompletableFuture::join).toList()).as("versions").isSorted();
     assertThat(client.getStatistics().redirects()).isPositive();
   }
 

@@ -130,6 +130,41 @@ class WriteOrderTest {
   }
 
   @Test
+  void keepsOrderOfDeleteAndPutOfNewKeyThroughHandover() {
+    long primaryEpoch = cluster.getConfig(0).primaryEpoch();
+    List<CompletableFuture<DeleteResult>> deletions = new ArrayList<>();
+    List<CompletableFuture<Long>> puts = new ArrayList<>();
+    for (int index = 0; index < 400; index++) {
+      if (index == 20) {
+        primary.shutDown();
+      }
+      deletions.add(client.deleteAsync(key + index));
+      puts.add(client.putAsync(key + index, "new"));
+      cluster.runFor(ofMillis(2));
+    }
+
+    assertCommittedInOrder(puts);
+    assertThat(deletions).noneMatch(deletion -> cluster.awaitResult(deletion).existed());
+    assertThat(cluster.getConfig(0).primaryEpoch()).isGreaterThan(primaryEpoch);
+    assertThat(client.getStatistics().retries()).isPositive();
+  }
+
+  @Test
+  void evaluatesConditionAfterEarlierFencedPutOfItsKey() {
+    Lock lock =
+        cluster.awaitResult(
+            client.acquireLockAsync(cluster.findHashTag(1), LockOptions.defaults()));
+
+    CompletableFuture<Long> put = client.putAsync(key, "1", PutOptions.defaults().fencedBy(lock));
+    CompletableFuture<Long> transaction =
+        client.transaction().ifAbsent(key).put(key + "/other", "1").commitAsync();
+
+    awaitCompletion(List.of(put, transaction));
+    assertThat(put).isCompleted();
+    assertThat(transaction.exceptionNow()).isInstanceOf(ConditionFailedException.class);
+  }
+
+  @Test
   void pipelinesColdDeletesFailedConditionsAndFencedWritesWithoutRetry() {
     Lock lock =
         cluster.awaitResult(
