@@ -8,9 +8,11 @@ import io.tenure.client.Lease;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockOptions;
+import io.tenure.client.OverloadedException;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
+import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -197,13 +199,23 @@ final class ConsumerSession {
     return transaction.commitAsync().thenRun(() -> {});
   }
 
+  /**
+   * Leaves a shard that an overloaded node refuses to the next rebalance. Joining again would
+   * repeat the same burst of calls.
+   */
+  private CompletableFuture<Optional<Lock>> tryAcquireShard(int shard) {
+    return client
+        .tryAcquireLockAsync(store.getShardKey(shard), LockOptions.lease(lease))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof OverloadedException
+                    ? completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   private CompletableFuture<Void> acquireShards(List<Integer> shards) {
     List<CompletableFuture<Optional<Lock>>> attempts =
-        shards.stream()
-            .map(
-                shard ->
-                    client.tryAcquireLockAsync(store.getShardKey(shard), LockOptions.lease(lease)))
-            .toList();
+        shards.stream().map(this::tryAcquireShard).toList();
     // The cursors are read after the grants, which fence the previous owners' commits.
     return CompletableFuture.allOf(attempts.toArray(CompletableFuture[]::new))
         .thenCompose(granted -> store.loadCursors(definition))

@@ -38,6 +38,7 @@ public final class FeedRecorder {
             case LOCK_GRANT -> FeedChange.Kind.LOCK_GRANT;
             case LOCK_RELEASE -> FeedChange.Kind.LOCK_RELEASE;
             case LOCK_EXPIRE -> FeedChange.Kind.LOCK_EXPIRE;
+            case LEASE_REVOKE -> FeedChange.Kind.LEASE_REVOKE;
             default -> FeedChange.Kind.OTHER;
           };
       String key = kind == FeedChange.Kind.OTHER ? "" : change.key();

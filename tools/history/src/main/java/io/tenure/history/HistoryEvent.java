@@ -144,7 +144,7 @@ public sealed interface HistoryEvent {
   /**
    * A reader received a change. The changes of one log record share {@code index}.
    *
-   * @param key the key or lock name; empty for {@code LEASE_PERIOD} and {@code OTHER}
+   * @param key the key or lock name; empty for the other kinds
    * @param token the fencing token of a lock change; otherwise 0
    */
   record FeedChange(
@@ -169,7 +169,8 @@ public sealed interface HistoryEvent {
       LOCK_EXPIRE,
       /** The grant or a renewal of a lease. */
       LEASE_PERIOD,
-      OTHER;
+      OTHER,
+      LEASE_REVOKE;
 
       public boolean isKeyChange() {
         return this == PUT || this == DELETE || this == KEY_EXPIRE;

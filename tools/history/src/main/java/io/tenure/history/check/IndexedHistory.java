@@ -173,6 +173,7 @@ final class IndexedHistory {
               .getGrant(change.token())
               .addChange(change);
       case LEASE_PERIOD -> getLease(change.leaseId()).addPeriodChange(change);
+      case LEASE_REVOKE -> getLease(change.leaseId()).revoked = true;
       case OTHER -> {}
     }
   }

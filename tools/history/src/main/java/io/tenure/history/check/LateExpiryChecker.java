@@ -46,7 +46,10 @@ final class LateExpiryChecker extends Checker {
     for (LockHistory lock : history.locks.values()) {
       for (GrantHistory grant : lock.grants.values()) {
         boolean released =
-            grant.endChange != null && grant.endChange.kind() == FeedChange.Kind.LOCK_RELEASE;
+            grant.endChange != null
+                ? grant.endChange.kind() == FeedChange.Kind.LOCK_RELEASE
+                // A reader may have opened after the release, and seen the lease's later renewals.
+                : grant.lease.shared && grant.findRelease() != null;
         Period period = findLastPeriod(grant.lease);
         if (!released && period != null) {
           checkPeriod(

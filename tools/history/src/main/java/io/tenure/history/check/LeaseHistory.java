@@ -24,7 +24,11 @@ final class LeaseHistory {
 
   private long acquirePeriodEndNanos = -IndexedHistory.NEVER;
   private long leasePeriodEndNanos = -IndexedHistory.NEVER;
-  private boolean shared;
+
+  /** Whether the user granted the lease, so that it can outlast its locks. */
+  boolean shared;
+
+  boolean revoked;
 
   /**
    * Returns the time until which a server whose clock was never frozen keeps the lease. The

@@ -38,6 +38,9 @@ final class UnreportedGrants {
       if (grant.acquire != null || change == null || isReplaced(lock, grant, change)) {
         continue;
       }
+      if (history.getLease(change.leaseId()).revoked) {
+        continue; // A wait whose grant is revoked before its delivery queues again at once.
+      }
       long proofNanos =
           history.getTimeline(change.partition()).getEarliestProof(change.index()).endNanos();
       while (!unstartedCalls.isEmpty()

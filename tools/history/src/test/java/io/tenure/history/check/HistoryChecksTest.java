@@ -113,6 +113,30 @@ class HistoryChecksTest {
   }
 
   @Test
+  void explainsUndeliveredGrantByItsRevocation() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addReader(0);
+          history.addWait(1, 10, Outcome.OK, 8, 8_000);
+          history.addLockChange(FeedChange.Kind.LOCK_GRANT, 2, 5, 5);
+          history.addEvent(
+              new FeedChange(
+                  0,
+                  HistoryBuilder.toNanos(3),
+                  0,
+                  6,
+                  faulty ? FeedChange.Kind.OTHER : FeedChange.Kind.LEASE_REVOKE,
+                  "",
+                  0,
+                  0,
+                  5));
+          history.addLockChange(FeedChange.Kind.LOCK_RELEASE, 4, 7, 5);
+          history.addLockChange(FeedChange.Kind.LOCK_GRANT, 5, 8, 8);
+        });
+  }
+
+  @Test
   void detectsLostGrant() {
     assertDetects(
         "durability",
