@@ -21,6 +21,15 @@ ShedLock cannot tell a task that its lock is gone, so `lockAtMostFor` has to cou
 
 The allowance grows only from the third write, and from the fastest write so far, so that one stall does not lengthen the lock.
 
+One timely write was not enough. A primary that was frozen for 400 ms set the deadline on its lagging clock, the acknowledgements then raised that clock, and a lock of 3 s was gone
+before 2.99 s. A lease's reply states its time left, but a put's does not, and the seeded runs have no freezes. So each step writes twice, and counts from the start of the write before its last:
+that write's commit has corrected the clock. A time left in the reply to a put would save the second write, at the cost of a field in every put's reply; a get of the remaining TTL would still be a second call. Neither was built.
+
+A lag longer than the whole TTL still ends the key with an extension's first write, and `extend` then returns no lock. That needs a freeze of that length without a failover.
+
+A run of 40 seeds instead of 10 showed another overlap. `extend` deleted the key once the local clock said that the period was over, which on a fast clock is up to 9% early, while the
+task still ran. It now deletes it only when the period must have passed.
+
 ## Unknown outcomes
 
 Each acquisition has a unique value. After an unknown outcome the provider first tries its conditional write, and only then reads the key. The reverse order is wrong: a get can miss

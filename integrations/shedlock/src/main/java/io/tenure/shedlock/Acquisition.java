@@ -16,13 +16,15 @@ import net.javacrumbs.shedlock.support.LockException;
  * end even if the caller stops waiting.
  *
  * <p>ShedLock cannot tell a task that its lock has expired, so a step succeeds only if the key
- * lasts for the whole period from the moment of success. A TTL starts at an unknown instant of its
- * write, so it includes an allowance for that write, and a write that takes longer is repeated.
+ * lasts for the whole period from the moment of success. The clock of a primary that was frozen
+ * lags until its next commit (R11), so a TTL is only known to start after the previous write began.
+ * A step therefore writes at least twice. The TTL includes an allowance for two writes, and the
+ * write is repeated if the last two took longer.
  */
 final class Acquisition {
   private static final long MIN_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int MAX_WRITE_COUNT = 6;
+  private static final int MAX_WRITE_COUNT = 7;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final LockRuntime runtime;
@@ -41,7 +43,7 @@ final class Acquisition {
 
   /** Takes the lock for {@code periodNanos}. The result is false if it is held. */
   CompletableFuture<Boolean> acquireLock(long periodNanos) {
-    return addStep(() -> writePeriod(periodNanos, true, 0, Long.MAX_VALUE));
+    return addStep(() -> writePeriod(periodNanos, true, 0, Long.MAX_VALUE, 0));
   }
 
   /**
@@ -51,7 +53,7 @@ final class Acquisition {
   CompletableFuture<Boolean> extendLock(long periodNanos) {
     return releasing
         ? completedFuture(false)
-        : addStep(() -> writePeriod(periodNanos, false, 0, Long.MAX_VALUE));
+        : addStep(() -> writePeriod(periodNanos, false, 0, Long.MAX_VALUE, 0));
   }
 
   /**
@@ -72,11 +74,16 @@ final class Acquisition {
   }
 
   private CompletableFuture<Boolean> writePeriod(
-      long periodNanos, boolean creationAllowed, int writeCount, long minWriteNanos) {
+      long periodNanos,
+      boolean creationAllowed,
+      int writeCount,
+      long minWriteNanos,
+      long previousStartNanos) {
     if (writeCount == MAX_WRITE_COUNT) {
       return failedFuture(
           new LockException(
-              "each of %d writes took longer than its allowance".formatted(writeCount)));
+              "no two consecutive writes of %d finished within their allowance"
+                  .formatted(writeCount)));
     }
     // One slow write is a stall. Several show the cluster's latency.
     long allowanceNanos =
@@ -93,14 +100,16 @@ final class Acquisition {
             written -> written || !creationAllowed ? completedFuture(written) : key.createKey(ttl))
         .thenCompose(
             written -> {
-              long writeNanos = runtime.getNanos() - startNanos;
-              return !written || writeNanos <= Limits.discountSlew(allowanceNanos)
+              long endNanos = runtime.getNanos();
+              boolean timely = endNanos - previousStartNanos <= Limits.discountSlew(allowanceNanos);
+              return !written || (writeCount > 0 && timely)
                   ? completedFuture(written)
                   : writePeriod(
                       periodNanos,
                       creationAllowed,
                       writeCount + 1,
-                      Math.min(minWriteNanos, writeNanos));
+                      Math.min(minWriteNanos, endNanos - startNanos),
+                      startNanos);
             });
   }
 

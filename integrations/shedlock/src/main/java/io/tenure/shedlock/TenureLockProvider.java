@@ -130,12 +130,13 @@ public final class TenureLockProvider implements ExtensibleLockProvider {
     @Override
     protected Optional<SimpleLock> doExtend(LockConfiguration configuration) {
       long periodNanos = getPeriodNanos(configuration);
-      long elapsedNanos = runtime.getNanos() - startNanos;
-      if (elapsedNanos > getPeriodNanos(lockConfiguration)) {
+      // The task may run for the rest of the earlier period, also if this clock is fast or the
+      // extension fails, so that rest must be covered.
+      long earlierNanos =
+          getPeriodNanos(lockConfiguration) - Limits.discountSlew(runtime.getNanos() - startNanos);
+      if (earlierNanos < 0) {
         return expireLock();
       }
-      // After a failure the caller still relies on the earlier period, so that must be covered.
-      long earlierNanos = getPeriodNanos(lockConfiguration) - Limits.discountSlew(elapsedNanos);
       if (!awaitResult(
           acquisition.extendLock(Math.max(periodNanos, earlierNanos)), "extend", configuration)) {
         return Optional.empty();

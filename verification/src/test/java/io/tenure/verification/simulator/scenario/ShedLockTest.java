@@ -70,6 +70,38 @@ class ShedLockTest {
   }
 
   @Test
+  void returnsAWholePeriodAfterAFreezeOfThePrimary() {
+    assertWholePeriodAfterFreeze(/* extension= */ false);
+  }
+
+  @Test
+  void extendsByAWholePeriodAfterAFreezeOfThePrimary() {
+    assertWholePeriodAfterFreeze(/* extension= */ true);
+  }
+
+  private void assertWholePeriodAfterFreeze(boolean extension) {
+    runScheduler(
+        scheduler -> {
+          SimpleLock earlier = acquireLock(scheduler, ofSeconds(3)).orElseThrow();
+          if (!extension) {
+            earlier.unlock();
+          }
+          // The primary evaluates the next write before a peer tells it that 400 ms have passed.
+          SimulatedNode primary = cluster.getPrimary(0);
+          schedule(ofMillis(10), primary::freeze);
+          schedule(ofMillis(410), primary::unfreeze);
+          scheduler.sleepFor(ofMillis(410));
+          assertThat(
+                  extension
+                      ? earlier.extend(ofSeconds(3), ZERO)
+                      : acquireLock(scheduler, ofSeconds(3)))
+              .isPresent();
+        });
+    cluster.runFor(ofMillis(2_990));
+    assertThat(readKey()).isPresent();
+  }
+
+  @Test
   void freesTheLockOfAnInterruptedCall() {
     runScheduler(
         scheduler -> {
@@ -118,6 +150,22 @@ class ShedLockTest {
               .isInstanceOf(LockException.class);
         });
     cluster.runFor(ofSeconds(5));
+    assertThat(readKey()).isPresent();
+  }
+
+  @Test
+  void keepsTheLockOfAnExtensionThatIsLateOnlyOnAFastClock() {
+    startCluster(1);
+    SimulatedClient host = connectClient();
+    host.setClockSlew(SimulatedClient.MAX_CLOCK_SLEW);
+    SimulatedScheduler scheduler = new SimulatedScheduler(host);
+    cluster.awaitResult(
+        scheduler.startThread(
+            () -> {
+              SimpleLock lock = acquireLock(scheduler, ofSeconds(10)).orElseThrow();
+              scheduler.sleepFor(ofMillis(10_100)); // 9.2 s of true time.
+              assertThat(lock.extend(ofSeconds(10), ZERO)).isPresent();
+            }));
     assertThat(readKey()).isPresent();
   }
 
