@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A simulated machine outside Tenure. It keeps the highest fencing token of each job and rejects
@@ -14,9 +15,10 @@ public final class Machine {
   private final Map<String, Long> highestTokensByJob = new HashMap<>();
   private final Map<String, List<String>> executedStepsByJob = new HashMap<>();
 
-  private final Map<String, Submission> submissionsByJob = new HashMap<>();
+  private final Map<String, Submission> claimedSubmissionsByJob = new HashMap<>();
+  private final Map<Submission, Integer> stepCountsBySubmission = new HashMap<>();
 
-  private record Submission(long version, int firstStepIndex) {}
+  private record Submission(String job, long version) {}
 
   /** Reports a command from a worker that has been replaced. */
   public static final class FencedException extends RuntimeException {
@@ -33,17 +35,17 @@ public final class Machine {
    */
   public synchronized int claimJob(String job, long version, long token) {
     checkToken(job, token);
-    int stepCount = getExecutedSteps(job).size();
-    Submission submission = submissionsByJob.get(job);
-    if (submission == null || submission.version() != version) {
-      submission = new Submission(version, stepCount);
-      submissionsByJob.put(job, submission);
-    }
-    return stepCount - submission.firstStepIndex();
+    Submission submission = new Submission(job, version);
+    claimedSubmissionsByJob.put(job, submission);
+    return stepCountsBySubmission.getOrDefault(submission, 0);
   }
 
   public synchronized void executeStep(String job, String step, long token) {
     checkToken(job, token);
+    stepCountsBySubmission.merge(
+        Objects.requireNonNull(claimedSubmissionsByJob.get(job), "claimJob must precede a step"),
+        1,
+        Integer::sum);
     executedStepsByJob.computeIfAbsent(job, key -> new ArrayList<>()).add(step);
   }
 

@@ -44,6 +44,18 @@ final class JobWorkerTest {
   }
 
   @Test
+  void machineKeepsProgressWhenAPausedWorkerClaimsALaterSubmission() {
+    machine.claimJob("job", /* version= */ 1, /* token= */ 2);
+    machine.executeStep("job", "cut", 2);
+    // The worker with token 3 was paused before its get, and the one with token 4 after it.
+    assertThat(machine.claimJob("job", /* version= */ 5, /* token= */ 3)).isZero();
+    machine.executeStep("job", "drill", 3);
+    assertThat(machine.claimJob("job", /* version= */ 1, /* token= */ 4)).isOne();
+    machine.executeStep("job", "paint", 4);
+    assertThat(machine.claimJob("job", /* version= */ 5, /* token= */ 6)).isOne();
+  }
+
+  @Test
   void machineRejectsWorkerThatWasPausedPastItsLease() throws Exception {
     client.put("queue/{paused}", "cut,drill,paint");
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
