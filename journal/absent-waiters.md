@@ -33,3 +33,9 @@ before the upgrade, and the scrub would report that. So the grant's effect carri
 
 After R7 a lost history may have issued higher tokens than a grant that survived unannounced. The one place that sends replies without a record replaces such a
 grant by a release and a new grant in one record. The claim id stays, so a second retry finds the new grant. If the grant has ended, no token may be told, and the outcome is unknown.
+
+A client whose acquisition did not wait takes the token for the claim id, and a replaced token differs from it. Its cancellation then found no claim, so a grant that nobody waited for
+blocked the lock for its period, or for as long as a shared lease was renewed. A claim is now found by its token too; both are indexes of its own records.
+
+A wait that 0.1.0 queued has no claim id in its stored result. On real processes, its repetition after the upgrade took over the grant of a later request on the same lease, and
+replaced that holder's token. Under an existing lease such a repetition now gets `OUTCOME_UNKNOWN`; a lease that the wait created has no other request.

@@ -36,7 +36,11 @@ The first design made `close()` wait for the callbacks. That is not enough: `isH
 `onLost` still runs, after an ordinary loss too. So the wait is in the one method that sends releases, for the whole lease.
 
 Renewing while a callback runs was rejected: a callback that hangs would keep the lock for ever. A callback that calls `close()` on a closing client returns at once,
-or it would wait for itself.
+or it would wait for itself. For the same reason a release does not block while a callback of its lease runs: the lease's callback starts before its locks are marked as lost, and
+one that closed those locks waited for itself and never stopped its machine.
+
+A hold that a transaction suspends reports its loss only if that transaction is refused. Closing released it without waiting for the answer, so after a refusal `onLost` never ran.
+Closing now reports the loss at once, also if the transaction then commits.
 
 ## The deadline
 

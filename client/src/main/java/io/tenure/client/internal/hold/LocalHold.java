@@ -187,8 +187,9 @@ abstract class LocalHold implements Hold, TimedHold {
   private CompletableFuture<Void> startRelease() {
     CompletableFuture<Void> future = new CompletableFuture<>();
     // The release of a lost hold only frees it sooner, so the caller does not wait for an
-    // unreachable server.
-    boolean awaited = isHeld();
+    // unreachable server. A loss callback can start before the lease's other holds are marked as
+    // lost, and the release waits for that callback, which may be the caller.
+    boolean awaited = isHeld() && !renewer.isLossCallbackRunning();
     if (markReleased()) {
       engine.getLoop().execute(() -> sendRelease(future));
       if (awaited) {
@@ -221,8 +222,9 @@ abstract class LocalHold implements Hold, TimedHold {
     }
   }
 
+  /** Closing releases the hold also if its transaction is refused, so it cannot wait for that. */
   private void reportLoss() {
-    if (lost && !released && suspensionCount == 0) {
+    if (lost && !released && (suspensionCount == 0 || engine.isClosing())) {
       lossReported = true;
       lossCallbacks.forEach(callback -> renewer.getLossCallbacks().startCallback(callback));
       lossCallbacks.clear();

@@ -79,10 +79,15 @@ public final class LeaseTable {
     return lock == null ? null : lock.findClaim(leaseId);
   }
 
-  /** Returns the lease's claim if it has {@code claimId}, or whichever it has if that is 0. */
+  /**
+   * Returns the lease's claim if it has {@code claimId}, or whichever it has if that is 0. A
+   * grant's token names it too: a caller whose grant was replaced (R7) has learned no other id.
+   */
   public @Nullable Claim findClaim(Key name, long leaseId, long claimId) {
     Claim claim = findClaim(name, leaseId);
-    return claim != null && (claimId == 0 || claim.id == claimId) ? claim : null;
+    return claim != null && (claimId == 0 || claim.id == claimId || claim.index == claimId)
+        ? claim
+        : null;
   }
 
   /** Returns the locks from {@code firstName} inclusive, in order of name. */

@@ -6,6 +6,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -48,6 +49,15 @@ final class HoldAnnouncer {
       return announceGrant(call, grant);
     }
     if (result instanceof Result.Queued queued) {
+      // Release 0.1.0 stored no claim id, so a poll could get another request's grant.
+      if (queued.claimId() == 0
+          && call.getRequest().operation() instanceof Mutation.Acquire acquire
+          && acquire.leaseId() != LeaseIds.NONE) {
+        return new Result.Failure(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "lease %d was queued for lock %s before the upgrade, and may hold or wait for it"
+                .formatted(queued.leaseId(), getLockName(call)));
+      }
       Claim claim = state.leases.findClaim(getLockName(call), queued.leaseId(), queued.claimId());
       if (claim != null) {
         unclaimedGrants.recordContact(claim);

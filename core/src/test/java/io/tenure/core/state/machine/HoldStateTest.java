@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ByteWriter;
 import io.tenure.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -59,6 +61,27 @@ final class HoldStateTest {
 
     node.runOperation(new Mutation.Release(LOCK, grant.token(), SECRET));
     assertThat(findToken()).isEmpty();
+  }
+
+  @Test
+  void doesNotContinueASharedLeasesWaitThatHasNoClaimId() {
+    long leaseId = grantLease();
+    FakeCall call = node.createCall(createAcquire(leaseId));
+    // The record of an HTTP wait that release 0.1.0 queued, and that has ended since.
+    ByteWriter writer = node.log.beginRecord(node.log.getTimeMicros());
+    new RecordBody.Call(
+            call.getRequest().clientId(),
+            call.getRequest().sequence(),
+            0,
+            new Result.Queued(leaseId, 0, 0),
+            false,
+            0)
+        .encode(writer);
+    node.log.appendRecord();
+    node.commitRecords();
+    node.runOperation(createAcquire(leaseId));
+
+    assertFailure(node.runCall(createRetry(call)), ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -4,7 +4,9 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.client.ConditionFailedException;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
@@ -25,6 +27,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * However a hold ends, its holder stops believing in it before the next grant (R11, R13, R20, R21).
@@ -36,6 +40,10 @@ class HoldRulesTest extends ScriptedPartition {
 
   private final SimulatedClient holderHost = cluster.connectClient();
   private Duration lossCallbackDuration = Duration.ZERO;
+
+  /** What a loss callback's thread does before the event loop continues. */
+  private Runnable lossCallbackStart = () -> {};
+
   private final TenureClient holder = connectHolder();
   private boolean machineRunning;
 
@@ -227,6 +235,55 @@ class HoldRulesTest extends ScriptedPartition {
     assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(token);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesAReplacedGrantThatNobodyWaitsFor(boolean sharedLease) {
+    LockOptions options =
+        sharedLease
+            ? LockOptions.lease(
+                cluster.awaitResult(holder.grantLeaseAsync("lock", LeaseOptions.ttl(ofHours(1)))))
+            : LockOptions.ttl(ofHours(1));
+    cluster.awaitResult(holder.putAsync("key", "value"));
+    FrameRules.Rule responses =
+        rules.dropFrames(FrameRules.selectFrames(nodeA, holderHost, FrameTypes.RESPONSE));
+    CompletableFuture<Lock> acquisition = enqueueWaiter(holder, options);
+    assertThat(getLockInfo()).isPresent();
+    stopNodes(nodeA, nodeB, nodeC);
+    responses.remove();
+    assertThat(acquisition.cancel(false)).isTrue();
+    startNodes(nodeA, nodeB, nodeC);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(getLockInfo()).isEmpty();
+  }
+
+  @Test
+  void reportsTheLossOnCloseWhileATransactionSuspendsTheHold() {
+    lossCallbackDuration = ofSeconds(1);
+    Lock lock = startMachine(WAITING);
+    CompletableFuture<Lock> contender = enqueueWaiter(client, WAITING);
+    CompletableFuture<Long> commit =
+        holder.transaction().ifVersion("absent", 1).release(lock).commitAsync();
+    var _ = holder.closeAsync();
+
+    assertStoppedBeforeGrant(contender, () -> lock.isHeld() || machineRunning);
+    assertThatThrownBy(commit::join).hasCauseInstanceOf(ConditionFailedException.class);
+  }
+
+  @Test
+  void doesNotBlockALossCallbackThatReleasesAnotherHoldOfItsLease() {
+    lossCallbackDuration = ofHours(1);
+    Lease lease = cluster.awaitResult(holder.grantLeaseAsync("lock", LeaseOptions.ttl(PERIOD)));
+    Lock lock = startMachine(LockOptions.lease(lease));
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    lease.onLost(() -> {});
+    lossCallbackStart = () -> lock.releaseAsync().thenRun(() -> released.complete(null));
+    cluster.awaitResult(client.revokeLeaseAsync(lease.id()));
+    cluster.runFor(PERIOD);
+
+    assertThat(released).isCompleted();
+  }
+
   /** Connects a client whose loss callbacks return after {@link #lossCallbackDuration}. */
   private TenureClient connectHolder() {
     EventLoop loop = holderHost.getProcess().getEventLoop();
@@ -236,7 +293,10 @@ class HoldRulesTest extends ScriptedPartition {
                 loop,
                 holderHost.getProcess().getNetwork(),
                 loop,
-                callback -> loop.schedule(lossCallbackDuration.toNanos(), callback),
+                callback -> {
+                  lossCallbackStart.run();
+                  loop.schedule(lossCallbackDuration.toNanos(), callback);
+                },
                 () -> 0),
             cluster.createClientOptions().callTimeout(ofSeconds(6))));
   }

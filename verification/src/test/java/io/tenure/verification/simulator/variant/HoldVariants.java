@@ -44,6 +44,10 @@ final class HoldVariants {
                 "LocalHold owner = holds.get(0); endLease();",
                 "LocalHold owner = holds.get(0);"),
         new BrokenVariant(
+                "Closing reports no loss of a suspended hold",
+                "HoldRulesTest.reportsTheLossOnCloseWhileATransactionSuspendsTheHold")
+            .replaceSource("client.internal.hold.LocalHold", "|| engine.isClosing()", ""),
+        new BrokenVariant(
                 "A release does not wait for loss callbacks",
                 "HoldRulesTest.releasesOnCloseWhenTheLossCallbackHasReturned")
             .replaceSource(RENEWER, "if (callbacks == null)", "if (true)"),
@@ -103,8 +107,15 @@ final class HoldVariants {
         new BrokenVariant("ShedLock returns a lock after a slow write", seededRuns)
             .replaceSource(
                 "shedlock.Acquisition",
-                "writeNanos <= Limits.discountSlew(allowanceNanos)",
+                "endNanos - previousStartNanos <= Limits.discountSlew(allowanceNanos)",
                 "true"),
+        new BrokenVariant(
+                "ShedLock trusts a single write",
+                "ShedLockTest.returnsAWholePeriodAfterAFreezeOfThePrimary")
+            .replaceSource(
+                "shedlock.Acquisition",
+                "(writeCount > 0 && timely)",
+                "endNanos - startNanos <= Limits.discountSlew(allowanceNanos)"),
         new BrokenVariant(
                 "ShedLock's failed extension shortens the lock",
                 "ShedLockTest.keepsTheEarlierPeriodAfterAFailedShorterExtension")
@@ -112,6 +123,13 @@ final class HoldVariants {
                 "shedlock.TenureLockProvider",
                 "Math.max(periodNanos, earlierNanos)",
                 "periodNanos"),
+        new BrokenVariant(
+                "ShedLock ends a period by a fast clock",
+                "ShedLockTest.keepsTheLockOfAnExtensionThatIsLateOnlyOnAFastClock")
+            .replaceSource(
+                "shedlock.TenureLockProvider",
+                "Limits.discountSlew(runtime.getNanos() - startNanos)",
+                "(runtime.getNanos() - startNanos)"),
         new BrokenVariant("ShedLock keeps the key of a failed call", seededRuns)
             .replaceSource(
                 "shedlock.TenureLockProvider",
