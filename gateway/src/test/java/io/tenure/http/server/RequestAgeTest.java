@@ -101,8 +101,9 @@ class RequestAgeTest {
 
   private static void sendHeaders(Socket socket, int bodyBytes) throws IOException {
     String headers =
-        "PUT /key HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: a\r\nContent-Length: %d\r\n\r\n";
-    socket.getOutputStream().write(headers.formatted(bodyBytes).getBytes(StandardCharsets.UTF_8));
+        "PUT /key HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: a\r\nContent-Length: %d\r\n\r\n"
+            .formatted(bodyBytes);
+    socket.getOutputStream().write(headers.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Sends the body, reads the response, and returns the time that the write had left. */
