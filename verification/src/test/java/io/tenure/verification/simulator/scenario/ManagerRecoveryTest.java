@@ -64,9 +64,14 @@ class ManagerRecoveryTest {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void waitsForItsPeersAfterRollbackToTheRecoveredStore() throws IOException {
+    toleratesRollbackToTheRecoveredStore(3, 60);
+  }
+
   /** The old disk lists its manager as the only voter. */
   @ParameterizedTest
-  @CsvSource({"3,0", "3,60", "5,0", "5,60"})
+  @CsvSource({"3,0", "5,0", "5,60"})
   void toleratesRollbackToTheRecoveredStore(int managerCount, int peerDowntimeSeconds)
       throws IOException {
     SimulatedCluster cluster =

@@ -9,6 +9,8 @@ final class ManagerVariants {
   private static final String REPLICA = "server.raft.RaftReplica";
   private static final String GROUP_TEST = "server.raft.StartupRecoveryTest.";
   private static final String REPORTS_TEST = "server.raft.ColdStartReportsTest.";
+  private static final String ROLLBACK_AFTER_RECOVERY_TEST =
+      "ManagerRecoveryTest.waitsForItsPeersAfterRollbackToTheRecoveredStore";
 
   private ManagerVariants() {}
 
@@ -81,6 +83,18 @@ final class ManagerVariants {
                 "Follower overwrites committed entries",
                 GROUP_TEST + "keepsTheLastCopyOfEntriesThatTheOtherManagersLost")
             .replaceSource(REPLICA, "rpc.getTerm() >= state.term() && rpc.hasAppend()", "false"),
+        new BrokenVariant("Recovered store starts alone", ROLLBACK_AFTER_RECOVERY_TEST)
+            .replaceSource("server.raft.StoreRecovery", "RaftGroupMembers.MAX_LEARNER_COUNT", "0"),
+        new BrokenVariant("Sole voter runs on an old store", ROLLBACK_AFTER_RECOVERY_TEST)
+            .replaceSource(PARTICIPANT, "isSoleVoter(store) &&", "false &&"),
+        new BrokenVariant(
+                "Barrier of another history deletes a store",
+                "ManagerRecoveryTest.keepsStoreWithCommittedEntriesThatTheRecoveredGroupLacks")
+            .replaceSource(
+                PARTICIPANT,
+                "store.checkLeaderPosition(GroupMember.decode(envelope.getSender()),"
+                    + " result.getPosition());",
+                ""),
         new BrokenVariant(
                 "Node's map is checked by version only",
                 "core.manager.MapHistoryTest.haltsWhenANewHistoryHasReachedTheVersionOfARestartedNode")
