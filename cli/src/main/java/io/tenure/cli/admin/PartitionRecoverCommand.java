@@ -135,8 +135,9 @@ final class PartitionRecoverCommand extends AdminCommand {
           partition);
     } else {
       out.printf(
-          "%nNo replica answered. Start one of these nodes, with an empty data directory if all"
-              + " data is lost.%n");
+          "%nNo replica answered. Start one of these nodes. If none will return, run `tenure node"
+              + " declare-lost NAME` for each and repeat this command, which then lists a node"
+              + " with an empty replica.%n");
     }
   }
 

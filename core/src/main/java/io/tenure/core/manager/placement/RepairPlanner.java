@@ -61,6 +61,9 @@ final class RepairPlanner {
       PartitionConfig config =
           state.getConfig((firstPartition + offset) % state.getPartitionCount());
       if (!plan.canChange(config)) {
+        if (hasLostAllReplicas(config)) {
+          replaceTarget(config, true);
+        }
         continue;
       }
       if (countUpNodes(config) < PartitionConfig.MIN_IN_SYNC) {
@@ -76,6 +79,14 @@ final class RepairPlanner {
         replaceTarget(config, false);
       }
     }
+  }
+
+  /**
+   * Returns whether no assigned node will return. A forced recovery promotes only an assigned node,
+   * so such a partition needs a new one, although it has no primary that could fill the replica.
+   */
+  private boolean hasLostAllReplicas(PartitionConfig config) {
+    return config.assigned().stream().allMatch(state::isLostForGood);
   }
 
   private int countUpNodes(PartitionConfig config) {

@@ -161,18 +161,28 @@ final class LivenessPhase {
     others.forEach(SimulatedNode::resume);
   }
 
-  /** Ends R7's wait for each destroyed node that leaves a partition with one intact member. */
+  /**
+   * Declares the destroyed nodes that leave a partition with one intact member, which ends R7's
+   * wait, or with no candidate for a forced recovery.
+   */
   private void declareDestroyedNodesLost() {
     for (int partition : partitions) {
-      List<Member> members = cluster.getConfig(partition).inSync();
-      if (members.stream().noneMatch(cluster::isRunning)
+      PartitionConfig config = cluster.getConfig(partition);
+      List<Member> members = config.inSync();
+      if (config.assigned().stream().map(cluster::getNode).allMatch(faults::isDestroyed)) {
+        declareDestroyedNodesLost(config.assigned());
+      } else if (members.stream().noneMatch(cluster::isRunning)
           && members.stream().filter(this::isIntact).count() == 1) {
-        members.stream()
-            .map(member -> cluster.getNode(member.nodeId()))
-            .filter(node -> faults.isDestroyed(node) && !declaredNodes.contains(node))
-            .forEach(this::declareLost);
+        declareDestroyedNodesLost(members.stream().map(Member::nodeId).toList());
       }
     }
+  }
+
+  private void declareDestroyedNodesLost(List<Integer> nodeIds) {
+    nodeIds.stream()
+        .map(cluster::getNode)
+        .filter(node -> faults.isDestroyed(node) && !declaredNodes.contains(node))
+        .forEach(this::declareLost);
   }
 
   private void declareLost(SimulatedNode node) {
