@@ -32,12 +32,18 @@ may have applied would need state on the nodes, or a cursor of unbounded size.
 | Partition, index and a hash of the key | Short, but it changes the ids of rows as well as of changes |
 | Partition, index and the key, as rows already had | Chosen. A record writes a key or grants a lock at most once |
 
+The chosen id has two limits, both seen on real processes. A put that 0.1.0 delivered as `0.2.0` is `0.2.kb3JkZXIvMQ` after the upgrade; keeping the old id for old
+records would leave their snapshot rows with another one. A restore writes each key again, so it changes every id; keeping them needs the original partition and index in backups and rows.
+
 ## Epochs
 
 A recovery from old disks can lose records that a reader has seen, so a position names its last record's primary epoch. Reading that record at
 every subscription would add a disk read per reader and partition to each failover. Only a recovery loses committed records, and it always
 skips indexes, so a node reads the record only if its log has a gap at or after it. A reader that waits ahead of a replica escapes
 that check, so a committed gap ends all subscriptions of its partition. If retention has deleted exactly the cursor's record, only the index is compared.
+
+Lag first checked only the index, so it showed a cursor as healthy that a reader could not resume. It now runs the reader's check. `status` measures one lower bound in place of all
+consumers, which hid a higher cursor inside a gap. That bound now counts as expired whenever a gap follows it, and each consumer is then measured (`FeedGapTest`).
 
 The epoch shares a byte with the position's flags, and indexes are stored as differences. 4,096 positions at up to 100 million records above a
 restored base index of 2^50 take under 5 bytes each (`PositionCursorTest`); version 1 needed 9 there.

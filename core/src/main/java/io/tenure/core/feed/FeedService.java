@@ -156,7 +156,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     StreamHandler(FeedStream stream, Connection connection) {
       this.connection = connection;
       this.stream = stream;
-      this.lagResponder = new LagResponder(logs, store, connection);
+      this.lagResponder = new LagResponder(logs, store, subscriptions, connection);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tenure.core.feed;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
@@ -16,12 +17,15 @@ import java.util.concurrent.TimeUnit;
 final class LagResponder {
   private final CommittedLogs logs;
   private final LogStore store;
+  private final Subscriptions subscriptions;
   private final Connection connection;
   private int pendingReadCount;
 
-  LagResponder(CommittedLogs logs, LogStore store, Connection connection) {
+  LagResponder(
+      CommittedLogs logs, LogStore store, Subscriptions subscriptions, Connection connection) {
     this.logs = logs;
     this.store = store;
+    this.subscriptions = subscriptions;
     this.connection = connection;
   }
 
@@ -36,9 +40,31 @@ final class LagResponder {
       throw new MalformedDataException(
           "more than %d lag requests are pending".formatted(LagRequest.MAX_PENDING));
     }
-    PartitionConfig config = logs.getMap().findConfig(partition);
-    LagReply.Status status =
-        config == null ? LagReply.Status.NOT_CURRENT : classifyIndex(config, request.afterIndex());
+    LogPosition lastRecord = request.lastRecord();
+    LagReply.Status status = classifyRequest(request);
+    if (status != LagReply.Status.RETAINED
+        || !subscriptions.mayBeLost(partition, lastRecord.index())) {
+      measureLag(request, status);
+      return;
+    }
+    pendingReadCount++;
+    store.read(
+        partition,
+        lastRecord.index(),
+        lastRecord.index(),
+        1,
+        stored -> {
+          pendingReadCount--;
+          measureLag(
+              request,
+              !stored.isEmpty() && Subscriptions.isOtherRecord(stored.getFirst(), lastRecord)
+                  ? LagReply.Status.HISTORY_REPLACED
+                  : classifyRequest(request));
+        });
+  }
+
+  private void measureLag(LagRequest request, LagReply.Status status) {
+    int partition = request.partition();
     long afterIndex = Math.max(request.afterIndex(), store.getFirstIndex(partition) - 1);
     long appliedIndex = logs.getAppliedIndex(partition);
     long recordCount =
@@ -73,22 +99,19 @@ final class LagResponder {
     }
   }
 
-  private LagReply.Status classifyIndex(PartitionConfig config, long index) {
-    int partition = config.partition();
-    if (index < config.generationIndex()) {
-      return LagReply.Status.HISTORY_REPLACED;
-    }
-    if (index < store.getFirstIndex(partition) - 1) {
-      return LagReply.Status.HISTORY_MISSING;
-    }
-    if (!logs.isCurrent(partition)) {
+  private LagReply.Status classifyRequest(LagRequest request) {
+    int partition = request.partition();
+    PartitionConfig config = logs.getMap().findConfig(partition);
+    if (config == null) {
       return LagReply.Status.NOT_CURRENT;
     }
-    boolean inGap =
-        index >= store.getFirstIndex(partition)
-            && index < logs.getAppliedIndex(partition)
-            && store.countRecords(partition, index - 1, index) == 0;
-    return inGap ? LagReply.Status.HISTORY_REPLACED : LagReply.Status.RETAINED;
+    if (request.afterIndex() < config.generationIndex()) {
+      return LagReply.Status.HISTORY_REPLACED;
+    }
+    if (request.afterIndex() < store.getFirstIndex(partition) - 1) {
+      return LagReply.Status.HISTORY_MISSING;
+    }
+    return logs.isCurrent(partition) ? LagReply.Status.RETAINED : LagReply.Status.NOT_CURRENT;
   }
 
   private void sendReply(

@@ -63,7 +63,7 @@ final class Subscriptions {
    * Only a recovery loses committed records, and it leaves a gap after those that it keeps (R7). So
    * a record needs no check unless the retained log skips an index from that record on.
    */
-  private boolean mayBeLost(int partition, long index) {
+  boolean mayBeLost(int partition, long index) {
     long appliedIndex = logs.getAppliedIndex(partition);
     return index >= store.getFirstIndex(partition)
         && index <= appliedIndex
@@ -76,11 +76,14 @@ final class Subscriptions {
     subscription.unverifiedRecord = null;
     if (stored.isEmpty()) {
       endForMissingHistory(subscription);
-    } else if (stored.getFirst().getIndex() != expected.index()
-        || (expected.primaryEpoch() != 0
-            && stored.getFirst().getPrimaryEpoch() != expected.primaryEpoch())) {
+    } else if (isOtherRecord(stored.getFirst(), expected)) {
       endSubscription(subscription, FeedNotice.Kind.HISTORY_REPLACED, 0);
     }
+  }
+
+  static boolean isOtherRecord(LogRecord stored, LogPosition expected) {
+    return stored.getIndex() != expected.index()
+        || (expected.primaryEpoch() != 0 && stored.getPrimaryEpoch() != expected.primaryEpoch());
   }
 
   void endForMissingHistory(Subscription subscription) {

@@ -1,6 +1,7 @@
 package io.tenure.protocol.feed;
 
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
@@ -9,8 +10,10 @@ import io.tenure.runtime.Message;
  * Asks a replica how much log follows {@code afterIndex}. A {@link LagReply} answers.
  *
  * @param exactAge whether to read the next record's time from the disk
+ * @param lastRecord as in {@link FeedSubscribe}
  */
-public record LagRequest(int partition, long afterIndex, boolean exactAge) implements Message {
+public record LagRequest(int partition, long afterIndex, boolean exactAge, LogPosition lastRecord)
+    implements Message {
   /** The number of unanswered requests that a stream may have. */
   public static final int MAX_PENDING = 64;
 
@@ -24,9 +27,14 @@ public record LagRequest(int partition, long afterIndex, boolean exactAge) imple
     writer.writeVarInt(partition);
     writer.writeVarLong(afterIndex);
     writer.writeBoolean(exactAge);
+    lastRecord.encode(writer);
   }
 
   public static LagRequest decode(ByteReader reader) {
-    return new LagRequest(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+    return new LagRequest(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        LogPosition.decode(reader));
   }
 }

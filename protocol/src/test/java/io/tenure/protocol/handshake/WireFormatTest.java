@@ -216,7 +216,7 @@ class WireFormatTest {
         FeedChanges::decode);
     addFrame(
         new FeedNotice(2, FeedNotice.Kind.HISTORY_MISSING, 300, 2, CONFIG), FeedNotice::decode);
-    LagRequest request = new LagRequest(3, 300, true);
+    LagRequest request = new LagRequest(3, 300, true, new LogPosition(2, 301));
     addFrame(request, LagRequest::decode);
     addFrame(
         new LagReply(request, LagReply.Status.HISTORY_MISSING, 2, 3, 4, List.of(5, 6)),

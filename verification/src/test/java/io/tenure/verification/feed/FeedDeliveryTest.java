@@ -122,6 +122,9 @@ class FeedDeliveryTest {
     assertThat(filtered.changes.getFirst().isExpiry()).isTrue();
     assertThat(unfiltered.getChangePositions()).containsExactly("0.1.0", "0.1.2", "1.1.0");
     assertThat(filtered.batches.getLast().cursor().hasReached(getLatestCursor())).isTrue();
+    assertThat(getLatestCursor().hasReached(filtered.batches.getLast().cursor())).isTrue();
+    assertThat(filtered.changes.getFirst().id()).isEqualTo("0.1.2");
+    assertThat(unfiltered.changes).map(Change::id).contains("0.1.2", "1.1.kb3RoZXI");
   }
 
   @Test
@@ -155,6 +158,19 @@ class FeedDeliveryTest {
             consumer ->
                 assertThat(consumer.getChangePositions())
                     .isEqualTo(cluster.getChangePositions(_ -> true)));
+  }
+
+  @Test
+  void failsToOpenAtEarliestWhileTheOnlyReplicaWithTheHistoryIsDown() {
+    commitToEveryPartition(5);
+    cluster.nodes.get(0).retainedAfterIndexes[0] = 3;
+    cluster.nodes.get(1).retainedAfterIndexes[0] = 2;
+    cluster.nodes.get(2).process.kill();
+    var opening = cluster.connectClient().openFeedAsync(FeedOptions.fromEarliest());
+    cluster.runForMillis(60_000);
+
+    assertThat(opening.isCompletedExceptionally()).isTrue();
+    assertFailure(opening.exceptionNow(), TenureException.Code.UNAVAILABLE);
   }
 
   @Test

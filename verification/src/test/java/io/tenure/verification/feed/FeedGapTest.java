@@ -8,6 +8,7 @@ import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureException;
+import io.tenure.client.internal.feed.PositionCursor;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,25 @@ class FeedGapTest {
 
     assertExpired(resumeReader(FeedOptions.from(latest)));
     assertExpired(resumeReader(FeedOptions.from(insideLostRecord)));
+    assertThat(measureLag(latest).expiredPartitionCount()).isOne();
+    assertThat(measureLag(insideLostRecord).expiredPartitionCount()).isOne();
+  }
+
+  @Test
+  void expiresLowerBoundOfCursorsIfOneMayBeLost() {
+    FeedCursor oldest = getLatestCursor();
+    commitTransactions(2);
+    FeedCursor kept = getLatestCursor();
+    commitTransactions(3);
+    FeedCursor lost = getLatestCursor();
+    assertThat(countExpiredInLowerBound(oldest, kept, lost)).isZero();
+    cluster.rollBackLog(0, 3);
+    cluster.startEpoch(0, 2, GAP_INDEX_COUNT);
+
+    assertThat(measureLag(kept).expiredPartitionCount()).isZero();
+    assertThat(countExpiredInLowerBound(kept, lost)).isOne();
+    assertThat(countExpiredInLowerBound(oldest, lost)).isOne();
+    assertThat(countExpiredInLowerBound(getLatestCursor())).isZero();
   }
 
   @Test
@@ -109,6 +129,10 @@ class FeedGapTest {
 
   private FeedLag measureLag(FeedCursor cursor) {
     return cluster.await(cluster.connectClient().measureLagAsync(List.of(cursor))).getFirst();
+  }
+
+  private int countExpiredInLowerBound(FeedCursor... cursors) {
+    return measureLag(PositionCursor.computeLowerBound(List.of(cursors))).expiredPartitionCount();
   }
 
   private static void assertExpired(FeedConsumer consumer) {

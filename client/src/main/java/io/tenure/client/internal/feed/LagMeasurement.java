@@ -7,6 +7,7 @@ import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,10 +70,13 @@ public final class LagMeasurement {
             partition ->
                 cursor.getPosition(partition).isResolved()
                     || cursor.getPosition(partition).snapshotBound() == null)
-        .map(
-            partition ->
-                new LagRequest(
-                    partition, Math.max(0, cursor.getPosition(partition).index()), false));
+        .map(partition -> createCountRequest(partition, cursor.getPosition(partition)));
+  }
+
+  private static LagRequest createCountRequest(int partition, Position position) {
+    return position.isResolved()
+        ? new LagRequest(partition, position.index(), false, position.getLastRecord())
+        : new LagRequest(partition, 0, false, LogPosition.ORIGIN);
   }
 
   private Stream<LagRequest> createAgeRequests(PositionCursor cursor) {
@@ -91,7 +95,7 @@ public final class LagMeasurement {
   }
 
   private static LagRequest toAgeRequest(LagRequest request) {
-    return new LagRequest(request.partition(), request.afterIndex(), true);
+    return new LagRequest(request.partition(), request.afterIndex(), true, request.lastRecord());
   }
 
   /**

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link FeedCursor}. */
 public final class PositionCursor implements FeedCursor {
+  private static final long UNUSED_PRIMARY_EPOCH = Long.MAX_VALUE;
+
   private final UUID clusterId;
   private final FeedFilter filter;
 
@@ -116,7 +118,8 @@ public final class PositionCursor implements FeedCursor {
 
   /**
    * Returns a cursor that lags at least as much as each of {@code cursors}, which must not be
-   * empty.
+   * empty. It is only for measuring lag. A higher position may be in a recovery's gap (R7), so each
+   * position names a next record that does not exist, and counts as expired if a gap follows it.
    */
   public static PositionCursor computeLowerBound(List<FeedCursor> cursors) {
     PositionCursor first = of(cursors.get(0));
@@ -127,7 +130,8 @@ public final class PositionCursor implements FeedCursor {
         Position position = part.positions[partition];
         if (position != null
             && (lowest[partition] == null || position.index() < lowest[partition].index())) {
-          lowest[partition] = new Position(Math.max(0, position.index()), 0, 0, null);
+          lowest[partition] =
+              new Position(Math.max(0, position.index()), UNUSED_PRIMARY_EPOCH, 1, null);
         }
       }
     }
