@@ -37,8 +37,21 @@ Every member keeps the highest time that it has heard from the primary or from a
 
 An evicted replica that kept power but lacks one record is replaced, even if that record never committed, because nobody can tell. Leases are then late by the outage: 0.6 s in one random seed of 3,000.
 
-One unsafe window remains, by reasoning only. If the primary and every member freeze while a learner runs, the learner is ahead until the next comparison, for about a second. If in that second a lease
-is granted and all replicas then restart, the learner's time can end that lease early.
+## A learner that is ahead
+
+Counting a learner's time was unsafe. If the primary and its members freeze together, the learner is ahead, and a lease then commits without its time. I took this for a window of one second that also needed a full restart.
+An audit showed that any failover suffices, at any time while the partition stays idle: after a freeze of 2 s, a lease of 10 s ended after 8.0 s, and its holder counted 8.8 s. It failed in three ways, each now a scenario.
+
+| The replica gets the lease | Fix |
+| --- | --- |
+| As a learner, and commits it | A learner replaces its time whenever an append advances its commit index |
+| As a member, and is evicted before its acknowledgement arrives | For a new primary, it limits its time to that record's, plus the time for which it has held the record |
+| In a snapshot | It drops its time before the install, unless it is listed |
+
+Replacing the time with every record was rejected: while R3 blocks, such an append could be in flight at the join, and lower the time of the only other member. A blocked partition advances no commit index.
+For the second row I first replaced the time too. `PartialPowerLossTest` then failed: a deposed primary, whose commit index was not yet synced, lost the uptime that only it had counted.
+
+The random campaign missed this because it needs two simultaneous freezes, a lease and a failover within one replacement interval or one lost acknowledgement.
 
 ## The check had to change
 

@@ -129,6 +129,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
    */
   void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink, int sourceNodeId) {
     snapshotDownload = null;
+    PartitionConfig config = map.findConfig(log.getPartition());
+    if (config == null || config.findInSync(self.nodeId()) == null) {
+      // The snapshot may have deadlines that were set without this replica's time (R11).
+      log.getClock().replaceTime(0, node.loop().getNanos());
+    }
     if (!hasLostState() && log.containsPosition(position)) {
       sink.abort();
       log.advanceCommitIndex(position.index());

@@ -31,7 +31,7 @@ final class FollowerClock {
   /** Returns the order for the next append to a learner. */
   Append.TimeOrder takeLearnerOrder(long nowNanos, long intervalNanos) {
     if (!replacementDue && nowNanos - replacementNanos <= intervalNanos) {
-      return Append.TimeOrder.RAISE;
+      return Append.TimeOrder.REPLACE_BEFORE_COMMIT;
     }
     replacementNanos = nowNanos;
     replacementCount++;

@@ -45,6 +45,9 @@ public final class Replica implements ReplicaLog.Listener {
   /** When the last read lease that this replica granted to an earlier primary ends. */
   private long grantedLeaseEndNanos;
 
+  /** When a primary last sent records, or else when this incarnation started (R11). */
+  private long lastRecordNanos;
+
   private boolean divergent;
   private boolean hadRole;
   private @Nullable Primary primary;
@@ -73,6 +76,7 @@ public final class Replica implements ReplicaLog.Listener {
     this.log = log;
     this.partition = log.getPartition();
     this.transfer = transferFactory.apply(this);
+    this.lastRecordNanos = startNanos;
     log.setListener(this);
     log.getState().setDamageListener(this::handleStateDamage);
     if (self.incarnation() > 1) {
@@ -98,6 +102,14 @@ public final class Replica implements ReplicaLog.Listener {
 
   public boolean isDivergent() {
     return divergent;
+  }
+
+  long getLastRecordNanos() {
+    return lastRecordNanos;
+  }
+
+  void setLastRecordNanos(long nowNanos) {
+    lastRecordNanos = nowNanos;
   }
 
   void markDivergent() {

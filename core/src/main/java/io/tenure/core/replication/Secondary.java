@@ -5,7 +5,10 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.MalformedDataException;
 import java.util.List;
 
@@ -108,17 +111,63 @@ public final class Secondary {
 
   /**
    * Takes the primary's time (R11). A replica that the primary did not wait for may be ahead of
-   * deadlines that were set meanwhile, so its time is replaced before it receives their records.
+   * deadlines that were set meanwhile, so its time is replaced before it commits their records.
    */
   private void updateClock(Append append) {
     long nowNanos = node.loop().getNanos();
     boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
     replacementCount += ordered ? 1 : 0;
-    if (ordered || append.commitIndex() > log.getLastIndex()) {
+    if (ordered || commitsWithoutThisTime(append)) {
       log.getClock().replaceTime(append.timeMicros(), nowNanos);
     } else {
+      if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
+        limitTimeByUncommittedDeadline(nowNanos);
+      }
       log.getClock().raiseTime(append.timeMicros(), nowNanos);
     }
+    if (!append.records().isEmpty()
+        && append.timeOrder() != Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
+      replica.setLastRecordNanos(nowNanos);
+    }
+  }
+
+  private boolean commitsWithoutThisTime(Append append) {
+    return append.commitIndex()
+        > (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_COMMIT
+            ? log.getCommitIndex()
+            : log.getLastIndex());
+  }
+
+  /**
+   * A record may have committed after this replica's eviction, and so without its time. Only the
+   * time since the replica has held that record is then provable.
+   */
+  private void limitTimeByUncommittedDeadline(long nowNanos) {
+    long index = log.getCommitIndex();
+    while (index < log.getLastIndex()) {
+      LogRecord record = log.getRecord(index + 1);
+      if (setsDeadline(record)) {
+        long limitMicros =
+            record.getTimeMicros() + (nowNanos - replica.getLastRecordNanos()) / 1000;
+        if (log.getClock().getTimeMicros(nowNanos) > limitMicros) {
+          log.getClock().replaceTime(limitMicros, nowNanos);
+        }
+        return;
+      }
+      index = record.getIndex();
+    }
+  }
+
+  private static boolean setsDeadline(LogRecord record) {
+    for (EffectReader effects = RecordBody.openEffects(record); effects.readNext(); ) {
+      EffectKind kind = effects.getKind();
+      if (kind == EffectKind.LEASE_GRANT
+          || kind == EffectKind.LEASE_RENEW
+          || (kind == EffectKind.PUT && effects.getDeadlineMicros() > 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void acceptRecords(Append append) {

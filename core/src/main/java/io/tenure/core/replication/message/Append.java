@@ -43,10 +43,15 @@ public record Append(
   public enum TimeOrder {
     /** Raise the follower's time, if the primary's is later. */
     RAISE,
-    /** The same, but replace it before appending a record with effects. */
+    /**
+     * The same, but replace it before appending a record with effects, and limit it while an
+     * uncommitted record sets a deadline.
+     */
     REPLACE_BEFORE_EFFECTS,
     /** Replace it, and count that in the acknowledgements of this round. */
-    REPLACE
+    REPLACE,
+    /** Raise it, but replace it before advancing the commit index. */
+    REPLACE_BEFORE_COMMIT
   }
 
   /** What the follower must do. The ordinal is the wire value. */

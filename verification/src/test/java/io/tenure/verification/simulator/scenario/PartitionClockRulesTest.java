@@ -9,6 +9,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** R11: leases end on time, whatever happens to the replicas and their clocks. */
@@ -173,6 +174,76 @@ class PartitionClockRulesTest extends ScriptedPartition {
     assertThat(getTimeMicros(nodeA) - getTimeMicros(nodeC)).isLessThan(250_000);
     proposals.remove();
     assertRecovery();
+  }
+
+  /** C takes the grant as a member, but it commits without C's later time. */
+  @Test
+  void ignoresTimeOfReplicaThatWasEvictedBeforeItAcknowledgedLease() {
+    // The managers replace a silent primary only soon after a change of its configuration.
+    cluster.runFor(Duration.ofSeconds(5));
+    rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    awaitSync(nodeC, startWrite(nodeB));
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    Duration period = Duration.ofSeconds(10);
+    long grantIndex = nodeA.getLog(0).getLastIndex() + 1;
+    CompletableFuture<Lock> grant =
+        client.acquireLockAsync("lock", LockOptions.ttl(period).withoutRenewal());
+    awaitSync(nodeC, grantIndex);
+    holdAppends(nodeA, nodeC);
+    evictNodeC().remove();
+    Lock lock = cluster.awaitResult(grant);
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease() {
+    rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    evictNodeC().remove();
+    deliverMessages();
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLock(period);
+    deliverMessages();
+    assertThat(nodeC.findReplicas().getAppliedIndex(0)).isEqualTo(lock.fencingToken());
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease() {
+    cluster.getSpec().nodeSettings.retentionBytes = 1024;
+    nodeC.kill();
+    evictNodeC().remove();
+    for (int i = 0; i < 40; i++) {
+      cluster.awaitResult(client.putAsync("filler", new byte[100_000]));
+    }
+    cluster.runUntil(() -> nodeA.getFirstRetainedIndex(0) > 10);
+    FrameRules.Rule downloads =
+        rules.holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_REQUEST);
+    startNodes(nodeC);
+    cluster.runUntil(downloads::hasMatched);
+    holdAppends(nodeA, nodeC);
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLock(period);
+    downloads.remove();
+    cluster.runUntil(() -> getCount(nodeC, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  /** Fails over so that C, which is a learner, acknowledges the new epoch before it starts. */
+  private void replaceNodeAByNodeB() {
+    nodeA.kill();
+    markNodesDown(nodeA);
+    cluster.runUntil(() -> getConfig().inSync().contains(nodeC.getMember()));
   }
 
   private Lock acquireLock(Duration period) {

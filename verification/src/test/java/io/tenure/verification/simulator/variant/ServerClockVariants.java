@@ -45,10 +45,23 @@ final class ServerClockVariants {
                 "A joining replica keeps its time",
                 "PartitionClockRulesTest.replacesTimeOfJoiningReplicaThatIsAhead")
             .replaceSource(
-                SECONDARY,
-                "if (ordered || append.commitIndex() > log.getLastIndex())",
-                "if (false)")
+                SECONDARY, "if (ordered || commitsWithoutThisTime(append))", "if (false)")
             .replaceSource(CLOCK, "lagMicros >= 0 &&", ""),
+        new BrokenVariant(
+                "A learner keeps its time when it commits a lease",
+                "PartitionClockRulesTest.ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease")
+            .replaceSource(SECONDARY, "? log.getCommitIndex()", "? log.getLastIndex()"),
+        new BrokenVariant(
+                "An evicted replica keeps its time despite an uncommitted lease",
+                "PartitionClockRulesTest.ignoresTimeOfReplicaThatWasEvictedBeforeItAcknowledgedLease")
+            .replaceSource(SECONDARY, "limitTimeByUncommittedDeadline(nowNanos);", ""),
+        new BrokenVariant(
+                "A learner keeps its time when it installs a lease",
+                "PartitionClockRulesTest.ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild",
+                "log.getClock().replaceTime(0, node.loop().getNanos());",
+                ""),
         new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
