@@ -73,3 +73,8 @@ and resumed between that process's first gets and its first puts. A resumption o
 
 An uncontended write is no faster than before: the client's two extra calls became a check and its confirmation between nodes.
 `FenceQueueTest` and `GrantCheckTest` have a scenario for each clause, and catch 24 broken variants.
+
+## Memory
+
+A fence takes about 12 bytes of a request, but its check takes several objects in `GrantChecks` and `PrimaryReader`, and one transaction can have 127.
+The limit of pending requests first counted only the frame. It now counts an estimated 384 bytes for each fence too.

@@ -3,6 +3,7 @@ package io.tenure.core.node;
 import io.tenure.core.state.ClientCall;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
@@ -15,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class PendingCall implements ClientCall {
   /** The approximate heap that a call takes beyond its frame. */
   private static final int OVERHEAD_BYTES = 512;
+
+  /** The approximate heap that the check of one fence takes (R18). */
+  private static final int GRANT_CHECK_BYTES = 384;
 
   /**
    * Beyond this much unread output, a connection's reads are refused, because their results can be
@@ -32,7 +36,7 @@ final class PendingCall implements ClientCall {
   private final Connection connection;
   private final Principal principal;
   private final Request request;
-  private final int frameBytes;
+  private final int memoryBytes;
   private final long restoreId;
   private boolean evaluated;
   private boolean answered;
@@ -54,7 +58,18 @@ final class PendingCall implements ClientCall {
     this.gateway = gateway;
     this.connection = connection;
     this.request = request;
-    this.frameBytes = frameBytes;
+    this.memoryBytes =
+        frameBytes + OVERHEAD_BYTES + GRANT_CHECK_BYTES * countFences(request.operation());
+  }
+
+  private static int countFences(Operation operation) {
+    int fenceCount = 0;
+    if (operation instanceof Operation.Transaction transaction) {
+      for (int i = 0; i < transaction.conditions().size(); i++) {
+        fenceCount += transaction.conditions().get(i) instanceof Condition.LockHeld ? 1 : 0;
+      }
+    }
+    return fenceCount;
   }
 
   @Override
@@ -110,7 +125,7 @@ final class PendingCall implements ClientCall {
   }
 
   int getMemoryBytes() {
-    return frameBytes + OVERHEAD_BYTES;
+    return memoryBytes;
   }
 
   /** Returns whether the call keeps or ends a hold, so that it goes ahead of bulk traffic. */

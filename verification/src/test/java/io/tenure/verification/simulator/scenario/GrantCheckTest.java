@@ -237,6 +237,26 @@ class GrantCheckTest extends RemoteFence {
     assertThat(measureLatency(holder.putAsync(key, "second", fenced))).isLessThan(ofMillis(200));
   }
 
+  @Test
+  void countsChecksTowardsLimitOfPendingRequests() {
+    cluster.getSpec().nodeSettings.maxUncommittedBytes = 64 << 10;
+    FrameRules.Rule answers = holdAnswers();
+    FrameRules.Rule sentChecks = rules.countFrames(checks);
+
+    for (int index = 0; index < 50; index++) {
+      var transaction = holder.transaction().put(key, "new");
+      for (int token = 1; token <= 100; token++) {
+        transaction.fencedBy(lockName, token);
+      }
+      var _ = transaction.commitAsync();
+    }
+    cluster.runFor(STEP);
+
+    // A check takes over 256 bytes, and the limit is 128 KiB plus one request.
+    assertThat(sentChecks.getMatchCount()).isBetween(100, 512 + 100);
+    answers.remove();
+  }
+
   private CompletableFuture<Long> commitPut(String value, Lock... locks) {
     var transaction = holder.transaction().put(key, value);
     List.of(locks).forEach(transaction::fencedBy);
