@@ -134,6 +134,23 @@ class HttpSecurityTest {
   }
 
   @Test
+  void reportsInvalidAndChangedAccessFileInMetrics() throws Exception {
+    Path accessFile = security.getAccessFile();
+    byte[] validContent = Files.readAllBytes(accessFile);
+    try {
+      Files.writeString(accessFile, "roles: {}\nprincipals:\n\tworker: {}\n");
+      waitUntil(() -> admin.getMetric("tenure_security_files_valid") == 0);
+    } finally {
+      Files.write(accessFile, validContent);
+    }
+    waitUntil(() -> admin.getMetric("tenure_security_files_valid") == 1);
+
+    double previousHash = admin.getMetric("tenure_access_file_hash");
+    security.updateAccess(access -> access.roles.put("unused", new AccessFile.RoleEntry()));
+    waitUntil(() -> admin.getMetric("tenure_access_file_hash") != previousHash);
+  }
+
+  @Test
   void principalCannotUseAnothersLeaseOrIdempotencyKey() throws Exception {
     ApiClient contender = withToken(createToken("contender", "jobs"));
     JsonNode grant =

@@ -102,6 +102,13 @@ final class OrderVariants {
                 "Refused call keeps its origin",
                 "DiscardFloorTest.acceptsNewWriteOfClientThatWasFrozen")
             .replaceSource(DISPATCHER, "!call.mayTakeEffect() ||", "call.attemptCount == 0 ||"),
+        new BrokenVariant(
+                "A gateway dates a request from when it reads it",
+                "IdempotentWriteTest.dropsAttemptThatWaitedInPausedGatewayBeyondItsRequestId")
+            .replaceSource(
+                "client.internal.call.ClientEngine",
+                "call.idempotencyKey.deadlineNanos() - runtime.nanoTimeOffset()",
+                "Long.MAX_VALUE"),
         new BrokenVariant("Upper estimate ignores slew", SLOW_CLOCK)
             .replaceSource(CLOCK, "elapsedNanos + getMaxErrorNanos(elapsedNanos)", "elapsedNanos"),
         new BrokenVariant("Upper estimate counts from the sample's arrival", SLOW_CLOCK)

@@ -38,6 +38,7 @@ class RandomSeedVariantsTest {
                 .replaceSource(
                     "core.state.leases.LeaseTable", "claimId == 0 || claim.id == claimId", "true"),
             "HoldsAreExclusive"),
+        arguments(findVariant("Snapshot hides removals beyond its last page"), "MirrorEqualsScan"),
         arguments(findVariant("Closing reports no loss"), "HoldersAreToldFirst"),
         arguments(findVariant("Failover restarts lease periods"), "LeasesExpireOnTime"));
   }

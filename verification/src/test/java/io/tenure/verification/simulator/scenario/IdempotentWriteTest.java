@@ -1,0 +1,46 @@
+package io.tenure.verification.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.KeyValue;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Result;
+import io.tenure.verification.simulator.SimulatedClient;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** R10 for HTTP callers, whose attempts pass through different nodes' clients. */
+class IdempotentWriteTest extends ScriptedPartition {
+  private static final String KEY = "key";
+
+  @Test
+  void dropsAttemptThatWaitedInPausedGatewayBeyondItsRequestId() {
+    SimulatedClient pausedGateway = cluster.connectClient();
+    SimulatedClient otherGateway = cluster.connectClient();
+    pausedGateway.pause();
+    CompletableFuture<Result> delayedAttempt = submitPut(pausedGateway);
+    assertThat(cluster.awaitResult(submitPut(otherGateway))).isInstanceOf(Result.Written.class);
+    cluster.runFor(ofSeconds(105));
+    cluster.awaitResult(client.putAsync(KEY, "new"));
+
+    pausedGateway.resume();
+    cluster.runUntil(delayedAttempt::isDone);
+
+    assertThat(cluster.awaitResult(client.getAsync(KEY)).map(KeyValue::valueAsString))
+        .contains("new");
+    assertThat(delayedAttempt.join()).isInstanceOf(Result.Failure.class);
+  }
+
+  /** The deadline counts from the request's arrival at the gateway's socket. */
+  private static CompletableFuture<Result> submitPut(SimulatedClient gateway) {
+    long deadlineNanos = gateway.getMachine().getNanos() + ofSeconds(20).toNanos();
+    return OperationClient.of(gateway.getApi())
+        .submitOperation(
+            new Mutation.Put(KEY.getBytes(UTF_8), "old".getBytes(UTF_8), 0, 0),
+            IdempotencyKey.fromHash("a request's hash".getBytes(UTF_8), deadlineNanos));
+  }
+}
