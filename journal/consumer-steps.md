@@ -32,3 +32,16 @@ A forced recovery can lose a consumer's definition, and its next instance then s
 | Refuse unknown names in a recovered partition until they are deleted | Chosen. A new name there costs one command |
 
 A restored cluster refuses the consumers of its backup. One created after the backup is unknown there, and still starts anew.
+
+## A command that outlived its feed
+
+The command of `feed --exec` kept running after `tenure feed` got SIGTERM or SIGKILL. The next run repeated its batch and delivered newer changes,
+and the old command then wrote an older value over them. No test stopped the feed during a batch.
+
+| Option | Verdict |
+| --- | --- |
+| Kill the descendants in the shutdown hook | Misses SIGKILL and the out-of-memory killer |
+| The watchdog of `lock run` | Starts a JVM for every batch |
+| One guard process that kills the command's session when its pipe closes | Chosen. A process group would miss `timeout`, which creates its own |
+
+A descendant that starts its own session escapes. A paused instance's batch can still arrive late, as with the Java API.

@@ -5,42 +5,68 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.client.Change;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
  * Runs a shell command for each batch, with JSON lines on its input. Exit code 0 acknowledges it.
+ *
+ * <p>A command that outlived this process would write its batch after the next run's newer changes.
+ * So it gets a session of its own, which a guard process kills however this process ends.
  */
 final class CommandSink implements ChangeSink {
   private final ProcessBuilder builder;
+  private final Process guard;
+  private final Writer guardInput;
 
-  CommandSink(String command) {
+  CommandSink(String command) throws IOException {
     if (command.isBlank()) {
       throw new IllegalArgumentException("--exec is empty; it would discard every change");
     }
     builder =
-        new ProcessBuilder("sh", "-c", command)
+        new ProcessBuilder("setsid", "sh", "-c", command)
             .inheritIO()
             .redirectInput(ProcessBuilder.Redirect.PIPE);
+    guard =
+        new ProcessBuilder("setsid", "sh", "-c", Scripts.readScript("session-guard.sh"))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    guardInput = guard.outputWriter();
   }
 
   @Override
   public int deliverChanges(List<Change> changes) throws IOException, InterruptedException {
     Process process = builder.start();
+    sendToGuard(Long.toString(process.pid()));
     // A command may exit without reading all of its input, so only its exit code counts.
     try (PrintWriter input = new PrintWriter(process.outputWriter(StandardCharsets.UTF_8))) {
       changes.forEach(change -> input.println(ChangeFormat.formatJson(change)));
     }
     int exitCode = process.waitFor();
     if (exitCode != 0) {
+      close(); // Before a consumer releases its partitions.
       throw new CommandException(
           ExitCodes.CONDITION_FAILED,
           "the command of --exec exited with code %d; its batch of %d changes is not acknowledged"
               .formatted(exitCode, changes.size()));
     }
+    sendToGuard("");
     return changes.size();
   }
 
   @Override
   public void syncChanges() {}
+
+  @Override
+  public synchronized void close() throws IOException {
+    guardInput.close();
+    guard.onExit().join();
+  }
+
+  private synchronized void sendToGuard(String line) throws IOException {
+    guardInput.write(line + "\n");
+    guardInput.flush();
+  }
 }

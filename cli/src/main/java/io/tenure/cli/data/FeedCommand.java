@@ -12,6 +12,7 @@ import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.protocol.Limits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,18 +96,12 @@ public final class FeedCommand extends ClientCommand {
 
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
+  private volatile @Nullable ChangeSink openSink;
 
   @Override
   int runCommand(TenureClient client) throws IOException, InterruptedException {
-    try {
-      Limits.checkRange("--limit", limit, 0, Long.MAX_VALUE);
-      if (cursorPath != null && consumerName != null) {
-        throw new IllegalArgumentException("--consumer and --cursor-file exclude each other");
-      }
-      ChangeSink sink =
-          command != null
-              ? new CommandSink(command)
-              : new OutputSink(this, cursorPath != null || consumerName != null);
+    try (ChangeSink sink = createSink()) {
+      openSink = sink;
       if (consumerName != null) {
         runConsumer(client, consumerName, sink);
         return ExitCodes.SUCCESS;
@@ -120,6 +115,16 @@ public final class FeedCommand extends ClientCommand {
     } finally {
       finished.countDown();
     }
+  }
+
+  private ChangeSink createSink() throws IOException {
+    Limits.checkRange("--limit", limit, 0, Long.MAX_VALUE);
+    if (cursorPath != null && consumerName != null) {
+      throw new IllegalArgumentException("--consumer and --cursor-file exclude each other");
+    }
+    return command != null
+        ? new CommandSink(command)
+        : new OutputSink(this, cursorPath != null || consumerName != null);
   }
 
   private void runConsumer(TenureClient client, String name, ChangeSink sink)
@@ -192,7 +197,7 @@ public final class FeedCommand extends ClientCommand {
   @Override
   void stopCommand() {
     stopRequested = true;
-    try {
+    try (ChangeSink _ = openSink) {
       if (!finished.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           && (cursorPath != null || consumerName != null)) {
         spec.commandLine()
@@ -204,6 +209,8 @@ public final class FeedCommand extends ClientCommand {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

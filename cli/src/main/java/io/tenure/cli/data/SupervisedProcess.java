@@ -2,14 +2,11 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.local.JavaCommand;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -63,7 +60,7 @@ final class SupervisedProcess implements AutoCloseable {
                     "bash",
                     "-p", // Ignores BASH_ENV and exported functions.
                     "-c",
-                    readWatchdogScript(),
+                    Scripts.readScript("watchdog.bash"),
                     "tenure",
                     "/proc/%d/fd/%d"
                         .formatted(ProcessHandle.current().pid(), controlPipe.readDescriptor()),
@@ -146,12 +143,5 @@ final class SupervisedProcess implements AutoCloseable {
         Long.parseLong(uptime.substring(0, uptime.indexOf(' ')).replace(".", ""));
     return uptimeCentiseconds
         + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) / 10;
-  }
-
-  private static String readWatchdogScript() throws IOException {
-    try (InputStream script =
-        Objects.requireNonNull(SupervisedProcess.class.getResourceAsStream("watchdog.bash"))) {
-      return new String(script.readAllBytes(), StandardCharsets.UTF_8);
-    }
   }
 }

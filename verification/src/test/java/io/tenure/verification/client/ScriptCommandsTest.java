@@ -210,6 +210,39 @@ class ScriptCommandsTest {
         .allMatch(line -> line.contains(prefix));
   }
 
+  /** The first run's command would write its older value as soon as the second run has ended. */
+  @ParameterizedTest
+  @CsvSource({"--cursor-file,TERM", "--cursor-file,KILL", "--consumer,TERM"})
+  void endsFeedCommandBeforeNextRunDeliversNewerChanges(String option, String signal)
+      throws Exception {
+    String key = "mirror" + option + signal;
+    client.put(key, "older");
+    String feed =
+        "feed --from earliest --until-caught-up --prefix %s %s %s --exec"
+            .formatted(
+                key, option, option.equals("--consumer") ? signal : directory.resolve("cursor"));
+    Process firstRun =
+        commands.startCommand(
+            feed,
+            """
+            cd %s; cat >batch
+            timeout 100 sh -c 'echo $$ >new; mv new pid; until [ -e resume ]; do sleep 0.01; done
+              tail -n 1 batch >mirror'
+            """
+                .formatted(directory));
+    waitUntil(() -> Files.exists(directory.resolve("pid")));
+    sendSignal(signal, firstRun.pid());
+    firstRun.waitFor();
+
+    client.put(key, "newer");
+    commands.runCommand(0, feed, "tail -n 1 >" + directory.resolve("mirror"));
+    Files.createFile(directory.resolve("resume"));
+    Path workingDirectory = Path.of("/proc/%d/cwd".formatted(readPid("pid")));
+    waitUntil(() -> !Files.exists(workingDirectory));
+
+    assertThat(directory.resolve("mirror")).content().contains("newer");
+  }
+
   private long readPid(String fileName) throws IOException {
     return Long.parseLong(Files.readString(directory.resolve(fileName)).strip());
   }
