@@ -195,6 +195,11 @@ public final class FeedEngine {
       snapshots.fetchPages();
     }
     long timeoutMillis = client.getOptions().getCallTimeout().toMillis();
+    if (unpreparedCount > 0 && tickCount > toTicks(timeoutMillis / 2)) {
+      // The timeout may expire before a silent stream fails. The next reader would then be opened
+      // with the same routes.
+      refreshMap();
+    }
     if (unpreparedCount > 0 && tickCount > toTicks(timeoutMillis)) {
       int partition =
           followers.stream()
