@@ -53,6 +53,13 @@ public final class FollowerStream {
   private long sentCommitIndex;
   private long syncedIndex;
   private long inFlightReadIndex = Long.MAX_VALUE;
+
+  /**
+   * The follower needs the records above this index, from the order of a snapshot until it has
+   * reached the tail. Otherwise a transfer that outlasts the retention would repeat for ever.
+   */
+  private long heldAfterIndex = LogStore.NO_HOLD;
+
   private long nextSampleRequestNanos = Long.MIN_VALUE;
   private @Nullable Acknowledgement lastAcknowledgement;
 
@@ -120,6 +127,7 @@ public final class FollowerStream {
   void close() {
     link.removeStream(this);
     startRound();
+    holdRecords(LogStore.NO_HOLD);
   }
 
   /** Forgets the follower's progress, and asks for it again if the link is up. */
@@ -130,6 +138,8 @@ public final class FollowerStream {
       mode = Mode.STREAMING;
       sentPosition = log.getLastPosition();
       requestAcknowledgement();
+    } else {
+      holdRecords(LogStore.NO_HOLD);
     }
   }
 
@@ -211,6 +221,9 @@ public final class FollowerStream {
     }
     matched = true;
     syncedIndex = acknowledgement.index();
+    if (syncedIndex >= heldAfterIndex) {
+      holdRecords(syncedIndex < log.getTailBaseIndex() ? syncedIndex : LogStore.NO_HOLD);
+    }
     if (syncedIndex >= inFlightReadIndex) {
       releaseWindow();
       if (mode == Mode.READ_IN_FLIGHT) {
@@ -326,7 +339,24 @@ public final class FollowerStream {
     sendRecords();
   }
 
+  private void holdRecords(long afterIndex) {
+    if (afterIndex == heldAfterIndex) {
+      return;
+    }
+    heldAfterIndex = afterIndex;
+    long lowestIndex = afterIndex;
+    for (FollowerStream stream : primary.getMembership().getStreams()) {
+      lowestIndex = Math.min(lowestIndex, stream.heldAfterIndex);
+    }
+    store.holdRecords(log.getPartition(), lowestIndex);
+  }
+
   private void orderSnapshot() {
+    // A repeated order continues the download, so it keeps a hold that is still in effect.
+    if (heldAfterIndex == LogStore.NO_HOLD
+        || heldAfterIndex + 1 < store.getFirstIndex(log.getPartition())) {
+      holdRecords(log.getAppliedIndex());
+    }
     sendOrder(
         isUrgent() ? Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY : Append.Order.DOWNLOAD_SNAPSHOT);
   }

@@ -17,6 +17,9 @@ import java.util.function.LongConsumer;
  * LogRecord#getPreviousIndex}. An index in a read stands for the record that covers it.
  */
 public interface LogStore {
+  /** The argument of {@link #holdRecords} that holds no record. */
+  long NO_HOLD = Long.MAX_VALUE;
+
   /**
    * Returns the logs found at start-up, in order of partition. Any other log is empty, with base
    * index 0.
@@ -49,6 +52,13 @@ public interface LogStore {
 
   /** Allows retention to delete the records up to {@code index}, which flushed state covers. */
   void markCheckpointed(int partition, long index);
+
+  /**
+   * Keeps the records above {@code afterIndex} beyond {@code retention} and {@code
+   * retention_bytes}, while the history is no larger than the available disk space. It replaces the
+   * partition's previous hold, and is not stored.
+   */
+  void holdRecords(int partition, long afterIndex);
 
   /** Returns the first index that a retained record covers, or else that the next record will. */
   long getFirstIndex(int partition);

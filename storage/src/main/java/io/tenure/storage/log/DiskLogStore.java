@@ -189,6 +189,11 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public void holdRecords(int partition, long afterIndex) {
+    table.getLog(partition).heldAfterIndex = afterIndex;
+  }
+
+  @Override
   public long getFirstIndex(int partition) {
     PartitionLog log = table.findLog(partition);
     return log == null ? 1 : log.getFirstIndex();

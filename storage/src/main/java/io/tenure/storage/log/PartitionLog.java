@@ -1,6 +1,7 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.store.ClockSample;
+import io.tenure.core.store.LogStore;
 import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Limits;
@@ -46,6 +47,7 @@ final class PartitionLog {
   long archivedIndex;
   long commitIndex;
   long checkpointedIndex;
+  long heldAfterIndex = LogStore.NO_HOLD;
   @Nullable ClockSample clockSample;
   boolean commitIndexDirty;
   boolean clockSampleDirty;

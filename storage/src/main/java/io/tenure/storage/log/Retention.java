@@ -29,6 +29,7 @@ final class Retention {
               .thenComparingInt(ArchiveFile::id));
 
   private final Map<Integer, Pin> pinsByFileId = new TreeMap<>();
+  private @Nullable HeldFile heldFile;
   private long totalBytes;
 
   /**
@@ -40,6 +41,9 @@ final class Retention {
       return log.removalCount == removalCount && log.checkpointedIndex < index;
     }
   }
+
+  /** States that a file has the record of {@code log} at {@code index}, which was held. */
+  private record HeldFile(int fileId, PartitionLog log, long index) {}
 
   Retention(
       NodeContext context,
@@ -126,11 +130,17 @@ final class Retention {
 
   /**
    * Returns the oldest file that is due and not known to be pinned, or null. Skipping pinned files
-   * keeps a stalled partition from filling the disk.
+   * keeps a stalled partition from filling the disk. A held file is not skipped, because the byte
+   * limit would then delete other partitions' newest history.
    */
   @Nullable ArchiveFile findExpiredFile() {
     for (ArchiveFile file : filesByAge) {
       if (hasCapacityFor(0) && getAgeNanos(file) < context.settings().retention.toNanos()) {
+        return null;
+      }
+      if (heldFile != null
+          && heldFile.fileId == file.id()
+          && isHeld(heldFile.log, heldFile.index)) {
         return null;
       }
       Pin pin = pinsByFileId.get(file.id());
@@ -141,9 +151,14 @@ final class Retention {
     return null;
   }
 
+  /** A hold yields at the default size limit, so that a stalled learner cannot fill the disk. */
+  private boolean isHeld(PartitionLog log, long index) {
+    return index > log.heldAfterIndex && totalBytes <= space.getAvailableBytes();
+  }
+
   /**
    * Moves the base of every log past its {@code blocks} in {@code file} and forgets the file, or
-   * returns false if a log pins it.
+   * returns false if a log pins or holds it.
    */
   boolean tryRemoveFile(ArchiveFile file, List<ArchiveBlock> blocks) {
     boolean early = getAgeNanos(file) < context.settings().retention.toNanos();
@@ -160,6 +175,10 @@ final class Retention {
       long lastIndex = Math.min(extent.lastIndex(), block.getLastIndex());
       if (lastIndex > log.checkpointedIndex) {
         pinsByFileId.put(file.id(), new Pin(log, log.removalCount, lastIndex));
+        return false;
+      }
+      if (isHeld(log, lastIndex)) {
+        heldFile = new HeldFile(file.id(), log, lastIndex);
         return false;
       }
       if (lastIndex >= block.firstIndex()) {

@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
@@ -32,6 +33,39 @@ final class RetentionTest {
     assertThat(node.machine.getDisk().getUsedBytes()).isLessThan(60_000);
     assertThat(node.readRecords(0, 400))
         .isEqualTo(records.subList((int) store.getFirstIndex(0) - 1, 400));
+  }
+
+  @Test
+  void keepsHeldRecordsAboveByteLimitUntilHoldEnds() throws IOException {
+    node.settings.retentionBytes = 20_000;
+    DiskLogStore store = node.openStore();
+    store.holdRecords(0, 100);
+    node.appendRecords(0, 1, 400);
+    store.markCheckpointed(0, 400);
+    node.runForSeconds(2);
+    assertThat(store.getFirstIndex(0)).isBetween(80L, 101L);
+    assertThat(store.needsCheckpoint()).isFalse();
+
+    store.holdRecords(0, LogStore.NO_HOLD);
+    node.runForSeconds(2);
+    assertThat(store.getArchiveBytes()).isLessThanOrEqualTo(20_000);
+  }
+
+  @Test
+  void deletesHeldRecordsOnceHistoryExceedsAvailableSpace() throws IOException {
+    node.settings.retentionBytes = 20_000;
+    DiskLogStore store = node.openStore();
+    store.holdRecords(0, 0);
+    node.appendRecords(0, 1, 400);
+    store.markCheckpointed(0, 400);
+    node.runForSeconds(2);
+    assertThat(store.getFirstIndex(0)).isOne();
+    long archiveBytes = store.getArchiveBytes();
+
+    SimulatedDisk disk = node.machine.getDisk();
+    disk.setTotalBytes(disk.getUsedBytes() + 2 * node.settings.diskReserveBytes);
+    node.runForSeconds(2);
+    assertThat(store.getArchiveBytes()).isLessThanOrEqualTo(archiveBytes / 2);
   }
 
   @Test

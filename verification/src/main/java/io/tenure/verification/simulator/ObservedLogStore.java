@@ -157,6 +157,11 @@ final class ObservedLogStore implements LogStore {
     store.markCheckpointed(partition, index);
   }
 
+  @Override
+  public void holdRecords(int partition, long afterIndex) {
+    store.holdRecords(partition, afterIndex);
+  }
+
   /** Returns whether flushed state covers each partition up to its entry in {@code indexes}. */
   boolean isCheckpointed(Map<Integer, Long> indexes) {
     return indexes.entrySet().stream()

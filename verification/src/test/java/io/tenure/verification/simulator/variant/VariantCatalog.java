@@ -16,6 +16,7 @@ final class VariantCatalog {
             JoinVariants.listVariants(),
             ServerClockVariants.listVariants(),
             BaseIndexVariants.listVariants(),
+            LivenessVariants.listVariants(),
             ManagerVariants.listVariants(),
             OrderVariants.listVariants(),
             FencingVariants.listVariants(),
