@@ -65,6 +65,25 @@ dates requests correctly, so it tests only what lies below.
 Narrowing the excuse for power loss took four wrong attempts. An epoch-start record is stamped before the primary has the others' time. A replica can have been off since before the lease began.
 The managers can commit a join after the joiner's power loss. And a new primary can be frozen before its epoch starts.
 
+## Liveness failures in 32,000 further seeds
+
+| Finding | Seeds | Outcome |
+| --- | --- | --- |
+| All three nodes of a partition were destroyed. A forced recovery promotes only an assigned node, and the planner changed no partition without a primary. The documented remedy, an empty node under an old name, is impossible after `node remove` | 3 | Once every assigned node is declared lost or removed, the planner assigns a running one. The simulated operator declares them. `LostPartitionTest` |
+| A throttled snapshot took 15.6 s, and the retention was 7.9 s or 57 KB. The records after the snapshot were gone at each install, so the learner started again for ever | 1 | The primary holds those records until the learner reaches the tail or disconnects. `SlowRebuildTest` |
+| A client's call timeout was 290 ms, and a feed stream's silence timeout is 600 ms. Each new reader waited for the same dead primary, and failed before anything refreshed the routes | 1 | A reader that is not open after half of the timeout refreshes them. That reader may still fail; the next one opens. `FeedStaleRouteTest` |
+| A run with an idle phase of 43 minutes exceeded 30 million events. Frames stayed constant, while the events per 100 s rose from 0.55 to 1.67 million in 800 s. A scrub every 2 s added records, and read the whole archive each time | 1 | The plan was wrong: the product did as configured. The limit stays, and an idle phase has at most 200 scrubs |
+
+The last one was first attributed to the named consumer's refused shards, but that seed has no consumer.
+
+Rejected options:
+
+- **Listing every running node as a candidate for a forced recovery.** An empty node would be offered while the replicas are only down.
+- **An unbounded hold.** Archive files are shared by all partitions, so a stalled learner would fill the disk. A hold yields once the history exceeds the
+  available space. A snapshot that outlasts that much history still repeats, and needs a higher `rebuild_bytes_per_second`.
+- **Skipping held files, as pinned ones are skipped.** The byte limit would then delete the newest history of other partitions.
+- **A silence timeout that follows the call timeout.** On a slow link it would close connections whose handshake is about to complete.
+
 ## Cost
 
 A seed has 144,000 events on average, up from 90,000.

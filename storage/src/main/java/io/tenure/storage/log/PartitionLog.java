@@ -1,7 +1,6 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.store.ClockSample;
-import io.tenure.core.store.LogStore;
 import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Limits;
