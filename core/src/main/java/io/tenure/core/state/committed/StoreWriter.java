@@ -73,7 +73,7 @@ public final class StoreWriter {
     } else if (dirtyBytes > targetDirtyBytes) {
       writeOldestStates();
     }
-    cache.evictEntries();
+    cache.evictRows();
   }
 
   public boolean isBacklogged() {
@@ -194,7 +194,7 @@ public final class StoreWriter {
           submittedBatchCount--;
           submittedBytes -= batch.getByteCount();
           batch.runCallbacks();
-          cache.evictEntries();
+          cache.evictRows();
           writeOldestStates();
         });
   }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * with a queued one queues too, so it cannot overtake it.
  */
 public final class LoadQueue {
-  /** The first {@code readCount} of the pinned {@code entries} must be loaded. */
-  private record QueuedTask(List<CacheEntry> entries, int readCount, Runnable action) {}
+  /** The first {@code readCount} of {@code keys} must be loaded. */
+  private record QueuedTask(List<PinnedKey> keys, int readCount, Runnable action) {}
 
   private final RowTable rows;
   private final RowLoader loader;
@@ -27,22 +27,19 @@ public final class LoadQueue {
     return tasks.isEmpty();
   }
 
-  /** Returns the key's entry if it can be read now. */
-  public @Nullable CacheEntry findReadyEntry(Key key) {
-    CacheEntry entry = rows.findEntry(key);
-    return entry != null && entry.isLoaded() && entry.queuedTaskCount == 0 ? entry : null;
+  /** Returns the committed row of {@code key} if it can be read now. */
+  public @Nullable Row findReadyRow(Key key) {
+    long address = rows.findReadyAddress(key);
+    return address == RowIndex.NO_ADDRESS ? null : rows.readRow(address);
   }
 
   public boolean isReady(KeyAccess access) {
     for (Key key : access.readKeys()) {
-      if (findReadyEntry(key) == null) {
+      if (rows.findReadyAddress(key) == RowIndex.NO_ADDRESS) {
         return false;
       }
     }
-    return tasks.isEmpty()
-        || access.otherNames().stream()
-            .map(rows::findEntry)
-            .allMatch(entry -> entry == null || entry.queuedTaskCount == 0);
+    return tasks.isEmpty() || access.otherNames().stream().noneMatch(rows::hasQueuedTask);
   }
 
   /**
@@ -50,23 +47,22 @@ public final class LoadQueue {
    * during this call.
    */
   public void addTask(KeyAccess access, Runnable action) {
-    List<CacheEntry> entries =
-        new ArrayList<>(access.readKeys().size() + access.otherNames().size());
+    List<PinnedKey> keys = new ArrayList<>(access.readKeys().size() + access.otherNames().size());
     for (Key key : access.readKeys()) {
-      CacheEntry entry = rows.pinEntry(key);
-      entries.add(entry);
-      if (!entry.isLoaded() && !entry.loading) {
-        loader.loadEntry(entry, key, this::runLoadedTasks);
+      PinnedKey pinned = rows.pinKey(key);
+      keys.add(pinned);
+      if (!pinned.loading && !rows.pinCommittedRow(pinned)) {
+        loader.loadRow(rows, pinned, this::runLoadedTasks);
       }
     }
-    access.otherNames().forEach(name -> entries.add(rows.pinEntry(name)));
-    entries.forEach(entry -> entry.queuedTaskCount++);
-    tasks.add(new QueuedTask(entries, access.readKeys().size(), action));
+    access.otherNames().forEach(name -> keys.add(rows.pinKey(name)));
+    keys.forEach(pinned -> pinned.queuedTaskCount++);
+    tasks.add(new QueuedTask(keys, access.readKeys().size(), action));
     runLoadedTasks();
   }
 
   public void discardTasks() {
-    tasks.forEach(this::releaseEntries);
+    tasks.forEach(this::releaseKeys);
     tasks.clear();
   }
 
@@ -74,24 +70,24 @@ public final class LoadQueue {
     while (!tasks.isEmpty() && isLoaded(tasks.element())) {
       QueuedTask task = tasks.remove();
       task.action().run();
-      releaseEntries(task);
+      releaseKeys(task);
     }
   }
 
   private static boolean isLoaded(QueuedTask task) {
-    // Loads finish roughly in order, so the last entry is the most likely to be missing.
+    // Loads finish roughly in order, so the last key is the most likely to be missing.
     for (int i = task.readCount() - 1; i >= 0; i--) {
-      if (!task.entries().get(i).isLoaded()) {
+      if (task.keys().get(i).committed == null) {
         return false;
       }
     }
     return true;
   }
 
-  private void releaseEntries(QueuedTask task) {
-    for (CacheEntry entry : task.entries()) {
-      entry.queuedTaskCount--;
-      rows.unpinEntry(entry);
+  private void releaseKeys(QueuedTask task) {
+    for (PinnedKey pinned : task.keys()) {
+      pinned.queuedTaskCount--;
+      rows.releaseKey(pinned);
     }
   }
 }

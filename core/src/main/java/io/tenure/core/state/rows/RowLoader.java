@@ -1,7 +1,6 @@
 package io.tenure.core.state.rows;
 
 import io.tenure.core.NodeContext;
-import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.StateStore;
@@ -16,7 +15,7 @@ public final class RowLoader {
   private static final int READER_COUNT = 4;
   private static final int MAX_BATCH_KEYS = 64;
 
-  private record Load(CacheEntry entry, Key key, Runnable onLoaded) {}
+  private record Load(RowTable table, PinnedKey pinned, Runnable onLoaded) {}
 
   private final EventLoop loop;
   private final StateStore store;
@@ -33,16 +32,14 @@ public final class RowLoader {
     }
   }
 
-  /** Loads the committed row of an entry that is not loading yet. */
-  void loadEntry(CacheEntry entry, Key key, Runnable onLoaded) {
-    // The pin keeps a row that is applied meanwhile from being evicted and replaced by the older
-    // stored row.
-    entry.pinCount++;
-    entry.loading = true;
+  /** Loads the committed row of a key that is neither cached nor loading. */
+  void loadRow(RowTable table, PinnedKey pinned, Runnable onLoaded) {
+    // The pin keeps a row that is applied meanwhile from being replaced by the older stored row.
+    pinned.loading = true;
     if (queuedLoads.isEmpty()) {
       loop.defer(this::submitBatches);
     }
-    queuedLoads.add(new Load(entry, key, onLoaded));
+    queuedLoads.add(new Load(table, pinned, onLoaded));
   }
 
   private void submitBatches() {
@@ -63,17 +60,15 @@ public final class RowLoader {
   }
 
   private static byte[] createStoreKey(Load load) {
-    return load.entry().table.keyspace.createKey(Keyspace.KEYS, load.key().bytes);
+    return load.table().keyspace.createKey(Keyspace.KEYS, load.pinned().key.bytes);
   }
 
   private void completeLoads(List<Load> loads, List<byte @Nullable []> values) {
     for (int i = 0; i < loads.size(); i++) {
-      CacheEntry entry = loads.get(i).entry();
-      entry.loading = false;
-      entry.table.completeLoad(entry, values.get(i));
-      cache.unpinEntry(entry);
-      loads.get(i).onLoaded().run();
+      Load load = loads.get(i);
+      load.table().completeLoad(load.pinned(), values.get(i));
+      load.onLoaded().run();
     }
-    cache.evictEntries();
+    cache.evictRows();
   }
 }

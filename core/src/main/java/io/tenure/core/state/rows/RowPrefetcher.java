@@ -6,14 +6,17 @@ import io.tenure.protocol.log.RecordBody;
 
 /**
  * Loads into the CPU's cache what some records and their rows need. Applied one by one, each record
- * waits for five cache misses in turn; in these short loops the misses of all records overlap. See
- * journal/throughput.md.
+ * waits for several cache misses in turn; in these short loops the misses of all records overlap.
+ * See journal/throughput.md.
  */
 public final class RowPrefetcher {
   private static final int CACHE_LINE_BYTES = 64;
 
   /** The hardware prefetches the rest of a longer array. */
   private static final int MAX_ARRAY_BYTES = 1024;
+
+  /** Covers a cached row's header and a typical key. */
+  private static final int ROW_BYTES = 2 * CACHE_LINE_BYTES + 1;
 
   /** Keeps the compiler from removing the loads. */
   int loadedSum;
@@ -24,7 +27,7 @@ public final class RowPrefetcher {
       sum += record.getSize();
     }
     for (LogRecord record : records) {
-      sum += loadArray(record.getBytes());
+      sum += loadRange(record.getBytes(), 0, record.getBytes().length);
     }
     int[] hashes = new int[records.length];
     int hashCount = 0;
@@ -32,30 +35,27 @@ public final class RowPrefetcher {
       EffectReader effect = RecordBody.openEffects(record);
       if (effect.readNext() && Row.isKeyEffect(effect.getKind())) {
         hashes[hashCount++] =
-            rows.entries.computeHash(
-                effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
+            rows.computeHash(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
       }
     }
+    RowCache cache = rows.cache;
     for (int i = 0; i < hashCount; i++) {
-      CacheEntry first = rows.entries.findFirst(hashes[i]);
-      sum += first == null ? 0 : first.getByteCount();
+      sum += (int) cache.index.prefetchSlot(hashes[i]);
     }
     for (int i = 0; i < hashCount; i++) {
-      CacheEntry entry = rows.entries.findFirst(hashes[i]);
-      while (entry != null && entry.hash != hashes[i]) {
-        entry = entry.next;
+      long address = cache.index.findFirstAddress(hashes[i]);
+      if (address != RowIndex.NO_ADDRESS) {
+        sum += loadRange(cache.getSegment(address).array, RowCache.getOffset(address), ROW_BYTES);
       }
-      sum += entry == null ? 0 : entry.prefetchArray();
     }
     loadedSum = sum;
   }
 
   /** Reads one byte of each cache line, and returns their sum. */
-  static int loadArray(byte[] array) {
+  private static int loadRange(byte[] array, int startOffset, int length) {
     int sum = 0;
-    for (int offset = Math.min(array.length, MAX_ARRAY_BYTES) - 1;
-        offset >= 0;
-        offset -= CACHE_LINE_BYTES) {
+    int endOffset = Math.min(array.length, startOffset + Math.min(length, MAX_ARRAY_BYTES));
+    for (int offset = endOffset - 1; offset >= startOffset; offset -= CACHE_LINE_BYTES) {
       sum += array[offset];
     }
     return sum;

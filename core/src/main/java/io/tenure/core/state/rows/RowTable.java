@@ -1,168 +1,227 @@
 package io.tenure.core.state.rows;
 
+import static io.tenure.core.state.rows.RowIndex.NO_ADDRESS;
+
 import io.tenure.core.state.format.EntryMap;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
-import io.tenure.runtime.StateStore;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
+import io.tenure.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cached keys of one keyspace. The store holds the committed row of every key that has none
- * here.
+ * here. A loaded key that is not pinned stays loaded until the next {@link RowCache#evictRows}.
  */
 public final class RowTable {
-  private record DirtyRow(CacheEntry entry, Row row, long storedDeadlineMicros) {
-    byte[] copyKey() {
-      return Arrays.copyOf(row.array(), row.valueOffset());
-    }
-  }
+  private static final int TABLE_ID_MULTIPLIER = 0x9E3779B9;
 
   final Keyspace keyspace;
-  final EntryMap<CacheEntry> entries;
+  final RowCache cache;
 
-  private final RowCache cache;
+  private final int id;
+  private final EntryMap<PinnedKey> pinnedKeys;
+  private final DirtyRows dirtyRows;
 
-  private List<CacheEntry> dirtyEntries = new ArrayList<>();
-  private long dirtyBytes;
+  /** False on a secondary, whose written rows are therefore evicted first. */
+  private boolean readSinceWriteBack;
 
   public RowTable(Keyspace keyspace, RowCache cache) {
     this.keyspace = keyspace;
-
     this.cache = cache;
-    this.entries = new EntryMap<>(cache.hashSeed);
+    this.id = cache.allocateTableId();
+    this.pinnedKeys = new EntryMap<>(cache.hashSeed);
+    this.dirtyRows = new DirtyRows(keyspace, cache);
   }
 
-  /** Returns the key's entry if it is cached, and counts that as a use. */
-  @Nullable CacheEntry findEntry(Key key) {
-    CacheEntry entry = lookUpEntry(key.bytes, entries.computeHash(key.bytes));
-    if (entry != null) {
-      entry.referenced = true;
+  /** Returns the committed row of a loaded key. Later changes do not affect the result. */
+  public Row getCommittedRow(Key key) {
+    int hash = computeHash(key);
+    PinnedKey pinned = findPinnedKey(key, hash);
+    if (pinned != null && pinned.committed != null) {
+      return pinned.committed;
     }
-    return entry;
+    long address = cache.index.findAddress(hash, id, key.bytes);
+    Invariants.checkInvariant(address != NO_ADDRESS, "the committed row of a key is not loaded");
+    return readRow(address);
   }
 
-  /** Returns the entry of a key that is known to be cached. */
-  public CacheEntry getEntry(Key key) {
-    return Objects.requireNonNull(lookUpEntry(key.bytes, entries.computeHash(key.bytes)));
+  /** Returns the row of the primary's last uncommitted record for {@code key}. */
+  public @Nullable Row findUncommittedRow(Key key) {
+    PinnedKey pinned = findPinnedKey(key, computeHash(key));
+    return pinned == null ? null : pinned.uncommitted;
   }
 
-  /** Returns the key's entry, which is created if needed, with one more pin. */
-  CacheEntry pinEntry(Key key) {
-    int hash = entries.computeHash(key.bytes);
-    CacheEntry entry = lookUpEntry(key.bytes, hash);
-    if (entry == null) {
-      entry = new CacheEntry(this, key.bytes, hash);
-      entries.addEntry(entry);
-      cache.addEntry(entry);
-    }
-    entry.pinCount++;
-    return entry;
-  }
-
-  private @Nullable CacheEntry lookUpEntry(byte[] key, int hash) {
-    CacheEntry entry = entries.findFirst(hash);
-    while (entry != null && (entry.hash != hash || !entry.hasKey(key))) {
-      entry = entry.next;
-    }
-    return entry;
-  }
-
-  void unpinEntry(CacheEntry entry) {
-    cache.unpinEntry(entry);
-  }
-
-  void removeEntry(CacheEntry entry) {
-    entries.removeEntry(entry);
+  /** Returns the row of a loaded key after all of the primary's records. */
+  public Row getLatestRow(Key key) {
+    Row uncommitted = findUncommittedRow(key);
+    return uncommitted != null ? uncommitted : getCommittedRow(key);
   }
 
   public void setUncommittedRow(Key key, Row row) {
-    CacheEntry entry = pinEntry(key);
-    clearUncommittedRow(entry);
-    entry.uncommitted = row;
+    pinKey(key).uncommitted = row;
   }
 
-  public void clearUncommittedRow(CacheEntry entry) {
-    if (entry.uncommitted != null) {
-      entry.uncommitted = null;
-      unpinEntry(entry);
+  public void clearUncommittedRow(Key key) {
+    PinnedKey pinned = findPinnedKey(key, computeHash(key));
+    if (pinned != null) {
+      pinned.uncommitted = null;
+      releaseKey(pinned);
     }
   }
 
   public void commitRow(Key key, Row row) {
-    CacheEntry entry = pinEntry(key);
-    if (entry.dirty) {
-      dirtyBytes -= entry.getByteCount();
-      unpinEntry(entry);
-    } else {
-      entry.dirty = true;
-      entry.storedDeadlineMicros = entry.getCommittedDeadlineMicros();
-      dirtyEntries.add(entry);
+    int hash = computeHash(key);
+    PinnedKey pinned = findPinnedKey(key, hash);
+    long address = writeDirtyRow(key, hash, row, pinned == null ? null : pinned.committed);
+    if (pinned == null) {
+      return;
     }
-    cache.setCommittedRow(entry, row);
-    dirtyBytes += entry.getByteCount();
-    if (entry.uncommitted != null && entry.uncommitted.changeIndex() == row.changeIndex()) {
-      clearUncommittedRow(entry);
+    if (pinned.uncommitted != null && pinned.uncommitted.changeIndex() == row.changeIndex()) {
+      pinned.uncommitted = null;
+    }
+    setPinnedRow(pinned, pinned.isAwaited() ? readRow(address) : null);
+    releaseKey(pinned);
+  }
+
+  public long getDirtyBytes() {
+    return dirtyRows.getByteCount();
+  }
+
+  /** Adds the dirty rows to {@code batch}. They stay cached until it is written. */
+  public void drainChanges(StoreBatch batch) {
+    dirtyRows.drainRows(batch, /* evictFirst= */ !readSinceWriteBack);
+    readSinceWriteBack = false;
+  }
+
+  /**
+   * Returns the address of a key that is cached and that no task names, and counts that as a use.
+   * Otherwise returns {@link RowIndex#NO_ADDRESS}.
+   */
+  long findReadyAddress(Key key) {
+    readSinceWriteBack = true;
+    int hash = computeHash(key);
+    long address = cache.index.findAddress(hash, id, key.bytes);
+    if (address != NO_ADDRESS) {
+      cache.getSegment(address).addUses(RowCache.getOffset(address), 1);
+    }
+    return isQueued(findPinnedKey(key, hash)) ? NO_ADDRESS : address;
+  }
+
+  boolean hasQueuedTask(Key key) {
+    return isQueued(findPinnedKey(key, computeHash(key)));
+  }
+
+  Row readRow(long address) {
+    return cache.getSegment(address).readRow(RowCache.getOffset(address));
+  }
+
+  /** Returns the pin of {@code key}. The caller must give it a reason to exist. */
+  PinnedKey pinKey(Key key) {
+    int hash = computeHash(key);
+    PinnedKey pinned = findPinnedKey(key, hash);
+    if (pinned == null) {
+      pinned = new PinnedKey(key, hash);
+      pinnedKeys.addEntry(pinned);
+      cache.addBytes(pinned.getByteCount());
+    }
+    return pinned;
+  }
+
+  /** Keeps the committed row of an awaited key. Returns false if only the store has it. */
+  boolean pinCommittedRow(PinnedKey pinned) {
+    if (pinned.committed == null) {
+      long address = cache.index.findAddress(pinned.hash, id, pinned.key.bytes);
+      if (address == NO_ADDRESS) {
+        return false;
+      }
+      setPinnedRow(pinned, readRow(address));
+    }
+    return true;
+  }
+
+  /** Removes {@code pinned} if its last reason to exist has ended. */
+  void releaseKey(PinnedKey pinned) {
+    if (!pinned.isAwaited() && pinned.uncommitted == null) {
+      pinnedKeys.removeEntry(pinned);
+      cache.addBytes(-pinned.getByteCount());
     }
   }
 
   /** Caches what the store returned, unless a record was applied to the key during the load. */
-  void completeLoad(CacheEntry entry, byte @Nullable [] stored) {
-    if (!entry.isLoaded()) {
-      cache.setCommittedRow(entry, stored == null ? Row.createAbsent(0) : Row.decode(stored));
+  void completeLoad(PinnedKey pinned, byte @Nullable [] stored) {
+    if (pinned.committed == null) {
+      Row row = stored == null ? Row.createAbsent(0) : Row.decode(stored);
+      byte[] key = pinned.key.bytes;
+      RowSegment segment =
+          cache.getCleanSegment(RowSegment.computeRowBytes(key.length, row.valueLength()));
+      int offset = segment.appendRow(id, pinned.hash, key, row, /* storedDeadlineMicros= */ 0);
+      cache.index.addAddress(pinned.hash, RowCache.createAddress(segment, offset));
+      setPinnedRow(pinned, segment.dedicated ? segment.readRow(offset) : row);
     }
+    pinned.loading = false;
+    releaseKey(pinned);
   }
 
-  public long getDirtyBytes() {
-    return dirtyBytes;
+  int computeHash(byte[] array, int keyOffset, int keyLength) {
+    return pinnedKeys.computeHash(array, keyOffset, keyLength) + id * TABLE_ID_MULTIPLIER;
   }
 
-  /** Adds the dirty rows to {@code batch}. They stay pinned until it is written. */
-  public void drainChanges(StoreBatch batch) {
-    List<DirtyRow> dirtyRows = new ArrayList<>(dirtyEntries.size());
-    for (CacheEntry entry : dirtyEntries) {
-      entry.dirty = false;
-      dirtyRows.add(new DirtyRow(entry, entry.shareCommittedRow(), entry.storedDeadlineMicros));
+  private int computeHash(Key key) {
+    return computeHash(key.bytes, 0, key.bytes.length);
+  }
+
+  /** Returns the address of the row. A change of a cached key counts as a use. */
+  private long writeDirtyRow(Key key, int hash, Row row, @Nullable Row pinnedRow) {
+    long previousAddress = cache.index.findAddress(hash, id, key.bytes);
+    if (previousAddress == NO_ADDRESS) {
+      long address =
+          appendDirtyRow(key, hash, row, pinnedRow == null ? 0 : pinnedRow.deadlineMicros());
+      cache.index.addAddress(hash, address);
+      return address;
     }
-    batch.addChange(target -> writeRows(dirtyRows, target));
-    batch.addCallback(() -> dirtyRows.forEach(this::releaseRow));
-    batch.addBytes(dirtyBytes);
-    dirtyEntries = new ArrayList<>();
-    dirtyBytes = 0;
-  }
-
-  private void releaseRow(DirtyRow dirtyRow) {
-    dirtyRow.entry().endSharing(dirtyRow.row());
-    unpinEntry(dirtyRow.entry());
-  }
-
-  /** Runs on the writer. */
-  private void writeRows(List<DirtyRow> dirtyRows, StateStore.Batch batch) {
-    SortedRows presentRows = new SortedRows(dirtyRows.size());
-    for (DirtyRow dirtyRow : dirtyRows) {
-      Row row = dirtyRow.row();
-      if (row.isPresent()) {
-        presentRows.addRow(row);
-      } else {
-        batch.delete(keyspace.createKey(Keyspace.KEYS, dirtyRow.copyKey()));
-      }
-      if (dirtyRow.storedDeadlineMicros() != 0) {
-        batch.delete(
-            keyspace.createOrderedKey(
-                Keyspace.DEADLINES, dirtyRow.storedDeadlineMicros(), dirtyRow.copyKey()));
-      }
-      if (row.deadlineMicros() != 0) {
-        batch.put(
-            keyspace.createOrderedKey(Keyspace.DEADLINES, row.deadlineMicros(), dirtyRow.copyKey()),
-            row.array(),
-            0,
-            0);
-      }
+    RowSegment previous = cache.getSegment(previousAddress);
+    int previousOffset = RowCache.getOffset(previousAddress);
+    previous.addUses(previousOffset, 1);
+    if (previous.canOverwrite(previousOffset, row)) {
+      previous.overwriteRow(previousOffset, row);
+      return previousAddress;
     }
-    presentRows.writeRows(keyspace, batch);
+    long storedDeadlineMicros =
+        previous.state == RowSegment.State.DIRTY
+            ? previous.getStoredDeadlineMicros(previousOffset)
+            : previous.getDeadlineMicros(previousOffset);
+    long address = appendDirtyRow(key, hash, row, storedDeadlineMicros);
+    cache
+        .getSegment(address)
+        .addUses(RowCache.getOffset(address), previous.getUseCount(previousOffset));
+    cache.index.replaceAddress(hash, previousAddress, address);
+    dirtyRows.discardRow(previous, previousOffset);
+    return address;
+  }
+
+  private long appendDirtyRow(Key key, int hash, Row row, long storedDeadlineMicros) {
+    RowSegment segment =
+        dirtyRows.getSegment(RowSegment.computeRowBytes(key.bytes.length, row.valueLength()));
+    return RowCache.createAddress(
+        segment, segment.appendRow(id, hash, key.bytes, row, storedDeadlineMicros));
+  }
+
+  private void setPinnedRow(PinnedKey pinned, @Nullable Row row) {
+    cache.addBytes(-pinned.getByteCount());
+    pinned.committed = row;
+    cache.addBytes(pinned.getByteCount());
+  }
+
+  private @Nullable PinnedKey findPinnedKey(Key key, int hash) {
+    PinnedKey pinned = pinnedKeys.findFirst(hash);
+    while (pinned != null && (pinned.hash != hash || !pinned.key.equals(key))) {
+      pinned = pinned.next;
+    }
+    return pinned;
+  }
+
+  private static boolean isQueued(@Nullable PinnedKey pinned) {
+    return pinned != null && pinned.queuedTaskCount > 0;
   }
 }

@@ -4,12 +4,13 @@ import io.tenure.core.state.format.Keyspace;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Invariants;
 import io.tenure.runtime.StateStore;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Collects puts in one array and passes them on in key order, in which the store inserts them
- * faster. It sorts numbers made of key bytes, because comparing scattered keys mostly waits for
- * memory.
+ * Collects puts and passes them on in key order, in which the store inserts them faster. It sorts
+ * numbers made of key bytes, because comparing scattered keys mostly waits for memory.
  */
 final class SortedRows {
   private static final int INDEX_BITS = 23;
@@ -18,40 +19,28 @@ final class SortedRows {
   /** Sorting deeper into equal prefixes would not speed up the store. */
   private static final int MAX_SORTED_KEY_BYTES = 80;
 
-  private final ByteWriter rows = new ByteWriter();
+  private final List<byte[]> keys = new ArrayList<>();
+  private final List<Row> rows = new ArrayList<>();
 
-  /** The start of each row's key and of its value, then the end of the last row. */
-  private final int[] offsets;
-
-  private int rowCount;
-
-  SortedRows(int maxRowCount) {
-    Invariants.checkInvariant(
-        maxRowCount <= 1 << INDEX_BITS, "maxRowCount %d is too large", maxRowCount);
-    offsets = new int[2 * maxRowCount + 1];
-  }
-
-  /** Adds a present row whose array starts with its key, which no earlier row has. */
-  void addRow(Row row) {
-    rows.writeRaw(row.array(), 0, row.valueOffset());
-    offsets[2 * rowCount + 1] = rows.getSize();
-    row.encode(rows);
-    offsets[2 * ++rowCount] = rows.getSize();
+  /** Adds a present row, for a key that no earlier row has. */
+  void addRow(byte[] key, Row row) {
+    keys.add(key);
+    rows.add(row);
   }
 
   void writeRows(Keyspace keyspace, StateStore.Batch batch) {
+    int rowCount = rows.size();
+    Invariants.checkInvariant(rowCount <= 1 << INDEX_BITS, "rowCount %d is too large", rowCount);
     long[] order = new long[rowCount];
     Arrays.setAll(order, index -> index);
     sortRange(order, 0, rowCount, 0);
+    ByteWriter value = new ByteWriter();
     for (long element : order) {
       int index = getIndex(element);
-      int valueOffset = offsets[2 * index + 1];
-      byte[] key = Arrays.copyOfRange(rows.getArray(), offsets[2 * index], valueOffset);
+      value.truncate(0);
+      rows.get(index).encode(value);
       batch.put(
-          keyspace.createKey(Keyspace.KEYS, key),
-          rows.getArray(),
-          valueOffset,
-          offsets[2 * index + 2] - valueOffset);
+          keyspace.createKey(Keyspace.KEYS, keys.get(index)), value.getArray(), 0, value.getSize());
     }
   }
 
@@ -76,11 +65,10 @@ final class SortedRows {
 
   /** Returns the bytes of one pass, with zeros after the key's end. */
   private long readKeyBytes(int index, int keyOffset) {
-    byte[] array = rows.getArray();
-    int start = offsets[2 * index] + keyOffset;
+    byte[] key = keys.get(index);
     long bytes = 0;
-    for (int offset = start; offset < start + BYTES_PER_PASS; offset++) {
-      bytes = (bytes << Byte.SIZE) | (offset < offsets[2 * index + 1] ? array[offset] & 0xFF : 0);
+    for (int offset = keyOffset; offset < keyOffset + BYTES_PER_PASS; offset++) {
+      bytes = (bytes << Byte.SIZE) | (offset < key.length ? key[offset] & 0xFF : 0);
     }
     return bytes;
   }

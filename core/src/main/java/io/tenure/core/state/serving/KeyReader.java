@@ -6,7 +6,6 @@ import io.tenure.core.state.committed.CommittedState;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.leases.Lease;
-import io.tenure.core.state.rows.CacheEntry;
 import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
@@ -64,15 +63,16 @@ final class KeyReader {
     this.expireDueState = expireDueState;
   }
 
-  /** Answers a get of the loaded {@code entry}. */
-  void readKey(ClientCall call, CacheEntry entry) {
-    boolean readsLatest = state.hasUncommittedFencedWrite() && entry.hasUncommittedRow();
-    Row row = readsLatest ? entry.getLatestRow() : entry.getCommittedRow();
+  /** Answers a get of the loaded {@code key}. */
+  void readKey(ClientCall call, Key key, Row committedRow) {
+    boolean readsLatest =
+        state.hasUncommittedFencedWrite() && committed.rows.findUncommittedRow(key) != null;
+    Row row = readsLatest ? state.getLatestRow(key) : committedRow;
     long readIndex = readsLatest ? state.getLastIndex() : committed.header.appliedIndex;
     boolean canExpire = row.deadlineMicros() != 0 || row.leaseId() != LeaseIds.NONE;
     if (canExpire && isExpired(row, state.readClock())) {
-      expireDueState.accept(List.of(new Key(entry.copyKey())));
-      row = entry.getLatestRow();
+      expireDueState.accept(List.of(key));
+      row = state.getLatestRow(key);
       readIndex = state.getLastIndex();
     }
     Result result =

@@ -5,9 +5,9 @@ import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.CommittedState;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.Key;
-import io.tenure.core.state.rows.CacheEntry;
 import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.LoadQueue;
+import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
@@ -79,10 +79,10 @@ public final class PrimaryState {
     if (fenceQueue.offerCall(call)) {
       return;
     }
-    CacheEntry entry =
-        operation instanceof Operation.Get get ? loads.findReadyEntry(new Key(get.key())) : null;
-    if (entry != null) {
-      keyReader.readKey(call, entry);
+    Key readKey = operation instanceof Operation.Get get ? new Key(get.key()) : null;
+    Row row = readKey == null ? null : loads.findReadyRow(readKey);
+    if (readKey != null && row != null) {
+      keyReader.readKey(call, readKey, row);
     } else if (loads.isEmpty()
         && (operation instanceof Mutation.Put
             || operation instanceof Mutation.Acquire
@@ -146,7 +146,8 @@ public final class PrimaryState {
           Operation.CancelWait _ ->
           evaluateWrite(call, readKeys, fenceRefusal);
       case Operation.Get _ ->
-          keyReader.readKey(call, state.committed.rows.getEntry(readKeys.getFirst()));
+          keyReader.readKey(
+              call, readKeys.getFirst(), state.committed.rows.getCommittedRow(readKeys.getFirst()));
       case Operation.Scan scan -> {
         lifecycle.expireDueLeases();
         keyReader.startScan(call, scan, state.getTimeMicros());

@@ -4,7 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.StateResources;
-import io.tenure.core.state.rows.CacheEntry;
+import io.tenure.core.state.rows.RowCache;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Result;
@@ -76,7 +76,7 @@ final class Responder {
   /** Returns the heap memory that a read's result does not share with the state. */
   private static long estimateBytes(Result result) {
     return switch (result) {
-      case Result.Found found -> Math.min(found.valueLength(), CacheEntry.MAX_REUSED_ARRAY_BYTES);
+      case Result.Found found -> Math.min(found.valueLength(), RowCache.MAX_COPIED_ROW_BYTES);
       case Result.KeyPage page ->
           page.rows().stream().mapToLong(row -> 96L + row.key().length + row.value().length).sum();
       case Result.LockPage page -> 64L * page.locks().size();

@@ -145,7 +145,7 @@ final class SpeculativeState {
 
   /** Returns the row of a loaded key after all appended records. */
   Row getLatestRow(Key key) {
-    return committed.rows.getEntry(key).getLatestRow();
+    return committed.rows.getLatestRow(key);
   }
 
   @Nullable PendingRecord findPendingRecord(Request request) {
@@ -252,7 +252,7 @@ final class SpeculativeState {
       }
       for (EffectReader reader = RecordBody.openEffects(pending.record); reader.readNext(); ) {
         if (Row.isKeyEffect(reader.getKind())) {
-          committed.rows.clearUncommittedRow(committed.rows.getEntry(new Key(reader.copyKey())));
+          committed.rows.clearUncommittedRow(new Key(reader.copyKey()));
         }
       }
     }

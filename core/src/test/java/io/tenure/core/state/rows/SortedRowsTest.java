@@ -20,10 +20,11 @@ class SortedRowsTest {
             .distinct()
             .mapToObj(number -> "\u00e9/".repeat(number % 7) + number)
             .toList();
-    SortedRows rows = new SortedRows(keys.size());
+    SortedRows rows = new SortedRows();
     for (String key : keys) {
       int length = key.getBytes(UTF_8).length;
-      rows.addRow(new Row((key + key).getBytes(UTF_8), length, length, 1, 0, 0));
+      rows.addRow(
+          key.getBytes(UTF_8), new Row((key + key).getBytes(UTF_8), length, length, 1, 0, 0));
     }
     List<String> writtenKeys = new ArrayList<>();
     rows.writeRows(

@@ -66,7 +66,7 @@ final class FencedWriteVariants {
                     + " calls.addFirst(queued);"),
         new BrokenVariant(
                 "A get misses an uncommitted fenced write", "FenceQueueTest.delaysGetUntilCommit")
-            .replaceSource(READER, "&& entry.hasUncommittedRow()", "&& false"),
+            .replaceSource(READER, "&& committed.rows.findUncommittedRow(key) != null", "&& false"),
         new BrokenVariant(
                 "A scan misses an uncommitted fenced write", "FenceQueueTest.delaysScanUntilCommit")
             .replaceSource(READER, "if (state.hasUncommittedFencedWrite())", "if (false)"),
