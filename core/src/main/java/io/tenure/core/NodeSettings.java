@@ -72,7 +72,7 @@ public final class NodeSettings {
   public long diskReserveBytes = 0;
 
   /** The native memory for the state store's write buffers, indexes and block cache. */
-  public long stateMemoryBytes = 512L << 20;
+  public long stateMemoryBytes = 768L << 20;
 
   /**
    * The size from which the state store keeps values apart from their keys, so that compaction does

@@ -31,8 +31,7 @@ final class RocksCalls {
         write.run();
         return;
       } catch (RocksDBException failure) {
-        if (failure.getStatus() == null
-            || failure.getStatus().getSubCode() != Status.SubCode.NoSpace) {
+        if (!isDiskFull(failure)) {
           throw translateFailure(failure);
         }
         if (firstAttempt) {
@@ -46,6 +45,11 @@ final class RocksCalls {
         throw new InterruptedIOException("interrupted while the state store waited for disk space");
       }
     }
+  }
+
+  static boolean isDiskFull(RocksDBException failure) {
+    return failure.getStatus() != null
+        && failure.getStatus().getSubCode() == Status.SubCode.NoSpace;
   }
 
   static IOException translateFailure(RocksDBException failure) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -31,6 +32,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -46,7 +48,11 @@ import org.rocksdb.util.Environment;
 public final class RocksStateStore implements StateStore {
   private static final String HEADER_FILE_NAME = "TENURE";
   private static final int MAGIC = 0x544E5354; // "TNST"
-  private static final int WRITE_BUFFER_COUNT = 3;
+  private static final int WRITE_BUFFER_COUNT = 2;
+  private static final long MAX_WRITE_BUFFER_BYTES = 256 << 20;
+
+  /** The level below level 0 may grow to this many write buffers. */
+  private static final int BASE_LEVEL_WRITE_BUFFERS = 8;
 
   private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 40;
   private static final long PACED_BYTES_PER_SECOND = 16 << 20;
@@ -54,19 +60,27 @@ public final class RocksStateStore implements StateStore {
   private static final int BYTES_PER_SYNC = 256 << 10;
 
   /** A compaction of level 0 rewrites the whole next level, so it waits for this many files. */
-  private static final int LEVEL_0_FILE_COUNT = 8;
+  private static final int LEVEL_0_FILE_COUNT = 6;
 
   private final RateLimiter rateLimiter;
   private final Options options;
   private final RocksDB database;
+  private final IndexLayout indexLayout;
+  private final long layoutUpdateBytes;
+  private final AtomicLong bytesSinceLayoutUpdate = new AtomicLong();
+  private final ReadOptions cachingReadOptions = new ReadOptions();
+  private final ReadOptions uncachedReadOptions = new ReadOptions().setFillCache(false);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final EncodedBatch encodedBatch = new EncodedBatch();
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
 
-  private RocksStateStore(RateLimiter rateLimiter, Options options, RocksDB database) {
+  private RocksStateStore(
+      RateLimiter rateLimiter, Options options, RocksDB database, long indexBudgetBytes) {
     this.rateLimiter = rateLimiter;
     this.options = options;
     this.database = database;
+    this.indexLayout = new IndexLayout(database, indexBudgetBytes);
+    this.layoutUpdateBytes = options.writeBufferSize() / 2;
   }
 
   /**
@@ -99,7 +113,12 @@ public final class RocksStateStore implements StateStore {
         createOptions(settings).setRateLimiter(rateLimiter).setCreateIfMissing(!exists);
     RocksStateStore store;
     try {
-      store = new RocksStateStore(rateLimiter, options, RocksDB.open(options, path.toString()));
+      store =
+          new RocksStateStore(
+              rateLimiter,
+              options,
+              RocksDB.open(options, path.toString()),
+              computeIndexBudgetBytes(settings));
     } catch (RocksDBException failure) {
       options.close();
       rateLimiter.close();
@@ -111,6 +130,7 @@ public final class RocksStateStore implements StateStore {
       }
       file.sync();
       directory.sync();
+      store.updateIndexLayout();
       return store;
     } catch (IOException failure) {
       store.close();
@@ -128,23 +148,36 @@ public final class RocksStateStore implements StateStore {
     Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }
 
+  /** Returns the memory for whole indexes and filters. The block cache holds partitioned ones. */
+  private static long computeIndexBudgetBytes(NodeSettings settings) {
+    return (settings.stateMemoryBytes - WRITE_BUFFER_COUNT * computeWriteBufferBytes(settings))
+        * 3
+        / 8;
+  }
+
+  /** By default a buffer takes about one checkpoint, so that a read probes few files of level 0. */
+  private static long computeWriteBufferBytes(NodeSettings settings) {
+    return Math.min(MAX_WRITE_BUFFER_BYTES, settings.stateMemoryBytes / 4);
+  }
+
   private static Options createOptions(NodeSettings settings) {
-    long memoryBytes = settings.stateMemoryBytes;
-    long writeBufferBytes = Math.min(256L << 20, memoryBytes / 8);
+    long writeBufferBytes = computeWriteBufferBytes(settings);
     // The options share ownership of the cache and the filter.
     try (Cache cache =
             new LRUCache(
-                memoryBytes - WRITE_BUFFER_COUNT * writeBufferBytes,
+                settings.stateMemoryBytes
+                    - WRITE_BUFFER_COUNT * writeBufferBytes
+                    - computeIndexBudgetBytes(settings),
                 /* numShardBits= */ 2,
                 /* strictCapacityLimit= */ false,
-                /* highPriPoolRatio= */ 0.5);
+                /* highPriPoolRatio= */ 0.75);
         Filter filter = new BloomFilter(10)) {
       BlockBasedTableConfig tables =
           new BlockBasedTableConfig()
               .setBlockCache(cache)
               .setFilterPolicy(filter)
-              .setCacheIndexAndFilterBlocks(true)
-              .setPinL0FilterAndIndexBlocksInCache(true)
+              .setCacheIndexAndFilterBlocks(false)
+              .setIndexBlockRestartInterval(16)
               .setIndexType(IndexType.kTwoLevelIndexSearch)
               .setPartitionFilters(true);
       return new Options()
@@ -159,7 +192,7 @@ public final class RocksStateStore implements StateStore {
           .setMemtablePrefixBloomSizeRatio(0.02)
           .setMemtableWholeKeyFiltering(true)
           .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
-          .setMaxBytesForLevelBase(LEVEL_0_FILE_COUNT * writeBufferBytes)
+          .setMaxBytesForLevelBase(BASE_LEVEL_WRITE_BUFFERS * writeBufferBytes)
           .setMaxBackgroundJobs(3)
           .setMaxOpenFiles(2048)
           .setMaxFileOpeningThreads(2)
@@ -181,8 +214,10 @@ public final class RocksStateStore implements StateStore {
     try {
       // multiGetAsList reports a key that it could not read as absent, so it would hide corruption.
       List<byte @Nullable []> values = new ArrayList<>(keys.size());
+      ReadOptions readOptions =
+          indexLayout.isBlockCacheNeeded() ? cachingReadOptions : uncachedReadOptions;
       for (byte[] key : keys) {
-        values.add(database.get(key));
+        values.add(database.get(readOptions, key));
       }
       return values;
     } catch (RocksDBException failure) {
@@ -193,8 +228,29 @@ public final class RocksStateStore implements StateStore {
   @Override
   public void writeBatch(Consumer<Batch> producer) throws IOException {
     rateLimiter.setBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
-    try (WriteBatch batch = new WriteBatch(encodedBatch.encodeChanges(producer))) {
+    byte[] changes = encodedBatch.encodeChanges(producer);
+    try (WriteBatch batch = new WriteBatch(changes)) {
       RocksCalls.runWrite(() -> database.write(writeOptions, batch));
+    }
+    if (bytesSinceLayoutUpdate.addAndGet(changes.length) > layoutUpdateBytes) {
+      updateIndexLayout();
+    }
+  }
+
+  /** Returns the value of a numeric RocksDB property. */
+  long getProperty(String name) throws RocksDBException {
+    return database.getLongProperty(name);
+  }
+
+  private void updateIndexLayout() throws IOException {
+    bytesSinceLayoutUpdate.set(0);
+    try {
+      indexLayout.updateLayout();
+    } catch (RocksDBException failure) {
+      // A change of options writes a file. On a full disk the next update repeats it.
+      if (!RocksCalls.isDiskFull(failure)) {
+        throw RocksCalls.translateFailure(failure);
+      }
     }
   }
 
@@ -221,6 +277,7 @@ public final class RocksStateStore implements StateStore {
             database.flush(flushOptions);
           });
     }
+    updateIndexLayout();
   }
 
   @Override
@@ -238,6 +295,8 @@ public final class RocksStateStore implements StateStore {
   public void close() {
     openViews.forEach(RocksView::close);
     database.close();
+    cachingReadOptions.close();
+    uncachedReadOptions.close();
     writeOptions.close();
     options.close();
     rateLimiter.close();

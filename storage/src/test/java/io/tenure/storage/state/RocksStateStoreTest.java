@@ -68,6 +68,55 @@ final class RocksStateStoreTest {
   }
 
   @Test
+  void boundsIndexMemoryAndReadsBothLayouts() throws Exception {
+    // Each row fills a block, so the indexes take 12 MB. The budget for whole ones is 3 MiB.
+    int rowCount = 60_000;
+    try (RocksStateStore store = openStore(path)) {
+      writeLongKeys(store, 0, 2500);
+      assertLongKeysPresent(store, 2500);
+      assertThat(store.getProperty("rocksdb.estimate-table-readers-mem")).isGreaterThan(400_000);
+      assertThat(store.getProperty("rocksdb.block-cache-usage")).isLessThan(100_000);
+
+      writeLongKeys(store, 2500, rowCount);
+      assertLongKeysPresent(store, rowCount);
+      assertIndexMemoryBounded(store);
+    }
+    try (RocksStateStore store = openStore(path)) {
+      assertLongKeysPresent(store, rowCount);
+      assertIndexMemoryBounded(store);
+    }
+  }
+
+  /** Beside the budget, readers hold the top level of each partitioned index. */
+  private static void assertIndexMemoryBounded(RocksStateStore store) throws Exception {
+    assertThat(store.getProperty("rocksdb.estimate-table-readers-mem")).isLessThan(5 << 20);
+    assertThat(store.getProperty("rocksdb.block-cache-usage")).isBetween(1L << 20, 6L << 20);
+  }
+
+  private static byte[] createLongKey(int number) {
+    // Neighbours in a group of two differ only at the end, so their separator is a whole key.
+    byte[] key = new byte[400];
+    new SplittableRandom(number / 2).nextBytes(key);
+    return ByteBuffer.wrap(key).putInt(number / 2).put(key.length - 1, (byte) (number % 2)).array();
+  }
+
+  private static void writeLongKeys(StateStore store, int fromNumber, int toNumber)
+      throws IOException {
+    byte[] value = new byte[4096];
+    for (int number = fromNumber; number < toNumber; number++) {
+      byte[] key = createLongKey(number);
+      store.writeBatch(batch -> batch.put(key, value, 0, value.length));
+    }
+    store.flush();
+  }
+
+  private static void assertLongKeysPresent(StateStore store, int rowCount) throws IOException {
+    for (int number = 0; number < rowCount; number++) {
+      assertThat(store.getValues(List.of(createLongKey(number))).getFirst()).hasSize(4096);
+    }
+  }
+
+  @Test
   void matchesSortedMapAndIsolatesViews() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     Supplier<byte[]> keys = () -> createKey(random.nextInt(256) << 24);
