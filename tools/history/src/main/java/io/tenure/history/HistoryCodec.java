@@ -35,7 +35,8 @@ final class HistoryCodec {
     FEED_DIGEST,
     WRITES_ENDED,
     POWER_OUTAGE,
-    NODE_FREEZE
+    NODE_FREEZE,
+    PRIMARY_LAG
   }
 
   private HistoryCodec() {}
@@ -145,6 +146,13 @@ final class HistoryCodec {
         out.writeLong(freeze.startNanos());
         out.writeLong(freeze.endNanos());
       }
+      case HistoryEvent.PrimaryLag lag -> {
+        out.writeEnum(Tag.PRIMARY_LAG);
+        out.writeString(lag.key());
+        out.writeVarLong(lag.leaseId());
+        out.writeLong(lag.timeNanos());
+        out.writeLong(lag.lagNanos());
+      }
     }
   }
 
@@ -222,6 +230,9 @@ final class HistoryCodec {
       case WRITES_ENDED -> new WritesEnded(in.readLong());
       case POWER_OUTAGE -> new HistoryEvent.PowerOutage(in.readLong(), in.readLong());
       case NODE_FREEZE -> new HistoryEvent.NodeFreeze(in.readLong(), in.readLong());
+      case PRIMARY_LAG ->
+          new HistoryEvent.PrimaryLag(
+              in.readString(), in.readVarLong(), in.readLong(), in.readLong());
     };
   }
 }

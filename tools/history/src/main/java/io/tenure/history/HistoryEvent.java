@@ -212,4 +212,14 @@ public sealed interface HistoryEvent {
    * or earlier if the node started it before it had regained the time (R11).
    */
   record NodeFreeze(long startNanos, long endNanos) implements HistoryEvent {}
+
+  /**
+   * At {@code timeNanos}, a primary set a deadline while delayed acknowledgements hid that a member
+   * was {@code lagNanos} ahead of it. That one period can end that much earlier (R11).
+   *
+   * @param key the key with the TTL, or empty for a lease
+   * @param leaseId the lease, or 0 for a TTL
+   */
+  record PrimaryLag(String key, long leaseId, long timeNanos, long lagNanos)
+      implements HistoryEvent {}
 }

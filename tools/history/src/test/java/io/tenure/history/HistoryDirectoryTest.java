@@ -56,6 +56,7 @@ class HistoryDirectoryTest {
           new FeedDigest(3, 7, 1, 12, 5, -3),
           new HistoryEvent.PowerOutage(2, 3),
           new HistoryEvent.NodeFreeze(4, 5),
+          new HistoryEvent.PrimaryLag("key", 6, 7, 8),
           new WritesEnded(16));
 
   @TempDir Path directory;

@@ -5,9 +5,7 @@ import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.check.PartitionTimeline.RecordBounds;
-import io.tenure.protocol.Limits;
 import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** No lock or key expires before its period has passed, or before its holder's deadline. */
@@ -81,22 +79,32 @@ final class EarlyExpiryChecker extends Checker {
     }
     return put.ttlMillis() == 0
         ? IndexedHistory.NEVER
-        : discountFreezes(
-            history,
-            put.startNanos()
-                + Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(put.ttlMillis())));
+        : computeEarliestEndNanos(history, put.key(), 0, put.startNanos(), put.ttlMillis());
   }
 
+  /** Nothing excuses an end before the holder's own deadline. */
   private static long getLeaseEndNanos(IndexedHistory history, LeaseHistory lease) {
-    return lease.deadlineCall == null
-        ? -IndexedHistory.NEVER
-        : Math.max(
-            lease.deadlineCall.deadlineNanos(),
-            discountFreezes(history, lease.getPeriodEndNanos()));
+    LockCall call = lease.findPeriodCall();
+    return Math.max(
+        lease.deadlineCall == null ? -IndexedHistory.NEVER : lease.deadlineCall.deadlineNanos(),
+        call == null
+            ? -IndexedHistory.NEVER
+            : computeEarliestEndNanos(
+                history, "", call.leaseId(), call.startNanos(), call.ttlMillis()));
   }
 
-  private static long discountFreezes(IndexedHistory history, long periodEndNanos) {
-    return periodEndNanos - history.sumFrozenNanos(periodEndNanos);
+  /** Returns the end of a period, less the time that its primary may have lacked (R11). */
+  private static long computeEarliestEndNanos(
+      IndexedHistory history, String key, long leaseId, long startNanos, long ttlMillis) {
+    long endNanos = LeaseHistory.computePeriodEndNanos(startNanos, ttlMillis);
+    long lagNanos =
+        history.primaryLags.stream()
+            .filter(lag -> lag.leaseId() == leaseId && lag.key().equals(key))
+            .filter(lag -> lag.timeNanos() >= startNanos && lag.timeNanos() < endNanos)
+            .mapToLong(HistoryEvent.PrimaryLag::lagNanos)
+            .max()
+            .orElse(0);
+    return endNanos - lagNanos - history.sumFrozenNanos(endNanos);
   }
 
   private static void checkExpiry(

@@ -35,6 +35,7 @@ final class IndexedHistory {
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
   final List<PowerOutage> outages = new ArrayList<>();
   final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
+  final List<HistoryEvent.PrimaryLag> primaryLags = new ArrayList<>();
   long originNanos = NEVER;
   private long writesEndNanos = -NEVER;
   private final Map<Long, LeaseHistory> leases = new HashMap<>();
@@ -155,6 +156,7 @@ final class IndexedHistory {
       case WritesEnded ended -> writesEndNanos = Math.max(writesEndNanos, ended.timeNanos());
       case PowerOutage outage -> outages.add(outage);
       case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);
+      case HistoryEvent.PrimaryLag lag -> primaryLags.add(lag);
     }
   }
 

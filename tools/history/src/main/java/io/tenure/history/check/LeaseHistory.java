@@ -22,31 +22,44 @@ final class LeaseHistory {
   /** The readers that received {@link #lastPeriodChange}. */
   final Set<Integer> lastPeriodReaderIds = new HashSet<>();
 
-  private long acquirePeriodEndNanos = -IndexedHistory.NEVER;
-  private long leasePeriodEndNanos = -IndexedHistory.NEVER;
+  private @Nullable LockCall acquirePeriodCall;
+  private @Nullable LockCall leasePeriodCall;
 
   /** Whether the user granted the lease, so that it can outlast its locks. */
   boolean shared;
 
   boolean revoked;
 
-  /**
-   * Returns the time until which a server whose clock was never frozen keeps the lease. The
-   * holder's own deadline is earlier, by its margin for a slewed clock.
-   */
-  long getPeriodEndNanos() {
+  /** Returns the call whose period ends last, or null if no call started one. */
+  @Nullable LockCall findPeriodCall() {
     // Acquiring a lock under a shared lease does not start a period.
-    return shared ? leasePeriodEndNanos : Math.max(leasePeriodEndNanos, acquirePeriodEndNanos);
+    return shared || acquirePeriodCall == null
+        ? leasePeriodCall
+        : selectLaterPeriod(leasePeriodCall, acquirePeriodCall);
+  }
+
+  /**
+   * Returns the time until which a primary that lacks no time keeps a period. The holder's own
+   * deadline is earlier, by its margin for a slewed clock.
+   */
+  static long computePeriodEndNanos(long startNanos, long ttlMillis) {
+    return startNanos + Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(ttlMillis));
+  }
+
+  private static LockCall selectLaterPeriod(@Nullable LockCall current, LockCall candidate) {
+    return current != null
+            && computePeriodEndNanos(current.startNanos(), current.ttlMillis())
+                >= computePeriodEndNanos(candidate.startNanos(), candidate.ttlMillis())
+        ? current
+        : candidate;
   }
 
   void addCall(LockCall call) {
-    long periodEndNanos =
-        call.startNanos() + Limits.discountDrift(TimeUnit.MILLISECONDS.toNanos(call.ttlMillis()));
     shared |= call.lock().isEmpty();
     if (call.type() == LockCall.Type.ACQUIRE && !call.lock().isEmpty()) {
-      acquirePeriodEndNanos = Math.max(acquirePeriodEndNanos, periodEndNanos);
+      acquirePeriodCall = selectLaterPeriod(acquirePeriodCall, call);
     } else if (call.type() == LockCall.Type.ACQUIRE || call.type() == LockCall.Type.RENEW) {
-      leasePeriodEndNanos = Math.max(leasePeriodEndNanos, periodEndNanos);
+      leasePeriodCall = selectLaterPeriod(leasePeriodCall, call);
     }
     if (deadlineCall == null || call.deadlineNanos() > deadlineCall.deadlineNanos()) {
       deadlineCall = call;

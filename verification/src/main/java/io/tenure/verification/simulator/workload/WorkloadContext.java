@@ -64,6 +64,7 @@ final class WorkloadContext {
     plain = new KeyNamespace(cluster, choices, "plain/", spec.keyCount(), spec.lockCount());
     mixed = new KeyNamespace(cluster, choices, "mixed/", spec.keyCount(), spec.lockCount());
     outages = cluster.getMonitor().addObserver(new OutageRecorder(cluster, history));
+    cluster.getMonitor().addObserver(new PrimaryLagRecorder(cluster, history));
     // A history cannot describe one write that several clients attempt.
     recorder = new HistoryRecorder(history, key -> !key.startsWith(IdempotentWriteActor.PREFIX));
   }
