@@ -57,7 +57,7 @@ dates requests correctly, so it tests only what lies below.
 | Finding | Rate | Outcome |
 | --- | --- | --- |
 | After a restart of all replicas, a repeated poll replaced a grant's token while the waiter took the old primary's reply to its first attempt. It held a token that was not current | Once | A poll takes only its last attempt's result, as a write does. `LateGrantReplyTest` |
-| A promoted replica that lost power has an uncommitted record. The other kept power, but its time is replaced before it takes that record. Leases end late by the outage, 0.6 s there | Once | Not fixed. The invariant excuses it; it used to excuse every power loss of the promoted replica |
+| A promoted replica that lost power has an uncommitted record. The other kept power, but its time is replaced before it takes that record. Leases end late by the outage, 0.6 s there | Once | Fixed if the promotion lists the other replica. Otherwise [exclusion requires it](partition-clock.md#a-promoted-replica-that-is-behind) |
 | A node with a tiny queue refused one of a named consumer's shard acquisitions. The instance joined again and repeated the same burst for ever | Once | A refused shard waits for the next rebalance. `OverloadedConsumerTest` |
 | The history checker counted a replaced token, or a revoked grant of a wait, as a second grant. It took a released lock of a shared lease for a late one | 7 seeds | The checker was wrong |
 | An exempt loss was overlooked because the promoted node had just ended, and the next promotion was blamed | Once | The invariant was wrong |

@@ -53,6 +53,25 @@ For the second row I first replaced the time too. `PartialPowerLossTest` then fa
 
 The random campaign missed this because it needs two simultaneous freezes, a lease and a failover within one replacement interval or one lost acknowledgement.
 
+## A promoted replica that is behind
+
+Campaigns of 82,000 seeds had five failures about lease time. None had two holders.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| Late by 0.6 s after R7 | The member that kept power answered through a network partition, 622 ms late. Its time looked equal to the primary's, so it joined. The join compared the two times, which bounds a delay only for a replica that is behind | An acknowledgement echoes the append's time, and a join needs a round trip of at most 250 ms |
+| Late by the outage (excused until then) | The promoted replica evicted the member that kept power before its epoch started, and then replaced that member's time | No reply precedes the epoch's start, so every node that the promotion lists counts until then. The excuse is gone for those nodes |
+| Shorter than its period, in two seeds; 43 ms in the one traced | A member was ahead after R7, and its acknowledgements took 51 ms. The primary gained the rest when the delay ended. The lease still outlasted the holder's deadline by 170 ms | The history checker was wrong; see below |
+| Late by a freeze | A frozen primary committed its epoch-start record after it was deposed. The invariant read its time, but asked whether its successor had been frozen | The invariant asks about the committing node |
+| Late by a freeze of 1.3 s | The frozen replica was promoted with uncommitted records. Its only partner had been evicted an epoch earlier | Kept, stated in the guarantees, and pinned by a scenario |
+
+A primary that hears a member with a delay d cannot know that member's lead within d. It can shorten new leases by d, lengthen them by d, or lower the member and so lengthen old ones.
+The last two break P3's bound under a long delay, and R11 chose the first. The checker demanded the whole period nevertheless. The simulator now records the measured lag for each deadline, limited to the latency of the
+previous commit, and the checker subtracts it from that one period. The holder's deadline gets no allowance. Allowing the injected delays instead would have excused every lease near a fault.
+
+The last row could be fixed if the managers kept the nodes that any epoch without a commit has listed. From its own log a new primary cannot tell that case from one in which a lease was
+granted without the evicted replica, and guessing wrongly would give two holders.
+
 ## The check had to change
 
 `LeasesExpireOnTime` required a whole period from the record's creation, and 38 of 200 seeds failed, by at most 2 ms. It now requires the time that the primary had left at the commit, also of a primary that

@@ -11,7 +11,9 @@ import java.util.concurrent.TimeUnit;
  * replaced at intervals, and admits the learner only shortly after a replacement.
  */
 final class FollowerClock {
-  /** The most by which a joining replica's time may be behind: half of P3's bound. */
+  /**
+   * The most by which a joining replica's time may differ from the primary's: half of P3's bound.
+   */
   private static final long MAX_JOIN_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
   private long replacementCount;
@@ -46,9 +48,14 @@ final class FollowerClock {
         && nowNanos - replacementNanos <= intervalNanos;
   }
 
-  /** Returns whether the follower's time is neither ahead of the primary's nor far behind it. */
+  /**
+   * Returns whether the follower's time is close to the primary's. Only a short round trip proves
+   * that: a delayed append leaves the follower behind, and a delayed acknowledgement hides that it
+   * is ahead.
+   */
   static boolean isClose(Acknowledgement acknowledgement, long primaryTimeMicros) {
     long lagMicros = primaryTimeMicros - acknowledgement.timeMicros();
-    return lagMicros >= 0 && lagMicros <= MAX_JOIN_LAG_MICROS;
+    long roundTripMicros = primaryTimeMicros - acknowledgement.appendTimeMicros();
+    return lagMicros >= 0 && Math.max(lagMicros, roundTripMicros) <= MAX_JOIN_LAG_MICROS;
   }
 }

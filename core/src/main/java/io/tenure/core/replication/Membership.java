@@ -35,6 +35,7 @@ public final class Membership {
   private final Function<FollowerLink, FollowerStream> streamFactory;
   private final ProgressListener listener;
   private final BitSet listedNodeIds = new BitSet();
+  private final BitSet promotionNodeIds = new BitSet();
   private PartitionConfig config;
   private @Nullable Proposal proposal;
   private FollowerStream[] streams = {};
@@ -53,6 +54,7 @@ public final class Membership {
     this.listener = listener;
     this.config = config;
     this.streamFactory = streamFactory;
+    config.inSync().forEach(member -> promotionNodeIds.set(member.nodeId()));
   }
 
   public PartitionConfig getConfig() {
@@ -104,10 +106,11 @@ public final class Membership {
   /**
    * Returns whether R1 waits for any incarnation of the node. No reply has then been sent without
    * its acknowledgement, so its partition time counts (R11). After R7 it may be the only one that
-   * includes a power outage of the others.
+   * includes a power outage of the others. The same holds after its eviction by this primary, until
+   * the epoch starts.
    */
   boolean isListed(int nodeId) {
-    return listedNodeIds.get(nodeId);
+    return listedNodeIds.get(nodeId) || (promotionNodeIds.get(nodeId) && !primary.isEpochStarted());
   }
 
   public boolean isInSync(FollowerStream stream) {

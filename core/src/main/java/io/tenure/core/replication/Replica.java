@@ -234,7 +234,11 @@ public final class Replica implements ReplicaLog.Listener {
   }
 
   Acknowledgement createAcknowledgement(
-      long round, Acknowledgement.Status status, long index, long replacementCount) {
+      long round,
+      Acknowledgement.Status status,
+      long index,
+      long replacementCount,
+      long appendTimeMicros) {
     long nowNanos = node.loop().getNanos();
     return new Acknowledgement(
         partition,
@@ -245,7 +249,8 @@ public final class Replica implements ReplicaLog.Listener {
         index,
         log.getClock().getTimeMicros(nowNanos),
         nowNanos,
-        replacementCount);
+        replacementCount,
+        appendTimeMicros);
   }
 
   ProgressListener getListener() {
@@ -310,7 +315,7 @@ public final class Replica implements ReplicaLog.Listener {
    * connection (R8).
    */
   private void revokeLease(PrimaryLink link) {
-    link.send(createAcknowledgement(0, Acknowledgement.Status.RESEND, 0, 0));
+    link.send(createAcknowledgement(0, Acknowledgement.Status.RESEND, 0, 0, 0));
   }
 
   private void endSecondaryRole() {

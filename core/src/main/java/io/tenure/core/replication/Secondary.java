@@ -31,6 +31,7 @@ public final class Secondary {
   private long matchedIndex = -1;
 
   private long replacementCount;
+  private long appendTimeMicros;
   private boolean resendRequested;
   private boolean throttled;
   private boolean closed;
@@ -117,6 +118,7 @@ public final class Secondary {
     long nowNanos = node.loop().getNanos();
     boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
     replacementCount += ordered ? 1 : 0;
+    appendTimeMicros = append.timeMicros();
     if (ordered || commitsWithoutThisTime(append)) {
       log.getClock().replaceTime(append.timeMicros(), nowNanos);
     } else {
@@ -211,6 +213,7 @@ public final class Secondary {
   }
 
   private void sendAcknowledgement(Acknowledgement.Status status, long index) {
-    link.send(replica.createAcknowledgement(round, status, index, replacementCount));
+    link.send(
+        replica.createAcknowledgement(round, status, index, replacementCount, appendTimeMicros));
   }
 }

@@ -77,6 +77,11 @@ class PrimaryTest {
     assertThat(membership.findJoinObstacle(learner)).isEqualTo(Membership.JoinObstacle.LOG);
     assertThat(membership.proposeSecondaries(secondaries)).isFalse();
 
+    // This answers an append that is a second old in partition time.
+    node.acknowledgeIndex(2, index - 1);
+    assertThat(membership.findJoinObstacle(learner)).isEqualTo(Membership.JoinObstacle.TIME);
+
+    learner.requestClockSample();
     node.acknowledgeIndex(2, index - 1);
     assertThat(membership.findJoinObstacle(learner))
         .isEqualTo(Membership.JoinObstacle.COMMIT_INDEX);

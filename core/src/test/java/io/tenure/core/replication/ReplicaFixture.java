@@ -159,7 +159,8 @@ final class ReplicaFixture {
             index,
             timeMicros,
             0,
-            replacementCountsByNodeId.getOrDefault(nodeId, 0L)));
+            replacementCountsByNodeId.getOrDefault(nodeId, 0L),
+            append.timeMicros()));
   }
 
   /** Delivers an append of node 1. */

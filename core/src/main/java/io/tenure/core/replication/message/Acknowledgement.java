@@ -12,6 +12,7 @@ import io.tenure.runtime.Message;
  * @param timeMicros the follower's partition time (R11)
  * @param clockNanos the follower's node clock at that time
  * @param replacementCount how many {@link Append.TimeOrder#REPLACE} orders this round has brought
+ * @param appendTimeMicros the primary's time in the last append that the follower has received
  */
 public record Acknowledgement(
     int partition,
@@ -22,7 +23,8 @@ public record Acknowledgement(
     long index,
     long timeMicros,
     long clockNanos,
-    long replacementCount)
+    long replacementCount,
+    long appendTimeMicros)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -57,6 +59,7 @@ public record Acknowledgement(
     writer.writeVarLong(timeMicros);
     writer.writeLong(clockNanos);
     writer.writeVarLong(replacementCount);
+    writer.writeVarLong(appendTimeMicros);
   }
 
   public static Acknowledgement decode(ByteReader reader) {
@@ -69,6 +72,7 @@ public record Acknowledgement(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readLong(),
+        reader.readVarLong(),
         reader.readVarLong());
   }
 }

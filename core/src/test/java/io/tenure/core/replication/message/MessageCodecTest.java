@@ -75,7 +75,7 @@ class MessageCodecTest {
                 records),
             Append::decode),
         new Example(
-            new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2),
+            new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98),
             Acknowledgement::decode),
         new Example(new Pong(new Ping(4, 5), 6, 7, 8, 9), Pong::decode),
         new Example(new DigestReport(1, 2, -3), DigestReport::decode),

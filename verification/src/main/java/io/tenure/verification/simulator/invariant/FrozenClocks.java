@@ -27,6 +27,9 @@ final class FrozenClocks {
   /** The frozen time of all nodes together when {@link #currentMembers} was last null. */
   private long settledFrozenNanos;
 
+  /** The members that every promotion since the last commit has listed. */
+  private @Nullable Set<Member> promotionMembers;
+
   private long lastFreezeNanos;
   private long lostNanos;
 
@@ -59,6 +62,13 @@ final class FrozenClocks {
     lastFreezeNanos = cluster.getNanos();
   }
 
+  void recordPromotion(PartitionConfig config) {
+    if (promotionMembers == null) {
+      promotionMembers = new HashSet<>(config.inSync());
+    }
+    promotionMembers.retainAll(config.inSync());
+  }
+
   void recordCreation(SimulatedNode primary, LogRecord record) {
     if (isLagging(primary.getMember())) {
       laggingRecords.add(record.getPosition());
@@ -68,6 +78,13 @@ final class FrozenClocks {
   /** Every in-sync member has received {@code record}, and the primary has their answers. */
   void recordCommit(LogRecord record, long creationNanos) {
     PartitionConfig config = cluster.getConfig(partition);
+    if (currentMembers != null
+        && promotionMembers != null
+        && record.getPosition().primaryEpoch() != config.primaryEpoch()) {
+      // R11 replaces the time of any other replica before it takes an inherited record.
+      currentMembers.retainAll(promotionMembers);
+    }
+    promotionMembers = null;
     if (currentMembers == null
         || creationNanos <= lastFreezeNanos
         || record.getPosition().primaryEpoch() != config.primaryEpoch()

@@ -9,10 +9,12 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +55,13 @@ final class LeasesExpireOnTime extends Invariant {
   /** For each partition, the true time at which each in-sync member was first listed. */
   private final Map<Integer, Map<Member, Long>> joinTimes = new HashMap<>();
 
-  /** R7's promotions since the last epoch that started, with the join times before the first. */
-  private record Restart(Map<Member, Long> joinTimes, long powerLossNanos) {}
+  /**
+   * R7's promotions since the last epoch that started, with the join times before the first.
+   *
+   * @param listedNodeIds the nodes that every promotion since the first has listed
+   */
+  private record Restart(
+      Map<Member, Long> joinTimes, long powerLossNanos, Set<Integer> listedNodeIds) {}
 
   private final Map<Integer, Restart> restarts = new HashMap<>();
 
@@ -92,9 +99,21 @@ final class LeasesExpireOnTime extends Invariant {
       restarts.merge(
           config.partition(),
           new Restart(
-              Map.copyOf(times), cluster.getPrimary(config.partition()).getLastPowerLossNanos()),
+              Map.copyOf(times),
+              cluster.getPrimary(config.partition()).getLastPowerLossNanos(),
+              new HashSet<>(listNodeIds(config))),
           (first, next) ->
-              new Restart(first.joinTimes, Math.max(first.powerLossNanos, next.powerLossNanos)));
+              new Restart(
+                  first.joinTimes,
+                  Math.max(first.powerLossNanos, next.powerLossNanos),
+                  first.listedNodeIds));
+    }
+    if (previous == null || config.primaryEpoch() > previous.primaryEpoch()) {
+      frozenClocks.get(config.partition()).recordPromotion(config);
+      Restart restart = restarts.get(config.partition());
+      if (restart != null) {
+        restart.listedNodeIds.retainAll(listNodeIds(config));
+      }
     }
     times.keySet().retainAll(config.inSync());
     // The managers may commit a join after its process has ended, even after a power loss.
@@ -107,14 +126,14 @@ final class LeasesExpireOnTime extends Invariant {
 
   /**
    * Excuses the power loss of the promoted replicas, unless one that kept power has resumed with
-   * them. Its time may be replaced before it takes an inherited record (R11).
+   * them. If a promotion did not list it, its time is replaced before it takes an inherited record
+   * (R11).
    */
   private void recordResumption(int partition, Restart restart, boolean inheritsRecords) {
-    List<Integer> nodeIds =
-        cluster.getConfig(partition).inSync().stream().map(Member::nodeId).toList();
+    List<Integer> nodeIds = listNodeIds(cluster.getConfig(partition));
     for (Map.Entry<Member, Long> old : restart.joinTimes.entrySet()) {
       SimulatedNode node = cluster.getNode(old.getKey().nodeId());
-      if (!inheritsRecords
+      if ((!inheritsRecords || restart.listedNodeIds.contains(node.getNodeId()))
           && nodeIds.contains(node.getNodeId())
           && !node.hasLostData(old.getKey())
           && node.getLastPowerLossNanos() < old.getValue()) {
@@ -122,6 +141,10 @@ final class LeasesExpireOnTime extends Invariant {
       }
     }
     powerLossNanos.merge(partition, restart.powerLossNanos, Math::max);
+  }
+
+  private static List<Integer> listNodeIds(PartitionConfig config) {
+    return config.inSync().stream().map(Member::nodeId).toList();
   }
 
   @Override
@@ -214,7 +237,7 @@ final class LeasesExpireOnTime extends Invariant {
             * 1000;
     if (leftNanos > 0
         && !(atCommit
-            ? clocks.isLagging(cluster.getConfig(partition).primary())
+            ? clocks.isLagging(Objects.requireNonNull(committingNode).getMember())
             : clocks.isLagging(record))
         && elapsedNanos + leftNanos - (clocks.getLostNanos() - period.lostNanos)
             > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT) + MAX_SKEW_NANOS) {

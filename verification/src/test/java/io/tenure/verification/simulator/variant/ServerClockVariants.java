@@ -65,7 +65,23 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
-            .replaceSource(CLOCK, "&& lagMicros <= MAX_JOIN_LAG_MICROS", ""),
+            .replaceSource(CLOCK, "Math.max(lagMicros, roundTripMicros)", "0"),
+        new BrokenVariant(
+                "A replica that is ahead joins on a delayed acknowledgement",
+                "PromotionClockRulesTest.startsNoEpochOnDelayedAcknowledgement")
+            .replaceSource(CLOCK, "Math.max(lagMicros, roundTripMicros)", "lagMicros"),
+        new BrokenVariant(
+                "An eviction before the epoch starts discards the member's time",
+                "PromotionClockRulesTest.countsTimeOfMemberThatIsEvictedBeforeEpochStarts")
+            .replaceSource("core.replication.Membership", "promotionNodeIds.get(nodeId)", "false"),
+        new BrokenVariant(
+                "An inherited record replaces a member's time",
+                "PromotionClockRulesTest.regainsFrozenTimeFromListedMemberThatLacksRecord")
+            .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", "")
+            .replaceSource(
+                STREAM,
+                "return Append.TimeOrder.RAISE;",
+                "return Append.TimeOrder.REPLACE_BEFORE_EFFECTS;"),
         new BrokenVariant(
                 "A power loss forgets the idle time before it",
                 "PartitionClockRulesTest.countsTimeUpToPowerLossOfIdlePartition")
