@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
 import static io.tenure.verification.simulator.FrameRules.selectFrames;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +22,7 @@ class CallOriginTest extends ScriptedPartition {
 
   @Test
   void appliesWriteOnceWhoseFirstAttemptUsedAConnectionFromBeforeThePrimarysReboot() {
-    cluster.runFor(ofSeconds(120)); // The clock of A is now higher than that of a new boot.
+    cluster.runFor(ofMinutes(2)); // The clock of A is now higher than that of a new boot.
     SimulatedClient host = cluster.connectClient();
     TenureClient writer = host.getApi();
     cluster.awaitResult(writer.putAsync(KEY, "first"));

@@ -277,7 +277,10 @@ class HoldRulesTest extends ScriptedPartition {
     Lock lock = startMachine(LockOptions.lease(lease));
     CompletableFuture<Void> released = new CompletableFuture<>();
     lease.onLost(() -> {});
-    lossCallbackStart = () -> lock.releaseAsync().thenRun(() -> released.complete(null));
+    lossCallbackStart =
+        () -> {
+          var _ = lock.releaseAsync().thenRun(() -> released.complete(null));
+        };
     cluster.awaitResult(client.revokeLeaseAsync(lease.id()));
     cluster.runFor(PERIOD);
 
