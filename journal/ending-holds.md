@@ -42,6 +42,10 @@ one that closed those locks waited for itself and never stopped its machine.
 A hold that a transaction suspends reports its loss only if that transaction is refused. Closing released it without waiting for the answer, so after a refusal `onLost` never ran.
 Closing now reports the loss at once, also if the transaction then commits.
 
+After a process pause, a worker could see `isHeld()` false and close its hold before the event loop ran the loss timer. That counted as a release, so `onLost` never ran, for any lock
+of a shared lease either, and work that only the callback stops ran on under the next holder. A release now compares the deadline with the clock first. The simulator missed it because its
+actors run on the event loop, behind the overdue timer, and `HoldersAreToldFirst` takes any release as proof that the holder has stopped.
+
 ## The deadline
 
 A reply states the time left of the *committed* lease when it is sent, and the client counts 88% of it from the call's first send. A delay on the server

@@ -26,8 +26,8 @@ public interface Hold extends AutoCloseable {
 
   /**
    * Runs {@code callback} once, on a thread of its own, if the hold is or has been lost, or its
-   * client is closed while renewing it. It does not run after a release through the same client.
-   * While it runs, the hold's lease and locks are not released.
+   * client is closed while renewing it. It does not run if the same client released the hold before
+   * its loss. While it runs, the hold's lease and locks are not released.
    */
   void onLost(Runnable callback);
 

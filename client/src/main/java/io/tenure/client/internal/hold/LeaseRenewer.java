@@ -142,14 +142,17 @@ final class LeaseRenewer {
     cancelTimer(renewalTimer);
   }
 
-  /** Stops all timers. The holds are lost, unless the first, which owns the lease, was released. */
+  /**
+   * Stops all timers. The holds are lost, unless the first, which owns the lease, was released
+   * before its loss.
+   */
   void endLease() {
     if (!ended) {
       ended = true;
       endNanos = loop.getNanos();
       stopRenewing();
       cancelTimer(lossTimer);
-      if (!holds.isEmpty() && holds.get(0).isReleased()) {
+      if (!holds.isEmpty() && holds.get(0).isReleasedBeforeLoss()) {
         holds.forEach(LocalHold::markReleased);
       }
       List.copyOf(holds).forEach(LocalHold::markLost);

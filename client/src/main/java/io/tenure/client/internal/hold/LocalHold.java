@@ -140,7 +140,7 @@ abstract class LocalHold implements Hold, TimedHold {
 
   final void markLost() {
     synchronized (monitor) {
-      lost = true;
+      lost |= !released;
       reportLoss();
     }
     detachHold();
@@ -160,6 +160,12 @@ abstract class LocalHold implements Hold, TimedHold {
   final boolean isReleased() {
     synchronized (monitor) {
       return released;
+    }
+  }
+
+  final boolean isReleasedBeforeLoss() {
+    synchronized (monitor) {
+      return released && !lost;
     }
   }
 
@@ -186,6 +192,11 @@ abstract class LocalHold implements Hold, TimedHold {
 
   private CompletableFuture<Void> startRelease() {
     CompletableFuture<Void> future = new CompletableFuture<>();
+    synchronized (monitor) {
+      // After a pause, the caller can see that the deadline has passed before the loss timer runs.
+      lost |= !released && engine.getLoop().getNanos() >= deadlineNanos;
+      reportLoss();
+    }
     // The release of a lost hold only frees it sooner, so the caller does not wait for an
     // unreachable server. A loss callback can start before the lease's other holds are marked as
     // lost, and the release waits for that callback, which may be the caller.

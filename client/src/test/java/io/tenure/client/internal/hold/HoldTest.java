@@ -311,6 +311,33 @@ class HoldTest {
     assertThat(lossTimes).hasSize(1);
   }
 
+  /** After a pause, a worker thread can see the loss and release before the loss timer runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsALossThatPrecedesTheRelease(boolean sharedLease) {
+    Lease lease = cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults()));
+    Lock lock = acquireLock(sharedLease ? LockOptions.lease(lease) : LockOptions.defaults());
+    cluster.clientProcess.pause();
+    simulation.runFor(ofSeconds(20));
+    assertThat(lock.isHeld()).isFalse();
+    (sharedLease ? lease : lock).close();
+    cluster.clientProcess.resume();
+    simulation.runFor(ofSeconds(1));
+    assertThat(lossTimes).hasSize(1);
+  }
+
+  @Test
+  void reportsNoLossAfterAReleaseThatPrecedesAPause() {
+    Lease lease = cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults()));
+    acquireLock(LockOptions.lease(lease));
+    cluster.clientProcess.pause();
+    CompletableFuture<Void> release = lease.releaseAsync();
+    simulation.runFor(ofSeconds(20));
+    cluster.clientProcess.resume();
+    cluster.await(release);
+    assertThat(lossTimes).isEmpty();
+  }
+
   @Test
   void neverReturnsAGrantThatEndedBeforeItsReply() {
     Lease lease = cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults()));
