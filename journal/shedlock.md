@@ -25,7 +25,9 @@ One timely write was not enough. A primary that was frozen for 400 ms set the de
 before 2.99 s. A lease's reply states its time left, but a put's does not, and the seeded runs have no freezes. So each step writes twice, and counts from the start of the write before its last:
 that write's commit has corrected the clock. A time left in the reply to a put would save the second write, at the cost of a field in every put's reply; a get of the remaining TTL would still be a second call. Neither was built.
 
-A lag longer than the whole TTL still ends the key with an extension's first write, and `extend` then returns no lock. That needs a freeze of that length without a failover.
+A lag longer than the whole TTL still ended the key with an extension's first write: after a freeze of 400 ms, extending a lock of 600 ms by 250 ms freed it while its task could still run.
+Partition time never decreases along the log, so a step's first write now repeats the key's current TTL if that is longer, and only the second one shortens it. An unlock within
+`lockAtLeastFor` remains one write. Its task has ended, and a second write would double the cost of each unlock.
 
 A run of 40 seeds instead of 10 showed another overlap. `extend` deleted the key once the local clock said that the period was over, which on a fast clock is up to 9% early, while the
 task still ran. It now deletes it only when the period must have passed.

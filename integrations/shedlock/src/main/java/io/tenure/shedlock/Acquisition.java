@@ -19,7 +19,8 @@ import net.javacrumbs.shedlock.support.LockException;
  * lasts for the whole period from the moment of success. The clock of a primary that was frozen
  * lags until its next commit (R11), so a TTL is only known to start after the previous write began.
  * A step therefore writes at least twice. The TTL includes an allowance for two writes, and the
- * write is repeated if the last two took longer.
+ * write is repeated if the last two took longer. The first write can lag by more than the period,
+ * so its TTL is at least the key's current one, and it never moves the deadline back.
  */
 final class Acquisition {
   private static final long MIN_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -35,6 +36,9 @@ final class Acquisition {
 
   /** The longest TTL that was sent. */
   private volatile long maxTtlNanos;
+
+  /** The TTL of the last acknowledged write of a period, or a longer one that was sent since. */
+  private volatile long currentTtlNanos;
 
   Acquisition(LockRuntime runtime, LockKey key) {
     this.runtime = runtime;
@@ -91,7 +95,10 @@ final class Acquisition {
             Math.min(Math.max(periodNanos / 10, MIN_ALLOWANCE_NANOS), MAX_ALLOWANCE_NANOS),
             writeCount < 2 ? 0 : minWriteNanos << (writeCount - 2));
     long driftNanos = periodNanos - Limits.discountDrift(periodNanos);
-    Duration ttl = createTtl(periodNanos + driftNanos + allowanceNanos);
+    long ttlNanos =
+        Math.max(periodNanos + driftNanos + allowanceNanos, writeCount == 0 ? currentTtlNanos : 0);
+    currentTtlNanos = Math.max(currentTtlNanos, ttlNanos);
+    Duration ttl = createTtl(ttlNanos);
     long startNanos = runtime.getNanos();
     CompletableFuture<Boolean> write =
         key.mayBeOwned() ? key.replaceTtl(() -> ttl) : completedFuture(false);
@@ -100,6 +107,7 @@ final class Acquisition {
             written -> written || !creationAllowed ? completedFuture(written) : key.createKey(ttl))
         .thenCompose(
             written -> {
+              currentTtlNanos = ttlNanos;
               long endNanos = runtime.getNanos();
               boolean timely = endNanos - previousStartNanos <= Limits.discountSlew(allowanceNanos);
               return !written || (writeCount > 0 && timely)

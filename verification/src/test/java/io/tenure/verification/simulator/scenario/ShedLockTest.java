@@ -102,6 +102,21 @@ class ShedLockTest {
   }
 
   @Test
+  void keepsTheLockWhenAFreezeOfThePrimaryExceedsTheExtension() {
+    runScheduler(
+        scheduler -> {
+          SimpleLock lock = acquireLock(scheduler, ofMillis(600)).orElseThrow();
+          SimulatedNode primary = cluster.getPrimary(0);
+          schedule(ofMillis(10), primary::freeze);
+          schedule(ofMillis(410), primary::unfreeze);
+          scheduler.sleepFor(ofMillis(410));
+          assertThat(lock.extend(ofMillis(250), ZERO)).isPresent();
+        });
+    cluster.runFor(ofMillis(240));
+    assertThat(readKey()).isPresent();
+  }
+
+  @Test
   void freesTheLockOfAnInterruptedCall() {
     runScheduler(
         scheduler -> {

@@ -130,6 +130,10 @@ final class HoldVariants {
                 "shedlock.TenureLockProvider",
                 "Limits.discountSlew(runtime.getNanos() - startNanos)",
                 "(runtime.getNanos() - startNanos)"),
+        new BrokenVariant(
+                "ShedLock's first write moves the deadline back",
+                "ShedLockTest.keepsTheLockWhenAFreezeOfThePrimaryExceedsTheExtension")
+            .replaceSource("shedlock.Acquisition", "writeCount == 0 ? currentTtlNanos : 0", "0"),
         new BrokenVariant("ShedLock keeps the key of a failed call", seededRuns)
             .replaceSource(
                 "shedlock.TenureLockProvider",
