@@ -68,12 +68,18 @@ final class LockRequest {
     }
     long validMillis =
         result instanceof Result.Queued && grant.remainingMillis() > 0
-            ? restartPeriod(grant.leaseId())
+            ? restartPeriod(grant)
             : grant.remainingMillis();
-    if (isDisconnected() && idempotencyKey == null) {
-      runOperation(new Mutation.Release(acquire.name(), grant.token(), acquire.secret()));
+    if (isDisconnected()) {
+      releaseUndeliveredGrant(grant);
     }
     return json.put("valid_for_ms", Limits.discountSlew(validMillis));
+  }
+
+  private void releaseUndeliveredGrant(Result.LockGranted grant) {
+    if (idempotencyKey == null) {
+      runOperation(new Mutation.Release(acquire.name(), grant.token(), acquire.secret()));
+    }
   }
 
   private Result awaitGrant(Result.Queued queued) {
@@ -137,13 +143,15 @@ final class LockRequest {
    * Renews the lease, and returns a time from the request's arrival that precedes its deadline. The
    * caller counts from its first send (R13).
    */
-  private long restartPeriod(long leaseId) {
+  private long restartPeriod(Result.LockGranted grant) {
     long elapsedMillis = getElapsedMillis();
-    Result.LeaseGranted renewal =
-        ResultJson.requireResult(
-            checkOutcomeKnown(runOperation(new Operation.RenewLease(leaseId)), leaseId),
-            Result.LeaseGranted.class);
-    return elapsedMillis + renewal.remainingMillis();
+    Result renewal =
+        checkOutcomeKnown(runOperation(new Operation.RenewLease(grant.leaseId())), grant.leaseId());
+    if (Errors.hasCode(renewal, ErrorCode.LEASE_NOT_FOUND)) {
+      releaseUndeliveredGrant(grant); // A revoked lease would keep the lock until its deadline.
+    }
+    return elapsedMillis
+        + ResultJson.requireResult(renewal, Result.LeaseGranted.class).remainingMillis();
   }
 
   /** Once the lease is queued, a step without effect leaves the acquisition's outcome unknown. */

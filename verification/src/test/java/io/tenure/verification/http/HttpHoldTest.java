@@ -4,8 +4,10 @@ import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tenure.protocol.LeaseIds;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -105,6 +107,30 @@ class HttpHoldTest {
     JsonNode token = caller.expectSuccess("POST", "/v1/locks/ended", body).get("token");
     node.expectSuccess("DELETE", "/v1/locks/ended?token=" + token, "");
     caller.expectError(409, "stale_token", "POST", "/v1/locks/ended", body);
+  }
+
+  @Test
+  void freesTheGrantOfAWaitThatIsRefusedBecauseItsLeaseWasRevoked() throws Exception {
+    JsonNode grant = node.expectSuccess("POST", "/v1/locks/revoked", "{'ttl_ms': 600000}");
+    FutureTask<JsonNode> waiter =
+        new FutureTask<>(
+            () ->
+                holder.expectError(
+                    404,
+                    "lease_not_found",
+                    "POST",
+                    "/v1/locks/revoked",
+                    "{'ttl_ms': 600000, 'wait_ms': 60000}"));
+    Thread.startVirtualThread(waiter);
+    waitUntil(() -> node.getJson("/v1/locks/revoked").get("waiters").asInt() == 1);
+    // The wait's record directly follows the grant's, because nothing else writes.
+    long waiterLeaseId =
+        LeaseIds.createLeaseId(
+            LeaseIds.getPartition(grant.get("lease").asLong()), grant.get("token").asLong() + 1);
+    node.expectSuccess("POST", "/v1/leases/" + waiterLeaseId + "/revoke", "{}");
+    node.expectSuccess("DELETE", "/v1/locks/revoked?token=" + grant.get("token"), "");
+    waiter.get();
+    node.expectError(404, "not_found", "GET", "/v1/locks/revoked", "");
   }
 
   private static String grantLease(ApiClient caller, String key) throws IOException {
