@@ -21,6 +21,12 @@ absent waiter. A handover to a polling waiter has no timer and no extra record. 
 This is memory of one primary. A successor must assume that every grant was announced, so a failover within those 3 s leaves the lock blocked for a period. So does a
 waiter whose machine dies with a poll open; that cannot be told from a holder that dies just after its grant.
 
+A waiter that misses its turn queues again, so the history checker must allow it more grants. Allowing any grant for each 3 s of a wait would hide an acquisition that was applied twice.
+It allows only released grants from the queue, and only those that precede the lease which the call returned.
+
+An HTTP waiter whose lease was revoked got its grant, failed to renew it and answered 404, which blocked the lock for a period. The node now releases that grant, unless an idempotency key
+means that another node may have delivered it.
+
 ## One wait among several
 
 A lock and a lease did not identify a wait. An HTTP request that timed out in the queue and was repeated under its idempotency key polled again, and got the grant

@@ -17,6 +17,11 @@ public final class LeaseIds {
     return (index * Limits.MAX_PARTITIONS + partition) & Long.MAX_VALUE;
   }
 
+  /** Returns the index of the lease's grant, unless ids have repeated. */
+  public static long getIndex(long leaseId) {
+    return leaseId / Limits.MAX_PARTITIONS;
+  }
+
   public static int getPartition(long leaseId) {
     return (int) (leaseId % Limits.MAX_PARTITIONS);
   }

@@ -141,9 +141,15 @@ final class CallChecks {
       }
       case ACQUIRE ->
           checkAcknowledged(call, request.key, register.findStateOfVersion(version), "lock_grant");
-      case RELEASE ->
-          checkAcknowledged(
-              call, request.key, register.findStateOfVersion(request.token) + 1, "lock_release");
+      case RELEASE -> {
+        int endState = register.findStateOfVersion(request.token) + 1;
+        FeedEntry end = register.findChange(endState);
+        if (request.mayOnlyRevoke && (end == null || !end.kind().equals("lock_release"))) {
+          addObservation(call, request.key, Claim.VERSION_IS, request.token);
+        } else {
+          checkAcknowledged(call, request.key, endState, "lock_release");
+        }
+      }
       default -> {}
     }
   }
@@ -192,7 +198,7 @@ final class CallChecks {
             .map(FeedEntry::key)
             .toList()
             .containsAll(List.of(request.key, request.secondKey));
-    if (request.releasesLock) {
+    if (request.releasesLock && !request.mayOnlyRevoke) {
       Register lock = run.getRegister(request.fenceLock);
       FeedEntry release = lock.findChange(lock.findStateAtIndex(puts.getFirst().index()));
       isComplete &= release != null && release.kind().equals("lock_release");

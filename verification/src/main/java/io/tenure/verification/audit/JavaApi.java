@@ -14,7 +14,6 @@ import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
-import io.tenure.client.UnavailableException;
 import io.tenure.verification.audit.Reply.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -65,7 +64,7 @@ final class JavaApi implements Api {
         case TRANSACTION -> commitTransaction(request);
         case ACQUIRE -> acquireLock(request);
         case RELEASE -> {
-          checkSecretKnown();
+          request.mayOnlyRevoke = mayHaveForgottenSecret();
           client.releaseLock(request.key, request.token);
           yield Reply.ofVersion(0);
         }
@@ -149,15 +148,9 @@ final class JavaApi implements Api {
     return Reply.ofVersion(client.delete(request.key, options).version());
   }
 
-  /**
-   * Refuses a release that might be only a revocation (R20), which the reply would not tell. The
-   * client forgets the secret of a lost lock after two periods.
-   */
-  private void checkSecretKnown() {
-    if (lock != null && System.nanoTime() - lock.deadlineNanos() > lockPeriodNanos) {
-      throw new UnavailableException(
-          "the release was not sent, because the lock was lost a period ago");
-    }
+  /** The client keeps the secret of a lost lock for two periods. */
+  private boolean mayHaveForgottenSecret() {
+    return lock != null && System.nanoTime() - lock.deadlineNanos() > lockPeriodNanos;
   }
 
   private Reply commitTransaction(Request request) {
@@ -167,7 +160,7 @@ final class JavaApi implements Api {
             .put(request.key, request.value.getBytes(StandardCharsets.UTF_8), toPutOptions(request))
             .put(request.secondKey, request.value);
     if (request.releasesLock) {
-      checkSecretKnown();
+      request.mayOnlyRevoke = mayHaveForgottenSecret();
       transaction = transaction.release(request.fenceLock, request.token);
     }
     return Reply.ofVersion(transaction.commit());

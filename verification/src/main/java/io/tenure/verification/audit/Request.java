@@ -36,6 +36,11 @@ final class Request {
   /** Whether a transaction releases {@link #fenceLock}. */
   boolean releasesLock;
 
+  /**
+   * Whether the Java client may have forgotten the secret, so that a release only revokes (R20).
+   */
+  boolean mayOnlyRevoke;
+
   /** Whether the Java client renews an acquired lock. */
   boolean isRenewed;
 

@@ -3,6 +3,7 @@ package io.tenure.history.check;
 import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,10 +28,15 @@ final class UnreportedGrants {
   static List<FeedChange> listExcessGrants(IndexedHistory history, LockHistory lock) {
     Queue<LockCall> unstartedCalls =
         lock.calls.stream()
-            .filter(call -> call.type() == LockCall.Type.ACQUIRE && countAllowedGrants(call) > 0)
+            .filter(
+                call ->
+                    call.type() == LockCall.Type.ACQUIRE
+                        && countAllowedGrants(call) + countMissedTurns(call) > 0)
             .sorted(Comparator.comparingLong(LockCall::startNanos))
             .collect(Collectors.toCollection(ArrayDeque::new));
     Queue<Candidate> candidates =
+        new PriorityQueue<>(Comparator.comparingLong(Candidate::tokenLimit));
+    Queue<Candidate> absentCandidates =
         new PriorityQueue<>(Comparator.comparingLong(Candidate::tokenLimit));
     List<FeedChange> excessGrants = new ArrayList<>();
     for (GrantHistory grant : lock.grants.values()) {
@@ -46,20 +52,41 @@ final class UnreportedGrants {
       while (!unstartedCalls.isEmpty()
           && !history.isBefore(proofNanos, unstartedCalls.element().startNanos())) {
         LockCall call = unstartedCalls.remove();
-        candidates.add(
-            new Candidate(findTokenLimit(history, lock, call), countAllowedGrants(call)));
+        long tokenLimit = findTokenLimit(history, lock, call);
+        candidates.add(new Candidate(tokenLimit, countAllowedGrants(call)));
+        // A waiter that missed its turn creates its next lease only afterwards.
+        boolean createdLease =
+            call.outcome() == Outcome.OK && !history.getLease(call.leaseId()).shared;
+        absentCandidates.add(
+            new Candidate(
+                createdLease ? LeaseIds.getIndex(call.leaseId()) : tokenLimit,
+                countMissedTurns(call)));
       }
-      Candidate candidate = candidates.poll();
-      while (candidate != null && candidate.tokenLimit() <= grant.token) {
-        candidate = candidates.poll();
-      }
-      if (candidate == null) {
+      if (!(mayBeMissedTurn(grant, change) && assignGrant(absentCandidates, grant))
+          && !assignGrant(candidates, grant)) {
         excessGrants.add(change);
-      } else if (candidate.remainingCount() > 1) {
-        candidates.add(new Candidate(candidate.tokenLimit(), candidate.remainingCount() - 1));
       }
     }
     return excessGrants;
+  }
+
+  /** Returns false if none of {@code candidates} can explain {@code grant}. */
+  private static boolean assignGrant(Queue<Candidate> candidates, GrantHistory grant) {
+    for (Candidate candidate = candidates.poll();
+        candidate != null;
+        candidate = candidates.poll()) {
+      if (candidate.tokenLimit() > grant.token && candidate.remainingCount() > 0) {
+        candidates.add(new Candidate(candidate.tokenLimit(), candidate.remainingCount() - 1));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The primary releases a grant from the queue whose waiter is absent. It does not expire. */
+  private static boolean mayBeMissedTurn(GrantHistory grant, FeedChange change) {
+    return LeaseIds.getIndex(change.leaseId()) < grant.token
+        && (grant.endChange == null || grant.endChange.kind() == FeedChange.Kind.LOCK_RELEASE);
   }
 
   /** Returns whether one record ended {@code grant} and gave its lease a new token (R7). */
@@ -75,19 +102,28 @@ final class UnreportedGrants {
   /**
    * Returns how many grants {@code call} can have had besides one that it returned. A failure may
    * follow a grant, except a refusal because the lock was held. Only a wait acquires again, and
-   * only after its lease has ended, which takes more than half of the period, or after it was
-   * absent at its turn.
+   * only after its lease has ended, which takes more than half of the period.
    */
   private static long countAllowedGrants(LockCall call) {
     if (call.waitMillis() == 0) {
       return call.outcome() == Outcome.OK || call.outcome() == Outcome.LOCK_HELD ? 0 : 1;
     }
-    long repeatCount =
-        (call.endNanos() - call.startNanos())
-            / (TimeUnit.MILLISECONDS.toNanos(
-                    Math.min(call.ttlMillis() / 2, Limits.WAITER_ABSENCE_MILLIS))
-                + 1);
-    return repeatCount + (call.outcome() == Outcome.OK ? 0 : 1);
+    return countIntervals(call, call.ttlMillis() / 2) + (call.outcome() == Outcome.OK ? 0 : 1);
+  }
+
+  /** Returns how many more grants a wait can have had by being absent at its turn. */
+  private static long countMissedTurns(LockCall call) {
+    return call.waitMillis() == 0
+        ? 0
+        : Math.max(
+            0,
+            countIntervals(call, Limits.WAITER_ABSENCE_MILLIS)
+                - countIntervals(call, call.ttlMillis() / 2));
+  }
+
+  private static long countIntervals(LockCall call, long intervalMillis) {
+    return (call.endNanos() - call.startNanos())
+        / (TimeUnit.MILLISECONDS.toNanos(intervalMillis) + 1);
   }
 
   /** A call with a definite outcome is ahead of every call that starts after its end. */

@@ -18,6 +18,7 @@ import io.tenure.history.HistoryEvent.Outcome;
 import io.tenure.history.HistoryEvent.PowerOutage;
 import io.tenure.history.HistoryHeader;
 import io.tenure.history.check.CheckResult.Verdict;
+import io.tenure.protocol.LeaseIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -308,6 +309,30 @@ class HistoryChecksTest {
         (history, faulty) -> {
           history.addAcquireCall(0, 12_000, Outcome.OK, 9, faulty ? 0 : 30_000, 21_000);
           addGrantChanges(history, 5, 9);
+        });
+  }
+
+  /** An acquisition that was applied twice has both of its leases before the first grant. */
+  @Test
+  void excusesAMissedTurnOnlyIfTheWaitQueuedAgainAfterIt() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addEvent(
+              new HistoryEvent.LockCall(
+                  1,
+                  HistoryEvent.LockCall.Type.ACQUIRE,
+                  HistoryBuilder.LOCK,
+                  0,
+                  HistoryBuilder.toNanos(4_000),
+                  Outcome.OK,
+                  9,
+                  HistoryBuilder.PERIOD_MILLIS,
+                  30_000,
+                  HistoryBuilder.toNanos(8_000),
+                  LeaseIds.createLeaseId(0, faulty ? 3 : 7)));
+          history.addLockChange(FeedChange.Kind.LOCK_GRANT, 500, 5, 5);
+          history.addLockChange(FeedChange.Kind.LOCK_RELEASE, 3_500, 6, 5);
         });
   }
 
