@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import net.javacrumbs.shedlock.core.LockConfiguration;
 import net.javacrumbs.shedlock.core.SimpleLock;
@@ -67,6 +68,25 @@ class ShedLockTest {
     assertThat(readKey()).isPresent();
     cluster.runFor(ofMillis(500));
     assertThat(readKey()).isEmpty();
+  }
+
+  @Test
+  void returnsAWholePeriodAfterALateReplyToTheSecondWrite() {
+    runScheduler(
+        scheduler -> {
+          AtomicInteger responseCount = new AtomicInteger();
+          FrameRules.Rule rule =
+              cluster
+                  .getFrameRules()
+                  .holdFrames(
+                      frame ->
+                          frame.type() == FrameTypes.RESPONSE
+                              && responseCount.incrementAndGet() == 2);
+          schedule(ofMillis(800), rule::remove);
+          assertThat(acquireLock(scheduler, ofSeconds(3))).isPresent();
+        });
+    cluster.runFor(ofMillis(2_990));
+    assertThat(readKey()).isPresent();
   }
 
   @Test

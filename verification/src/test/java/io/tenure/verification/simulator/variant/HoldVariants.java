@@ -104,7 +104,9 @@ final class HoldVariants {
   private static List<BrokenVariant> listShedLockVariants() {
     String seededRuns = "ShedLockTest.tellsNoTwoCallersThatTheyHoldTheLock";
     return List.of(
-        new BrokenVariant("ShedLock returns a lock after a slow write", seededRuns)
+        new BrokenVariant(
+                "ShedLock returns a lock after a slow write",
+                "ShedLockTest.returnsAWholePeriodAfterALateReplyToTheSecondWrite")
             .replaceSource(
                 "shedlock.Acquisition",
                 "endNanos - previousStartNanos <= Limits.discountSlew(allowanceNanos)",
