@@ -67,3 +67,10 @@ the event loop several times (plan, index, snapshot), and the archive worker cop
 Eleven deliberate faults, such as an omitted sync, were put into the code to check the tests. Two survived:
 recycling a segment under a running read, and making the archive wait for the backpressure that only it can
 relieve. The tests now delay workers, and both fail.
+
+## Reusing every segment
+
+The pool kept one archived segment and deleted the others. On a file system mounted with `discard`, such a deletion blocks every sync: 13 of the 14 seconds
+with a sync of 30 to 49 ms had discards of 64 MiB or more. In a prototype, keeping the files and pacing RocksDB's deletions took such seconds from 14 of 142
+to 1 of 214; the two were not measured apart. The pool now keeps every file unless the disk is short of space, and never holds more than the journal once needed.
+Deleting archive files in steps of 2 MiB gained nothing (put p99 9.1 ms against 9.2), and was not built.

@@ -131,8 +131,9 @@ final class Journal implements Closeable {
     requestSync();
   }
 
-  /** Repeats the writes that found the disk full. */
+  /** Frees what space it can, and repeats the writes that found the disk full. */
   void retryWrites() {
+    pool.deleteSurplusFiles();
     pool.prepareSpare();
     deferFlush();
   }

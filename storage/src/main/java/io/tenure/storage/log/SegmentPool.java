@@ -6,6 +6,7 @@ import io.tenure.runtime.Worker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,12 @@ final class SegmentPool implements Closeable {
   private final Worker worker;
   private final int sectorBytes;
   private final int maxCapacityBytes;
+  private final ArrayDeque<String> recyclableNames = new ArrayDeque<>();
   private int capacityBytes;
   private int nextGeneration;
   private long lastTakeNanos;
   private boolean preparing;
   private @Nullable JournalSegment spare;
-  private @Nullable String recyclableName;
   private Runnable spareListener = () -> {};
 
   SegmentPool(
@@ -86,8 +87,7 @@ final class SegmentPool implements Closeable {
       return;
     }
     preparing = true;
-    String sourceName = recyclableName;
-    recyclableName = null;
+    String sourceName = recyclableNames.poll();
     if (sourceName == null) {
       createSpare();
       return;
@@ -120,17 +120,19 @@ final class SegmentPool implements Closeable {
 
   /** Takes over a segment that neither recovery nor a read needs. */
   void recycleSegment(JournalSegment segment) {
-    boolean surplus = recyclableName != null;
-    worker.run(
-        () -> {
-          segment.close();
-          if (surplus) {
-            directory.directory().deleteFile(segment.name);
-          }
-        },
-        this::prepareSpare);
-    if (!surplus) {
-      recyclableName = segment.name;
+    worker.run(segment::close, this::prepareSpare);
+    recyclableNames.add(segment.name);
+    deleteSurplusFiles();
+  }
+
+  /**
+   * A deletion blocks every sync while the file system discards the blocks, so files wait for reuse
+   * unless the disk is short of space. They are never more than the journal once needed.
+   */
+  void deleteSurplusFiles() {
+    while (recyclableNames.size() > 1 && space.getAvailableBytes() <= 0) {
+      String name = recyclableNames.removeLast();
+      worker.run(() -> directory.directory().deleteFile(name), this::prepareSpare);
     }
   }
 
