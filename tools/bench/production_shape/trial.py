@@ -85,6 +85,7 @@ def print_costs(trial: Trial, sampler: Sampler, duration_seconds: int) -> None:
     print(f"  CPU per operation in us (floor): {sum(micros.values()):.1f} ({sum(floor for _, _, floor in COMPONENTS):.1f}):",
           ", ".join(f"{name} {micros[name]:.1f} ({floor})" for name, _, floor in COMPONENTS))
     print(f"  CPUs: servers {sum(node[name] for node in nodes for name in micros):.2f}, busiest event loop {max(node['event loop'] for node in nodes):.2f},"
+          f" longest run-queue wait of a loop {max(node['event loop queue'] for node in nodes):.2f},"
           f" taken by the host {sum(node['steal'] for node in nodes):.2f}, generator {trial.summary['generator_cores']}; load average {os.getloadavg()[0]:.0f}")
 
 
