@@ -457,6 +457,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     notifyFirstFrameOrClose();
+    if (readsPerIteration != PRIORITY_READS_PER_ITERATION) {
+      loop.getPacer().countRequest();
+    }
     int bodyOffset = frameOffset + LENGTH_BYTES + 1;
     try {
       handler.onFrame(

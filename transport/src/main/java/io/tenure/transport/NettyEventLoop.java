@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -54,7 +55,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       new SplittableRandom(new SecureRandom().nextLong()).split();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+  private final IterationPacer pacer = new IterationPacer();
   private volatile boolean stopped;
+  private boolean pacingEnabled;
   private boolean closing;
   private boolean timersPostponed;
 
@@ -116,6 +119,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Like {@link #getNetwork}, with TLS on every connection. */
   public Network createTlsNetwork(TlsContexts contexts, ServerVerifier serverVerifier) {
     return new NettyNetwork(network, contexts, serverVerifier);
+  }
+
+  /** Lets the loop sleep between iterations under load. Call it on the loop. */
+  public void enablePacing() {
+    checkInEventLoop();
+    pacingEnabled = true;
   }
 
   public boolean isInEventLoop() {
@@ -226,6 +235,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     exceptionHandler.accept(exception);
   }
 
+  IterationPacer getPacer() {
+    return pacer;
+  }
+
   OffloadLoop getOffloadLoop() {
     return offloadLoop;
   }
@@ -298,6 +311,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (!stopped) {
       network.flushConnections();
       offloadLoop.pauseIfBehind();
+      if (pacingEnabled) {
+        LockSupport.parkNanos(pacer.computeSleepNanos(pollStartNanos, getNanos()));
+      }
     }
   }
 }

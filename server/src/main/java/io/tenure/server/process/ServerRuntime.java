@@ -35,6 +35,7 @@ final class ServerRuntime implements Worker.Factory, AutoCloseable {
     this.serverName = serverName;
     loop = NettyEventLoop.start(serverName + "-loop", BootClock::getNanos, this::stopWithFailure);
     loop.execute(TimeSlices::requestShortSlice);
+    loop.execute(loop::enablePacing);
   }
 
   NettyEventLoop getLoop() {

@@ -1,0 +1,56 @@
+package io.tenure.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gives a loaded loop a minimum iteration period, so that each poll, socket write and sync serves
+ * more requests. See journal/loop-pacing.md.
+ *
+ * <p>Callers that wait for each response would lose throughput to the delay. So each cycle measures
+ * the request rate for one window without pacing and one with it, and continues to pace only if the
+ * rate held.
+ */
+final class IterationPacer {
+  static final long MIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  /** Linux's default timer slack, which it adds to every sleep. */
+  static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int WINDOWS_PER_CYCLE = 25;
+  private static final double MIN_REQUESTS_PER_SECOND = 20_000;
+  private static final double MIN_PACED_RATE_FRACTION = 0.85;
+
+  private long windowStartNanos;
+  private int windowIndex;
+  private int windowRequestCount;
+  private double unpacedRequestsPerSecond;
+  private boolean pacing;
+
+  void countRequest() {
+    windowRequestCount++;
+  }
+
+  /**
+   * Returns for how long to sleep after the iteration from {@code startNanos} to {@code nowNanos}.
+   */
+  long computeSleepNanos(long startNanos, long nowNanos) {
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      completeWindow(windowRequestCount * 1e9 / (nowNanos - windowStartNanos));
+      windowRequestCount = 0;
+      windowStartNanos = nowNanos;
+    }
+    return pacing ? Math.max(0, startNanos + MIN_PERIOD_NANOS - TIMER_SLACK_NANOS - nowNanos) : 0;
+  }
+
+  private void completeWindow(double requestsPerSecond) {
+    if (windowIndex == 0) {
+      unpacedRequestsPerSecond = requestsPerSecond;
+      pacing = true;
+    } else if (windowIndex == 1) {
+      pacing &= requestsPerSecond >= MIN_PACED_RATE_FRACTION * unpacedRequestsPerSecond;
+    }
+    windowIndex = (windowIndex + 1) % WINDOWS_PER_CYCLE;
+    pacing &= windowIndex != 0 && requestsPerSecond >= MIN_REQUESTS_PER_SECOND;
+  }
+}

@@ -1,0 +1,67 @@
+package io.tenure.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IterationPacerTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long WORK_NANOS = 100_000;
+
+  private final IterationPacer pacer = new IterationPacer();
+  private long nowNanos;
+
+  @Test
+  void neverDelaysALightLoad() {
+    assertThat(countIterations(SECOND_NANOS, elapsedNanos -> 1))
+        .isEqualTo(SECOND_NANOS / WORK_NANOS);
+  }
+
+  @Test
+  void pacesALoadThatKeepsItsRate() {
+    assertThat(countIterations(SECOND_NANOS, elapsedNanos -> elapsedNanos / 20_000))
+        .isCloseTo(SECOND_NANOS / IterationPacer.MIN_PERIOD_NANOS, withinPercentage(15));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 32, 256})
+  void keepsTheThroughputOfCallersThatWaitForEachResponse(int callerCount) {
+    assertThat(countIterations(SECOND_NANOS, elapsedNanos -> callerCount))
+        .isGreaterThan(SECOND_NANOS / WORK_NANOS * 96 / 100);
+  }
+
+  @Test
+  void stopsPacingWhenTheLoadEnds() {
+    countIterations(SECOND_NANOS / 10, elapsedNanos -> elapsedNanos / 20_000);
+    countIterations(SECOND_NANOS / 20, elapsedNanos -> 1);
+    assertThat(pacer.computeSleepNanos(nowNanos, nowNanos)).isZero();
+  }
+
+  @Test
+  void doesNotDelayAfterALongIteration() {
+    countIterations(SECOND_NANOS / 10, elapsedNanos -> elapsedNanos / 20_000);
+    assertThat(pacer.computeSleepNanos(nowNanos, nowNanos)).isPositive();
+    assertThat(pacer.computeSleepNanos(nowNanos - IterationPacer.MIN_PERIOD_NANOS, nowNanos))
+        .isZero();
+  }
+
+  /** {@code requestCounter} maps the previous iteration's period to the requests of the next. */
+  private long countIterations(long durationNanos, LongUnaryOperator requestCounter) {
+    long iterationCount = 0;
+    long periodNanos = WORK_NANOS;
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += periodNanos) {
+      for (long count = requestCounter.applyAsLong(periodNanos); count > 0; count--) {
+        pacer.countRequest();
+      }
+      long sleepNanos = pacer.computeSleepNanos(nowNanos, nowNanos + WORK_NANOS);
+      periodNanos =
+          WORK_NANOS + (sleepNanos > 0 ? sleepNanos + IterationPacer.TIMER_SLACK_NANOS : 0);
+      iterationCount++;
+    }
+    return iterationCount;
+  }
+}
