@@ -169,7 +169,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void offloadSocket() {
-    if (!offloadRequested && Runtime.getRuntime().availableProcessors() > 1) {
+    if (!offloadRequested && OffloadLoop.HAS_SECOND_CPU) {
       offloadRequested = true;
       loop.enqueueTask(this::startMove);
     }

@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through listeners.
 final class OffloadLoop {
+  /**
+   * Read once, because the JVM counts the CPUs of the calling thread, which may be pinned later.
+   */
+  static final boolean HAS_SECOND_CPU = Runtime.getRuntime().availableProcessors() > 1;
+
   /** The second thread is behind if it has not started a task that is this old. */
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 

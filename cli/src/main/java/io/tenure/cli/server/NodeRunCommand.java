@@ -4,10 +4,10 @@ import io.tenure.core.NodeSettings;
 import io.tenure.http.HttpConfig;
 import io.tenure.http.HttpService;
 import io.tenure.runtime.Address;
-import io.tenure.server.process.CpuReservation;
 import io.tenure.server.process.HugePages;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
+import io.tenure.server.process.ThreadScheduler;
 import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.state.NativeLibraries;
 import java.io.IOException;
@@ -109,7 +109,7 @@ final class NodeRunCommand implements Callable<Integer> {
     HugePages.startCollapsingHeap();
     NativeLibraries.loadLibraries();
     NodeProcess process = NodeProcess.start(config, securityOptions.toConfig());
-    CpuReservation.startReservingCpu(process);
+    ThreadScheduler.startScheduling(process);
     return ForegroundServer.runUntilTerminated(
         process,
         () -> http.ifPresent(httpConfig -> HttpService.serveNode(httpConfig, process, config)));

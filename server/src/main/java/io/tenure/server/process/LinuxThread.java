@@ -48,11 +48,12 @@ record LinuxThread(int threadId) {
     invokeWithCpus(SET_AFFINITY, cpus);
   }
 
-  boolean hasName(String name) {
+  /** Returns an empty string if the name is unknown. */
+  String readName() {
     try {
-      return Files.readString(THREADS_DIRECTORY.resolve(threadId + "/comm")).strip().equals(name);
+      return Files.readString(THREADS_DIRECTORY.resolve(threadId + "/comm")).strip();
     } catch (IOException exception) {
-      return false;
+      return "";
     }
   }
 

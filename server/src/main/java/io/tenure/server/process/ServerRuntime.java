@@ -34,7 +34,7 @@ final class ServerRuntime implements Worker.Factory, AutoCloseable {
   ServerRuntime(String serverName) {
     this.serverName = serverName;
     loop = NettyEventLoop.start(serverName + "-loop", BootClock::getNanos, this::stopWithFailure);
-    loop.execute(TimeSlices::requestShortSlice);
+    loop.execute(SchedulingAttributes::requestShortSlice);
     loop.execute(loop::enablePacing);
   }
 
@@ -49,12 +49,16 @@ final class ServerRuntime implements Worker.Factory, AutoCloseable {
 
   @Override
   public Worker createWorker(String name) {
+    // Linux keeps 15 characters of a thread's name, from which ThreadPriority selects.
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name(serverName + "-" + name).daemon().factory());
+            Thread.ofPlatform().name(name + "@" + serverName).daemon().factory());
     workerExecutors.add(executor);
     if (REQUEST_PATH_WORKERS.stream().anyMatch(name::startsWith)) {
-      executor.execute(TimeSlices::requestShortSlice);
+      executor.execute(SchedulingAttributes::requestShortSlice);
+    } else {
+      // A thread that a pinned loop started later would inherit the loop's CPU.
+      executor.execute(() -> {});
     }
     return new Worker() {
       @Override

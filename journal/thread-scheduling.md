@@ -1,0 +1,48 @@
+# Thread scheduling
+
+## Problem
+
+With 10 GB and TLS on two CPUs, release 0.1.0 met the latency limit at no rate. At 105,000 operations/s the median second's p99 was 19 ms while
+ZGC and a compaction both ran, and 5 ms while neither did. The worst loop spent 35% of such a second in the run queue. `CpuReservation` kept the other
+threads off one CPU, but lifted that exactly when they were busy, and gave all threads the same priority.
+
+## What a prototype showed
+
+One run each, on a busy host. It assumed two CPUs.
+
+| Attempt | Result |
+| --- | --- |
+| Loop pinned; compaction and write-back at `SCHED_IDLE`; ZGC and C2 at nice 10; archive and feed at nice 5 | Put p99 49 to 12 ms; the loop's run-queue time 27% to 3% |
+| `SCHED_IDLE` without pinning | Median p99 12.4 ms against 8.2 |
+| ZGC at `SCHED_IDLE` | Allocation stalls of up to 1,036 ms |
+| The archive at `SCHED_IDLE` | A node stalled and was evicted, and the feed never caught up |
+| Time slices of 50 ms | Put p99 23.6 ms against 16.4 |
+| A worker that the pinned loop started late | It inherited the loop's CPU: put p99 261 ms once |
+
+## Decision
+
+- **No `SCHED_IDLE`.** Without a privilege a thread cannot leave it, and beside a busy process it gets 0.3% of a CPU. Nice 5 and 10 keep 25% and 10%.
+  A compaction that falls behind all the same makes RocksDB slow the write-back, whose backlog already refuses writes.
+- **What must be reversible uses affinity.** A busy loop is pinned on two to four CPUs. A thread that starves on the others may share the loop's CPU for 2 s.
+- **The pin is checked, not configured.** If the loop waits for longer than the node's own threads explain, it is released for 10 s, and then tries a random CPU.
+  Three nodes on the same two CPUs, without `CAP_SYS_NICE`, got their nice values and ran unpinned in 11 of 12 samples.
+- Threads are ranked by name, because RocksDB and the JVM create their own. Linux keeps 15 characters, so a worker's name now precedes the node's.
+- `availableProcessors()` counts the calling thread's CPUs. A pinned loop would have stopped offloading the feed's sockets.
+
+## Measurements
+
+The production shape on a shared machine with a load average near 50, where an operation cost about twice its usual CPU. A temporary switch changed
+the policy every 5 s within one run. Figures are medians of 15 single seconds.
+
+| Rate per core | Policy | p99 of all operations, ms | Worst loop's run-queue fraction |
+| --- | --- | --- | --- |
+| 13,000, saturated, before the array cache | `CpuReservation` | 43 | 0.19 |
+| | This | 30 | 0.27 |
+| | This, with loop pacing | 36 | 0.31 |
+| | The same with nice 10 and 19 | 31 | 0.18 |
+| 8,000, with no compaction | `CpuReservation` | 9.4 | 0.06 |
+| | This | 9.5 | 0.04 |
+
+These differences are within the noise, so the evidence for a gain is the prototype's. At saturation the policy does little: many threads starve, so they all share the loop's CPU. In that run a cold node fell behind under `CpuReservation`,
+was evicted, and needed 14 s to recover, mostly under this policy. Nice 10 and 19 may protect the loop better, but leave a compaction 1.5% beside a busy process.
+Four and eight CPUs and a CPU quota were not measured.

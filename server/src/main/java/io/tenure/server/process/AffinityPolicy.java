@@ -1,0 +1,109 @@
+package io.tenure.server.process;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the threads' recent CPU usage whether the event loop has a CPU to itself, and which
+ * threads may share it. See journal/thread-scheduling.md.
+ */
+final class AffinityPolicy {
+  /** With more CPUs, Linux finds an idle one for the loop. */
+  static final int MAX_CPU_COUNT = 4;
+
+  /** A starving thread may use the loop's CPU for this many updates. */
+  static final int SHARING_UPDATE_COUNT = 4;
+
+  /** After another process has competed for the loop's CPU, the loop is free for this many. */
+  static final int BACKOFF_UPDATE_COUNT = 20;
+
+  // Fractions of the time for which the loop is runnable. A lighter loop leaves its CPU to the
+  // rest.
+  private static final double MIN_LOOP_FRACTION_TO_PIN = 0.25;
+  private static final double MIN_LOOP_FRACTION_TO_STAY = 0.15;
+
+  /** A pinned loop may wait behind other processes for this fraction of the time. */
+  private static final double MAX_FOREIGN_QUEUE_FRACTION = 0.2;
+
+  private static final int NO_CPU = -1;
+
+  /** The fractions of the last interval for which a thread ran, and waited for a CPU. */
+  record Usage(int threadId, ThreadPriority priority, double runFraction, double queueFraction) {}
+
+  private final RandomGenerator random;
+  private final Map<Integer, Long> sharingEndsByThreadId = new HashMap<>();
+  private BitSet allowedCpus = new BitSet();
+  private int loopCpu = NO_CPU;
+  private long updateCount;
+  private long backoffEnd;
+
+  AffinityPolicy(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Accounts for one interval. {@code loop} is null while the node starts or replaces its loop. */
+  void updateUsage(BitSet allowedCpus, @Nullable Usage loop, List<Usage> otherThreads) {
+    updateCount++;
+    boolean pinned = loopCpu != NO_CPU && allowedCpus.equals(this.allowedCpus);
+    this.allowedCpus = allowedCpus;
+    if (pinned && loop != null && isContended(loop, otherThreads)) {
+      backoffEnd = updateCount + BACKOFF_UPDATE_COUNT;
+    }
+
+    int cpuCount = allowedCpus.cardinality();
+    if (cpuCount < 2
+        || cpuCount > MAX_CPU_COUNT
+        || updateCount < backoffEnd
+        || loop == null
+        || loop.runFraction + loop.queueFraction
+            < (pinned ? MIN_LOOP_FRACTION_TO_STAY : MIN_LOOP_FRACTION_TO_PIN)) {
+      loopCpu = NO_CPU;
+    } else if (!pinned) {
+      // Random, so that nodes with the same CPUs do not keep selecting the same one.
+      loopCpu = allowedCpus.stream().toArray()[random.nextInt(cpuCount)];
+    }
+
+    sharingEndsByThreadId.values().removeIf(end -> end <= updateCount);
+    for (Usage thread : otherThreads) {
+      if (thread.queueFraction > thread.priority.maxQueueFraction) {
+        sharingEndsByThreadId.put(thread.threadId, updateCount + SHARING_UPDATE_COUNT);
+      }
+    }
+  }
+
+  boolean isLoopPinned() {
+    return loopCpu != NO_CPU;
+  }
+
+  BitSet getLoopCpus() {
+    if (!isLoopPinned()) {
+      return allowedCpus;
+    }
+    BitSet cpus = new BitSet();
+    cpus.set(loopCpu);
+    return cpus;
+  }
+
+  /** Returns the CPUs of a thread other than the loop. */
+  BitSet getThreadCpus(int threadId) {
+    BitSet cpus = (BitSet) allowedCpus.clone();
+    if (isLoopPinned() && !sharingEndsByThreadId.containsKey(threadId)) {
+      cpus.clear(loopCpu);
+    }
+    return cpus;
+  }
+
+  /** Returns whether the loop waited for longer than this process's threads can explain. */
+  private boolean isContended(Usage loop, List<Usage> otherThreads) {
+    double sharedFraction =
+        otherThreads.stream()
+            .filter(thread -> sharingEndsByThreadId.containsKey(thread.threadId))
+            .mapToDouble(Usage::runFraction)
+            .sum();
+    return loop.queueFraction - sharedFraction > MAX_FOREIGN_QUEUE_FRACTION;
+  }
+}

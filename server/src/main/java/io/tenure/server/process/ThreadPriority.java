@@ -1,0 +1,51 @@
+package io.tenure.server.process;
+
+import io.tenure.transport.NettyEventLoop;
+import java.util.List;
+
+/**
+ * How a node's thread ranks when it competes for a CPU. An unprivileged process cannot raise a
+ * priority again, so each one keeps a share that suffices for progress beside a busy process.
+ */
+enum ThreadPriority {
+  /** Requests wait for the thread. */
+  NORMAL(0, 0.4),
+
+  /** The thread has a backlog of seconds. Its weight is a third of a normal thread's. */
+  LOW(5, 0.7),
+
+  /** The thread has a backlog of minutes. Its weight is a tenth of a normal thread's. */
+  LOWEST(10, 0.85);
+
+  private static final List<String> LOW_PREFIXES =
+      List.of(
+          "ZWorker",
+          "C2 Compiler",
+          "rocksdb:high",
+          NettyEventLoop.OFFLOAD_THREAD_NAME,
+          "feed-",
+          "archive-",
+          "state-writer",
+          "state-flusher");
+  private static final List<String> LOWEST_PREFIXES =
+      List.of("rocksdb:low", "rocksdb:bottom", "state-digester", "huge-pages");
+
+  /** Added to the nice value with which the process started. */
+  final int niceIncrement;
+
+  /** A thread that waits for a CPU for a larger fraction of the time is starving. */
+  final double maxQueueFraction;
+
+  ThreadPriority(int niceIncrement, double maxQueueFraction) {
+    this.niceIncrement = niceIncrement;
+    this.maxQueueFraction = maxQueueFraction;
+  }
+
+  /** Returns the priority of the thread that the kernel knows as {@code threadName}. */
+  static ThreadPriority selectForThread(String threadName) {
+    if (LOWEST_PREFIXES.stream().anyMatch(threadName::startsWith)) {
+      return LOWEST;
+    }
+    return LOW_PREFIXES.stream().anyMatch(threadName::startsWith) ? LOW : NORMAL;
+  }
+}

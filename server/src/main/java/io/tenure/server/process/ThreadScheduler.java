@@ -1,0 +1,119 @@
+package io.tenure.server.process;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps requests from waiting for a CPU behind a compaction, the garbage collector or the compiler:
+ * it applies {@link ThreadPriority} and {@link AffinityPolicy} to every thread of the JVM,
+ * including those of native libraries. See journal/thread-scheduling.md.
+ */
+public final class ThreadScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadScheduler.class);
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
+
+  /** It runs the safepoints, during which the loop's CPU is idle. */
+  private static final String VM_THREAD_NAME = "VM Thread";
+
+  /** Is never changed, so it shows the CPUs and the nice value that the operator has set. */
+  private final LinuxThread referenceThread;
+
+  private final AffinityPolicy policy = new AffinityPolicy(new Random());
+  private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
+  private long lastUpdateNanos = System.nanoTime();
+
+  ThreadScheduler(LinuxThread referenceThread) {
+    this.referenceThread = referenceThread;
+  }
+
+  /** Starts a thread that schedules the others until {@code process} terminates. */
+  public static void startScheduling(NodeProcess process) {
+    Thread.ofPlatform().name("scheduler").daemon().start(() -> runUpdates(process));
+  }
+
+  private static void runUpdates(NodeProcess process) {
+    LinuxThread mainThread = new LinuxThread(Math.toIntExact(ProcessHandle.current().pid()));
+    ThreadScheduler scheduler = new ThreadScheduler(mainThread);
+    try {
+      while (!process.isTerminated()) {
+        Thread.sleep(UPDATE_INTERVAL);
+        scheduler.updateThreads(findLoopThread(process), LinuxThread.listThreads());
+      }
+    } catch (IOException | InterruptedException exception) {
+      LOGGER.warn("Cannot set the priorities and CPUs of threads: {}", exception.toString());
+    }
+  }
+
+  /** Returns null while the node starts or replaces its loop. */
+  private static @Nullable LinuxThread findLoopThread(NodeProcess process) {
+    NodeProcess.Parts parts = process.findParts();
+    try {
+      return parts == null ? null : parts.loop().submit(LinuxThread::getCurrentThread).join();
+    } catch (CompletionException exception) {
+      return null;
+    }
+  }
+
+  void updateThreads(@Nullable LinuxThread loop, List<LinuxThread> threads) {
+    Map<LinuxThread, LinuxThread.Times> previousTimes = timesByThread;
+    timesByThread = new HashMap<>();
+    long elapsedNanos = System.nanoTime() - lastUpdateNanos;
+    lastUpdateNanos += elapsedNanos;
+
+    BitSet allowedCpus = referenceThread.getAffinity();
+    AffinityPolicy.Usage loopUsage = null;
+    List<AffinityPolicy.Usage> otherUsages = new ArrayList<>();
+    for (LinuxThread thread : threads) {
+      String name = thread.readName();
+      if (thread.equals(loop)) {
+        loopUsage = measureUsage(thread, ThreadPriority.NORMAL, previousTimes, elapsedNanos);
+      } else if (!thread.equals(referenceThread) && !name.equals(VM_THREAD_NAME)) {
+        ThreadPriority priority = ThreadPriority.selectForThread(name);
+        if (priority != ThreadPriority.NORMAL) {
+          SchedulingAttributes.lowerPriority(thread, referenceThread, priority.niceIncrement);
+        }
+        otherUsages.add(measureUsage(thread, priority, previousTimes, elapsedNanos));
+      }
+    }
+
+    boolean wasPinned = policy.isLoopPinned();
+    policy.updateUsage(allowedCpus, loopUsage, otherUsages);
+    // A new thread inherits its creator's CPUs, so an unchanged decision is applied again.
+    if (wasPinned || allowedCpus.cardinality() <= AffinityPolicy.MAX_CPU_COUNT) {
+      for (AffinityPolicy.Usage usage : otherUsages) {
+        new LinuxThread(usage.threadId()).setAffinity(policy.getThreadCpus(usage.threadId()));
+      }
+      if (loop != null) {
+        loop.setAffinity(policy.getLoopCpus());
+      }
+    }
+  }
+
+  /** A thread that lacks a sample counts as idle. */
+  private AffinityPolicy.Usage measureUsage(
+      LinuxThread thread,
+      ThreadPriority priority,
+      Map<LinuxThread, LinuxThread.Times> previousTimes,
+      long elapsedNanos) {
+    LinuxThread.Times current = timesByThread.computeIfAbsent(thread, LinuxThread::readTimes);
+    LinuxThread.Times previous = previousTimes.get(thread);
+    if (current == null || previous == null) {
+      return new AffinityPolicy.Usage(thread.threadId(), priority, 0, 0);
+    }
+    return new AffinityPolicy.Usage(
+        thread.threadId(),
+        priority,
+        (double) (current.runNanos() - previous.runNanos()) / elapsedNanos,
+        (double) (current.queueNanos() - previous.queueNanos()) / elapsedNanos);
+  }
+}

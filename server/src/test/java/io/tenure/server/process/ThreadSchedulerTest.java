@@ -1,0 +1,82 @@
+package io.tenure.server.process;
+
+import static io.tenure.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ThreadSchedulerTest {
+  private final ServerRuntime runtime = new ServerRuntime("a-name-of-over-15-characters");
+  private volatile boolean finished;
+
+  @AfterEach
+  void stopThreads() {
+    finished = true;
+    runtime.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"journal-sync, 0", "state-reader-0, 0", "archive-write, 5", "state-digester, 10"})
+  void lowersOnlyThePriorityOfBackgroundWorkers(String workerName, int expectedIncrement)
+      throws IOException {
+    LinuxThread reference = startWorker("reference");
+    LinuxThread worker = startWorker(workerName);
+    ThreadScheduler scheduler = new ThreadScheduler(reference);
+    scheduler.updateThreads(null, List.of(reference, worker));
+    scheduler.updateThreads(null, List.of(reference, worker));
+    assertThat(readNice(worker)).isEqualTo(Math.min(19, readNice(reference) + expectedIncrement));
+  }
+
+  @Test
+  void separatesABusyLoopFromTheOtherThreadsUntilItEnds() throws IOException {
+    BitSet twoCpus = new BitSet();
+    LinuxThread.getCurrentThread().getAffinity().stream().limit(2).forEach(twoCpus::set);
+    assumeTrue(twoCpus.cardinality() == 2, "needs two CPUs");
+    LinuxThread reference = startWorker("reference");
+    reference.setAffinity(twoCpus);
+    LinuxThread worker = startWorker("journal-sync");
+    LinuxThread loop = runtime.getLoop().submit(LinuxThread::getCurrentThread).join();
+    runtime.getLoop().execute(this::spinUntilFinished);
+    List<LinuxThread> threads = List.of(reference, worker, loop);
+
+    ThreadScheduler scheduler = new ThreadScheduler(reference);
+    waitUntil(
+        () -> {
+          scheduler.updateThreads(loop, threads);
+          return loop.getAffinity().cardinality() == 1;
+        });
+    BitSet cpus = worker.getAffinity();
+    cpus.xor(loop.getAffinity());
+    assertThat(cpus).isEqualTo(twoCpus);
+
+    scheduler.updateThreads(null, threads);
+    assertThat(threads).allMatch(thread -> thread.getAffinity().equals(twoCpus));
+  }
+
+  private LinuxThread startWorker(String name) {
+    CompletableFuture<LinuxThread> thread = new CompletableFuture<>();
+    runtime.createWorker(name).submit(LinuxThread::getCurrentThread, thread::complete);
+    return thread.join();
+  }
+
+  private void spinUntilFinished() {
+    while (!finished) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private static int readNice(LinuxThread thread) throws IOException {
+    String stat = Files.readString(Path.of("/proc/self/task/" + thread.threadId() + "/stat"));
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1)[16]);
+  }
+}
