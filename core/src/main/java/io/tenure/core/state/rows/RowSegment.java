@@ -25,6 +25,8 @@ final class RowSegment {
   /** The heap size of a segment, its array's header and the references to it. */
   private static final int OVERHEAD_BYTES = 88;
 
+  private static final int LARGE_PAGE_BYTES = 2 << 20;
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final int MAX_USE_COUNT = 3;
 
   // The offsets of the header's fields.
@@ -69,7 +71,19 @@ final class RowSegment {
   }
 
   int getByteCount() {
-    return OVERHEAD_BYTES + array.length;
+    return estimateHeapBytes(array.length, MAX_HEAP_BYTES);
+  }
+
+  /**
+   * Returns the heap size of a segment. ZGC gives whole pages to an array above an eighth of its
+   * medium page size, so in a heap below 512 MiB a value of 1 MiB takes twice that.
+   */
+  static int estimateHeapBytes(int arrayLength, long maxHeapBytes) {
+    int byteCount = OVERHEAD_BYTES + arrayLength;
+    int mediumPageBytes = Integer.highestOneBit(Math.clamp(maxHeapBytes / 32, 2 << 20, 32 << 20));
+    return byteCount <= mediumPageBytes / 8
+        ? byteCount
+        : Math.ceilDiv(byteCount, LARGE_PAGE_BYTES) * LARGE_PAGE_BYTES;
   }
 
   boolean hasSpace(int rowBytes) {
@@ -78,10 +92,10 @@ final class RowSegment {
 
   /** Drops all rows, and returns the number of bytes released. */
   int releaseArray() {
-    int releasedBytes = array.length;
+    int previousBytes = getByteCount();
     array = EMPTY;
     endOffset = 0;
-    return releasedBytes;
+    return previousBytes - getByteCount();
   }
 
   /** Appends a row with a use count of 0, and returns its offset. */

@@ -85,6 +85,13 @@ class RowCacheTest {
   }
 
   @Test
+  void countsWholePagesForLargeValueInSmallHeap() {
+    assertThat(RowSegment.estimateHeapBytes(1 << 20, 384 << 20)).isEqualTo(2 << 20);
+    assertThat(RowSegment.estimateHeapBytes(1 << 20, 512 << 20)).isLessThan((1 << 20) + 1024);
+    assertThat(RowSegment.estimateHeapBytes(64 << 10, 64 << 20)).isLessThan(65 << 10);
+  }
+
+  @Test
   void writtenBacklogIsEvictedWithItsIndex() {
     for (int i = 0; i < 200_000; i++) {
       commitValue(table, createKey(i), 16);
