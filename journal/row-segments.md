@@ -40,7 +40,27 @@ so the CPU figures are high. They are per operation of the driver, and the threa
 
 The driver did not check values; `RowCacheTest` and `RandomizedStateTest` do.
 
-## Wrong guess
+On a cluster, this and the [cheaper reads](state-reads.md) were compared with the commit before them, once each: `factory` at 36,000 operations/s on 2 GB, with TLS, 3 GiB per node and a row cache of 160 MiB.
+The machine was shared, and its host stalled the earlier version for two seconds, so latencies cannot be compared. No request failed.
+
+| | Before | After |
+| --- | --- | --- |
+| Garbage collection, µs per operation | 3.5 | 0.7 |
+| State reads | 16.6 | 14.0 |
+| Write-back | 1.3 | 0.9 |
+| Compaction | 0.0 | 11.5 |
+| Event loops | 60.0 | 62.4 |
+| Preload, s | 48.9 | 31.7 |
+
+The compaction was probably the preload's, which fell inside the measured 50 s in one run only. Reads gained far less than in isolation; at this low rate, waking a reader for each miss may dominate.
+
+Two runs on 10 GB at 60,000 operations/s, with segments alone, had a load average of 64 to 72 and showed no gain: collection took 3.7 µs against 3.3. The run with segments was overloaded from its cold start,
+with three times the compiler's CPU, and failed 242,000 requests; the other failed 3 in its warm-up. At 150,000 before the change and at 90,000 after it, the cluster was overloaded too.
+
+## Wrong guesses
+
+That counting an array's length bounds its memory. With heaps of 384 MiB and values of 1 MiB, nodes ran out of heap after about 90 rows, with the old cache too, and not with 512 MiB. In so small a heap ZGC gives each
+such array a page of 2 MiB. The cache now counts that page, and the same run finishes without a failure. Smaller heaps were not tried.
 
 That a key's committed row could be dropped once its last queued task had run. An expired key was then evicted before its record committed, its stored deadline was unknown, and
 its entry in the deadline index stayed. `PrimaryStateTest.expiresMoreKeysThanFitInCacheAndThenBecomesIdle` found it. The pin now keeps the row until the commit.
