@@ -23,6 +23,8 @@ waiter whose machine dies with a poll open; that cannot be told from a holder th
 
 A waiter that misses its turn queues again, so the history checker must allow it more grants. Allowing any grant for each 3 s of a wait would hide an acquisition that was applied twice.
 It allows only released grants from the queue, and only those that precede the lease which the call returned.
+Three random seeds then failed that check although the cluster was right. In two, a frozen primary set a deadline that had passed at its commit, and the wait queued again at once; the
+frozen time since the last known commit now counts as time waited. In one, no reader received the record that replaced a grant, which only the call's lease id shows.
 
 An HTTP waiter whose lease was revoked got its grant, failed to renew it and answered 404, which blocked the lock for a period. The node now releases that grant, unless an idempotency key
 means that another node may have delivered it.

@@ -31,7 +31,7 @@ final class UnreportedGrants {
             .filter(
                 call ->
                     call.type() == LockCall.Type.ACQUIRE
-                        && countAllowedGrants(call) + countMissedTurns(call) > 0)
+                        && (call.waitMillis() > 0 || countAllowedGrants(call, 0) > 0))
             .sorted(Comparator.comparingLong(LockCall::startNanos))
             .collect(Collectors.toCollection(ArrayDeque::new));
     Queue<Candidate> candidates =
@@ -53,7 +53,8 @@ final class UnreportedGrants {
           && !history.isBefore(proofNanos, unstartedCalls.element().startNanos())) {
         LockCall call = unstartedCalls.remove();
         long tokenLimit = findTokenLimit(history, lock, call);
-        candidates.add(new Candidate(tokenLimit, countAllowedGrants(call)));
+        candidates.add(
+            new Candidate(tokenLimit, countAllowedGrants(call, measureMaxLagNanos(history, call))));
         // A waiter that missed its turn creates its next lease only afterwards.
         boolean createdLease =
             call.outcome() == Outcome.OK && !history.getLease(call.leaseId()).shared;
@@ -89,12 +90,21 @@ final class UnreportedGrants {
         && (grant.endChange == null || grant.endChange.kind() == FeedChange.Kind.LOCK_RELEASE);
   }
 
-  /** Returns whether one record ended {@code grant} and gave its lease a new token (R7). */
+  /**
+   * Returns whether one record ended {@code grant} and gave its lease a new token (R7). If no
+   * reader received that record, only the call that returned the new token shows it.
+   */
   private static boolean isReplaced(LockHistory lock, GrantHistory grant, FeedChange change) {
     GrantHistory next = lock.findNextGrant(grant.token);
-    return next != null
-        && next.grantChange != null
-        && next.grantChange.leaseId() == change.leaseId()
+    if (next == null) {
+      return false;
+    }
+    if (next.grantChange == null) {
+      return grant.endChange == null
+          && next.acquire != null
+          && next.acquire.leaseId() == change.leaseId();
+    }
+    return next.grantChange.leaseId() == change.leaseId()
         && grant.endChange != null
         && grant.endChange.index() == next.token;
   }
@@ -102,13 +112,31 @@ final class UnreportedGrants {
   /**
    * Returns how many grants {@code call} can have had besides one that it returned. A failure may
    * follow a grant, except a refusal because the lock was held. Only a wait acquires again, and
-   * only after its lease has ended, which takes more than half of the period.
+   * only after its lease has ended, which takes more than half of the period, less {@code
+   * lagNanos}.
    */
-  private static long countAllowedGrants(LockCall call) {
+  private static long countAllowedGrants(LockCall call, long lagNanos) {
     if (call.waitMillis() == 0) {
       return call.outcome() == Outcome.OK || call.outcome() == Outcome.LOCK_HELD ? 0 : 1;
     }
-    return countIntervals(call, call.ttlMillis() / 2) + (call.outcome() == Outcome.OK ? 0 : 1);
+    return countIntervals(call, lagNanos, call.ttlMillis() / 2)
+        + (call.outcome() == Outcome.OK ? 0 : 1);
+  }
+
+  /**
+   * Returns by how much frozen primaries can have shortened the leases of {@code call} (R11). A
+   * commit corrects the lag of every freeze before its record.
+   */
+  private static long measureMaxLagNanos(IndexedHistory history, LockCall call) {
+    if (history.freezes.isEmpty()) {
+      return 0;
+    }
+    long correctedNanos =
+        history.getTimeline(call.lock()).records.stream()
+            .filter(bounds -> history.isBefore(bounds.endNanos(), call.startNanos()))
+            .mapToLong(PartitionTimeline.RecordBounds::startNanos)
+            .reduce(-IndexedHistory.NEVER, Math::max);
+    return history.sumFrozenNanos(call.endNanos()) - history.sumFrozenNanos(correctedNanos);
   }
 
   /** Returns how many more grants a wait can have had by being absent at its turn. */
@@ -117,12 +145,12 @@ final class UnreportedGrants {
         ? 0
         : Math.max(
             0,
-            countIntervals(call, Limits.WAITER_ABSENCE_MILLIS)
-                - countIntervals(call, call.ttlMillis() / 2));
+            countIntervals(call, 0, Limits.WAITER_ABSENCE_MILLIS)
+                - countIntervals(call, 0, call.ttlMillis() / 2));
   }
 
-  private static long countIntervals(LockCall call, long intervalMillis) {
-    return (call.endNanos() - call.startNanos())
+  private static long countIntervals(LockCall call, long lagNanos, long intervalMillis) {
+    return (call.endNanos() - call.startNanos() + lagNanos)
         / (TimeUnit.MILLISECONDS.toNanos(intervalMillis) + 1);
   }
 

@@ -337,6 +337,40 @@ class HistoryChecksTest {
   }
 
   @Test
+  void excusesAShortenedLeaseOnlyUntilACommitHasCorrectedTheFreeze() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addEvent(new HistoryEvent.NodeFreeze(0, HistoryBuilder.toNanos(11_000)));
+          if (faulty) {
+            history.addPut(KEY, 11_001, 11_002, 4);
+          }
+          history.addWait(11_010, 11_020, Outcome.OK, 9, 19_000);
+          history.addLockChange(FeedChange.Kind.LOCK_GRANT, 11_015, 5, 5);
+        });
+  }
+
+  @Test
+  void excusesAReplacementThatNoReaderReceivedOnlyUnderTheSameLease() {
+    assertDetects(
+        "at most once",
+        (history, faulty) -> {
+          history.addAcquire(1, 7);
+          history.addEvent(
+              new FeedChange(
+                  0,
+                  1_500_000,
+                  0,
+                  5,
+                  FeedChange.Kind.LOCK_GRANT,
+                  HistoryBuilder.LOCK,
+                  0,
+                  5,
+                  faulty ? 5 : 7));
+        });
+  }
+
+  @Test
   void allowsOneGrantForUnknownAcquireWithoutWait() {
     assertDetects(
         "at most once",
