@@ -79,7 +79,9 @@ class AuditTest {
     String key =
         findCall(
                 call ->
-                    call.request().type == CallType.PUT && call.request().key.contains("{output-"))
+                    call.request().type == CallType.PUT
+                        && call.request().key.contains("{output-")
+                        && hasLaterGrant(call.request()))
             .request()
             .key;
     events =
@@ -107,6 +109,17 @@ class AuditTest {
 
     assertThat(RecordedRun.checkEvents(addEvent(get)).getViolatedChecks())
         .containsExactly(Check.FENCED_WRITES);
+  }
+
+  private boolean hasLaterGrant(Request write) {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event instanceof Call call
+                    && call.request().type == CallType.ACQUIRE
+                    && call.request().key.equals(write.fenceLock)
+                    && call.reply().isOk()
+                    && call.reply().version() > write.token);
   }
 
   private List<Event> falsifyEvents(Check check) {

@@ -27,8 +27,8 @@ class RandomSeedVariantsTest {
                 .replaceSource(
                     "core.state.serving.WriteEvaluator",
                     "boolean present =",
-                    "boolean present = state.committed.rows.getEntry(new"
-                        + " Key(key)).getCommittedRow().isPresent() &&"),
+                    "boolean present = state.committed.rows.getCommittedRow(new"
+                        + " Key(key)).isPresent() &&"),
             "PipelinesMatchModel"),
         arguments(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
         arguments(findVariant("A token releases any hold"), "HoldsAreExclusive"),
