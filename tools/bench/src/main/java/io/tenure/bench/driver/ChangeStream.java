@@ -11,6 +11,8 @@ public interface ChangeStream extends AutoCloseable {
     PUT,
     DELETE,
     LOCK_GRANT,
+    /** A new token for the same lease, in place of one that no caller received (R7). */
+    LOCK_REPLACEMENT,
     /** A release or an expiry. */
     LOCK_END
   }

@@ -82,6 +82,7 @@ final class TenureChangeStream implements ChangeStream {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
+    BatchDelivery delivery = new BatchDelivery(listener);
     for (Change change : changes) {
       Kind kind =
           switch (change.kind()) {
@@ -92,10 +93,11 @@ final class TenureChangeStream implements ChangeStream {
             default -> null;
           };
       if (kind != null) {
-        listener.onChange(change.partition(), change.index(), kind, change.key(), change.value());
+        delivery.addChange(
+            change.partition(), change.index(), kind, change.key(), change.value(), change.lease());
       }
     }
-    listener.onBatchEnd();
+    delivery.endBatch();
     if (recorder != null) {
       recorder.recordChanges(changes);
     }

@@ -40,6 +40,7 @@ public final class LockCalls {
       Duration leasePeriod,
       Duration waitTime,
       long intendedNanos) {
+    long startNanos = EpochClock.getNanos();
     HeldLock lock =
         awaitReply(
                 metric,
@@ -49,13 +50,8 @@ public final class LockCalls {
                     .thenApply(
                         reply -> reply.status() == Reply.Status.REJECTED ? STILL_HELD : reply))
             .lock();
-    // A waiter's lease can expire once per period, each time with a grant that never reached it.
-    long possibleGrantCount =
-        (EpochClock.getNanos() - intendedNanos) / (leasePeriod.toNanos() / 2)
-            + (lock == null ? 1 : 0);
-    for (long i = 0; i < possibleGrantCount; i++) {
-      context.ledger.recordPossibleGrant(tracker.getName());
-    }
+    context.ledger.recordPossibleGrants(
+        tracker.getName(), leasePeriod, waitTime, EpochClock.getNanos() - startNanos, lock != null);
     if (lock != null) {
       context.ledger.recordGrant(tracker.getName(), lock.getToken());
       tracker.checkGrant(lock);

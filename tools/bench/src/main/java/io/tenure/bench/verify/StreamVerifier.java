@@ -5,9 +5,9 @@ import io.tenure.bench.verify.Findings.Check;
 import io.tenure.bench.workload.RunNamespace;
 import io.tenure.bench.workload.ValueFormat;
 import io.tenure.history.FeedHashChains;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** Checks and summarizes the changes of one run that one reader receives. Not thread-safe. */
 public final class StreamVerifier {
@@ -16,7 +16,7 @@ public final class StreamVerifier {
   private final Findings findings;
   private final FeedHashChains chains;
   private final WriteDigest writes;
-  private final Set<String> heldLocks;
+  private final Map<String, Long> heldTokens;
 
   public StreamVerifier(int readerId, RunNamespace namespace, Findings findings) {
     this(
@@ -25,7 +25,7 @@ public final class StreamVerifier {
         findings,
         new FeedHashChains(),
         WriteDigest.createEmpty(),
-        new HashSet<>());
+        new HashMap<>());
   }
 
   private StreamVerifier(
@@ -34,13 +34,13 @@ public final class StreamVerifier {
       Findings findings,
       FeedHashChains chains,
       WriteDigest writes,
-      Set<String> heldLocks) {
+      Map<String, Long> heldTokens) {
     this.readerId = readerId;
     this.namespace = namespace;
     this.findings = findings;
     this.chains = chains;
     this.writes = writes;
-    this.heldLocks = heldLocks;
+    this.heldTokens = heldTokens;
   }
 
   /** Returns whether the change is intact and belongs to the run. */
@@ -69,14 +69,21 @@ public final class StreamVerifier {
       case DELETE -> writes.addDelete(key, index);
       case LOCK_GRANT -> {
         writes.addGrant(key, index);
-        if (!heldLocks.add(key)) {
+        if (heldTokens.put(key, index) != null) {
           findings.addViolation(
               Check.TWO_HOLDERS,
               "reader %d: lock %s was granted token %d before the feed ended its previous grant"
                   .formatted(readerId, key, index));
         }
       }
-      case LOCK_END -> heldLocks.remove(key);
+      case LOCK_REPLACEMENT -> {
+        Long oldToken = heldTokens.put(key, index);
+        if (oldToken != null) {
+          writes.removeGrant(key, oldToken);
+        }
+        writes.addGrant(key, index);
+      }
+      case LOCK_END -> heldTokens.remove(key);
     }
     if (index < chains.getLastIndex(partition)) {
       findings.addViolation(
@@ -91,7 +98,7 @@ public final class StreamVerifier {
   /** Returns the state to save together with a cursor. */
   public StreamVerifier copy() {
     return new StreamVerifier(
-        readerId, namespace, findings, chains.copy(), writes.copy(), new HashSet<>(heldLocks));
+        readerId, namespace, findings, chains.copy(), writes.copy(), new HashMap<>(heldTokens));
   }
 
   public StreamSummary createSummary(String cursor) {

@@ -34,10 +34,12 @@ public record WriteDigest(long[] counts, long[] sums) {
   }
 
   public void addGrant(String lock, long token) {
-    addWrite(
-        2 * BUCKETS_PER_KIND + Math.floorMod(lock.hashCode(), BUCKETS_PER_KIND),
-        lock.hashCode(),
-        token);
+    addWrite(getGrantBucket(lock), lock.hashCode(), token);
+  }
+
+  void removeGrant(String lock, long token) {
+    counts[getGrantBucket(lock)]--;
+    sums[getGrantBucket(lock)] -= hashWrite(lock.hashCode(), token);
   }
 
   public void addAll(WriteDigest other) {
@@ -73,6 +75,14 @@ public record WriteDigest(long[] counts, long[] sums) {
 
   private void addWrite(int bucket, long identity, long version) {
     counts[bucket]++;
-    sums[bucket] += Fingerprints.extendHash(Fingerprints.extendHash(0, identity), version);
+    sums[bucket] += hashWrite(identity, version);
+  }
+
+  private static int getGrantBucket(String lock) {
+    return 2 * BUCKETS_PER_KIND + Math.floorMod(lock.hashCode(), BUCKETS_PER_KIND);
+  }
+
+  private static long hashWrite(long identity, long version) {
+    return Fingerprints.extendHash(Fingerprints.extendHash(0, identity), version);
   }
 }

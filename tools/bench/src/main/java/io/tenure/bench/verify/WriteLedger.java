@@ -1,6 +1,8 @@
 package io.tenure.bench.verify;
 
 import io.tenure.bench.driver.Reply;
+import io.tenure.protocol.Limits;
+import java.time.Duration;
 
 /**
  * The digests of the writes that readers must receive, and of those they may receive. Thread-safe.
@@ -29,9 +31,19 @@ public final class WriteLedger {
     acknowledged.addGrant(lock, token);
   }
 
-  /** Records that the store may have made a grant that the caller never received. */
-  public synchronized void recordPossibleGrant(String lock) {
-    unknown.addGrant(lock, 0);
+  /**
+   * Records the grants that a finished acquisition may have had without receiving them: one before
+   * a failure, and one before each time that a wait can have queued again.
+   */
+  public synchronized void recordPossibleGrants(
+      String lock, Duration leasePeriod, Duration waitTime, long elapsedNanos, boolean granted) {
+    // A wait queues again after its lease has ended, or after it was absent at its turn.
+    long requeueMillis = Math.min(leasePeriod.toMillis() / 2, Limits.WAITER_ABSENCE_MILLIS);
+    long requeueCount =
+        waitTime.isZero() ? 0 : elapsedNanos / (Duration.ofMillis(requeueMillis).toNanos() + 1);
+    for (long i = 0; i < requeueCount + (granted ? 0 : 1); i++) {
+      unknown.addGrant(lock, 0);
+    }
   }
 
   public synchronized WriteDigest copyAcknowledged() {

@@ -1,6 +1,7 @@
 package io.tenure.bench.driver.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tenure.bench.driver.BatchDelivery;
 import io.tenure.bench.driver.ChangeStream;
 import io.tenure.client.FeedCursor;
 import java.io.BufferedReader;
@@ -70,19 +71,21 @@ final class HttpChangeStream implements ChangeStream {
     if (!event.type.equals("changes")) {
       throw new IOException("the feed failed: " + event.data);
     }
+    BatchDelivery delivery = new BatchDelivery(listener);
     for (JsonNode change : HttpCalls.MAPPER.readTree(event.data).path("changes")) {
       Kind kind = KINDS_BY_NAME.get(change.path("kind").asText());
       if (kind != null) {
-        listener.onChange(
+        delivery.addChange(
             change.path("partition").asInt(),
             change.path("index").asLong(),
             kind,
             change.path("key").asText(),
-            HttpCalls.decodeValue(change));
+            HttpCalls.decodeValue(change),
+            change.path("lease").asLong());
       }
     }
     cursor = event.id;
-    listener.onBatchEnd();
+    delivery.endBatch();
   }
 
   @Override
