@@ -176,6 +176,10 @@ public final class LockAcquisition {
         startWaitTimer();
         pollGrant(renewer);
       }
+    } else if (result instanceof Result.Failure failure
+        && failure.code() == ErrorCode.STALE_TOKEN) {
+      // The request took effect before a restart (R7), and its grant has ended.
+      handleEndedGrant(new OutcomeUnknownException(failure.message()));
     } else {
       // A new lease whose id never arrived expires by itself, but a shared one does not.
       if (sharedLease != null && Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {

@@ -85,8 +85,11 @@ final class HoldAnnouncer {
     Key name = getLockName(call);
     Claim claim = state.leases.findClaim(name, grant.leaseId(), claimId);
     if (claim == null || !claim.granted) {
+      // A write's retry would get the same stored result, so its failure must not be transient.
       return new Result.Failure(
-          ErrorCode.OUTCOME_UNKNOWN,
+          call.getRequest().operation() instanceof Operation.AwaitGrant
+              ? ErrorCode.LEASE_NOT_FOUND
+              : ErrorCode.STALE_TOKEN,
           "lock %s was granted before its partition restarted, and that grant has ended"
               .formatted(name));
     }

@@ -242,7 +242,7 @@ final class HoldStateTest {
     assertThat(token).isGreaterThan(oldToken);
     assertThat(((Result.LockGranted) node.runCall(createRetry(call))).token()).isEqualTo(token);
     node.runOperation(new Mutation.Release(LOCK, token, SECRET));
-    assertFailure(node.runCall(createRetry(call)), ErrorCode.OUTCOME_UNKNOWN);
+    assertFailure(node.runCall(createRetry(call)), ErrorCode.STALE_TOKEN);
   }
 
   private void restartNode(long baseIndex) {
