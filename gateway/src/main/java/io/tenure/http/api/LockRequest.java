@@ -52,10 +52,13 @@ final class LockRequest {
   /** Blocks until the lock is granted, and returns the response. */
   ObjectNode acquireLock() {
     Result result = client.submitOperation(acquire, idempotencyKey).join();
-    Result.LockGranted grant =
-        ResultJson.requireResult(
-            result instanceof Result.Queued queued ? awaitGrant(queued) : result,
-            Result.LockGranted.class);
+    Result finalResult = result instanceof Result.Queued queued ? awaitGrant(queued) : result;
+    if (createsLease
+        && finalResult instanceof Result.Failure failure
+        && failure.code() == ErrorCode.STALE_TOKEN) {
+      throw new ApiException(ApiError.OUTCOME_UNKNOWN, failure.message());
+    }
+    Result.LockGranted grant = ResultJson.requireResult(finalResult, Result.LockGranted.class);
     ObjectNode json =
         ResultJson.createGrant(exchange.getPathParameter(), grant.token(), grant.leaseId());
     if (!createsLease) {

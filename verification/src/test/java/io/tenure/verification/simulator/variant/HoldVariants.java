@@ -17,6 +17,10 @@ final class HoldVariants {
   private static List<BrokenVariant> listHoldVariants() {
     return List.of(
         new BrokenVariant(
+                "A grant that ended across a restart is a transient failure",
+                "AcquireDuringRestartTest.failsWithoutDelayIfTheGrantHasEnded")
+            .replaceSource(ANNOUNCER, "ErrorCode.STALE_TOKEN", "ErrorCode.OUTCOME_UNKNOWN"),
+        new BrokenVariant(
                 "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
             .replaceSource(
                 "core.state.serving.WriteEvaluator",
