@@ -74,7 +74,7 @@ The managers can commit a join after the joiner's power loss. And a new primary 
 | A client's call timeout was 290 ms, and a feed stream's silence timeout is 600 ms. Each new reader waited for the same dead primary, and failed before anything refreshed the routes | 1 | A reader that is not open after half of the timeout refreshes them. That reader may still fail; the next one opens. `FeedStaleRouteTest` |
 | A run with an idle phase of 43 minutes exceeded 30 million events. Frames stayed constant, while the events per 100 s rose from 0.55 to 1.67 million in 800 s. A scrub every 2 s added records, and read the whole archive each time | 1 | The plan was wrong: the product did as configured. The limit stays, and an idle phase has at most 200 scrubs |
 
-The last one was first attributed to the named consumer's refused shards, but that seed has no consumer.
+Six failures in another 50,000 seeds had these causes too: four the first, one the third and one the last. The last one was first attributed to the named consumer's refused shards, but that seed has no consumer.
 
 Rejected options:
 
@@ -83,6 +83,13 @@ Rejected options:
   available space. A snapshot that outlasts that much history still repeats, and needs a higher `rebuild_bytes_per_second`.
 - **Skipping held files, as pinned ones are skipped.** The byte limit would then delete the newest history of other partitions.
 - **A silence timeout that follows the call timeout.** On a slow link it would close connections whose handshake is about to complete.
+
+## A late lease after a rejoin
+
+In one seed of 60,000 a primary was frozen for 1.15 s in total. Meanwhile one member was evicted and the other was killed. The evicted one rejoined, which replaced its time (R11), so leases were late by the freeze.
+`FrozenClocks` still counted it as having the true time. It now knows that a replica joins with its primary's time, and the lateness stays limited to the time frozen. `FrozenPrimaryRejoinTest` pins that.
+
+The primary could keep counting an evicted replica until its next commit or read. That was not built: it adds a case to the rule that exclusion depends on, and does not help a replica that was evicted before the last commit.
 
 ## Cost
 

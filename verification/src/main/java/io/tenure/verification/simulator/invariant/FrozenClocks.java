@@ -30,6 +30,7 @@ final class FrozenClocks {
   /** The members that every promotion since the last commit has listed. */
   private @Nullable Set<Member> promotionMembers;
 
+  private long startedPrimaryEpoch;
   private long lastFreezeNanos;
   private long lostNanos;
 
@@ -69,6 +70,16 @@ final class FrozenClocks {
     promotionMembers.retainAll(config.inSync());
   }
 
+  /** Once its primary's epoch has started, a replica joins with the primary's time (R11). */
+  void recordJoins(PartitionConfig previous, PartitionConfig config) {
+    if (currentMembers != null
+        && startedPrimaryEpoch == config.primaryEpoch()
+        && isLagging(config.primary())) {
+      currentMembers.removeIf(
+          member -> config.inSync().contains(member) && !previous.inSync().contains(member));
+    }
+  }
+
   void recordCreation(SimulatedNode primary, LogRecord record) {
     if (isLagging(primary.getMember())) {
       laggingRecords.add(record.getPosition());
@@ -85,6 +96,7 @@ final class FrozenClocks {
       currentMembers.retainAll(promotionMembers);
     }
     promotionMembers = null;
+    startedPrimaryEpoch = record.getPosition().primaryEpoch();
     if (currentMembers == null
         || creationNanos <= lastFreezeNanos
         || record.getPosition().primaryEpoch() != config.primaryEpoch()

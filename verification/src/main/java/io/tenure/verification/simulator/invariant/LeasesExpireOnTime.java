@@ -115,6 +115,9 @@ final class LeasesExpireOnTime extends Invariant {
         restart.listedNodeIds.retainAll(listNodeIds(config));
       }
     }
+    if (previous != null) {
+      frozenClocks.get(config.partition()).recordJoins(previous, config);
+    }
     times.keySet().retainAll(config.inSync());
     // The managers may commit a join after its process has ended, even after a power loss.
     config
