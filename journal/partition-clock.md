@@ -72,6 +72,9 @@ previous commit, and the checker subtracts it from that one period. The holder's
 The last row could be fixed if the managers kept the nodes that any epoch without a commit has listed. From its own log a new primary cannot tell that case from one in which a lease was
 granted without the evicted replica, and guessing wrongly would give two holders.
 
+A later campaign had a lease that was 2.3 s late. A wiped replica was killed between making a snapshot durable and syncing its journal, so it restarted without a clock sample. The same order also kept an old sample that
+was too high: in a scenario, a lease of 10 s ended after 8.0 s. An install now syncs the journal first.
+
 ## The check had to change
 
 `LeasesExpireOnTime` required a whole period from the record's creation, and 38 of 200 seeds failed, by at most 2 ms. It now requires the time that the primary had left at the commit, also of a primary that

@@ -141,6 +141,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
       return;
     }
     beginReplacement();
+    // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
+    store.requestSync(() -> commitSnapshot(sink, sourceNodeId));
+  }
+
+  private void commitSnapshot(PartitionState.SnapshotSink sink, int sourceNodeId) {
     sink.commit(
         () ->
             resetLog(

@@ -216,6 +216,29 @@ class PartitionClockRulesTest extends ScriptedPartition {
 
   @Test
   void ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease() {
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLockInSnapshotOfNodeC(period);
+    cluster.runUntil(() -> getCount(nodeC, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease() {
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLockInSnapshotOfNodeC(period);
+    cluster.runUntil(() -> nodeC.findReplicas().getAppliedIndex(0) >= lock.fencingToken());
+    restartNode(nodeC);
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  /** Returns when the learner C, whose time is 2 s ahead, starts to download the lock. */
+  private Lock acquireLockInSnapshotOfNodeC(Duration period) {
     cluster.getSpec().nodeSettings.retentionBytes = 1024;
     nodeC.kill();
     evictNodeC().remove();
@@ -229,14 +252,9 @@ class PartitionClockRulesTest extends ScriptedPartition {
     cluster.runUntil(downloads::hasMatched);
     holdAppends(nodeA, nodeC);
     freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
-    Duration period = Duration.ofSeconds(10);
     Lock lock = acquireLock(period);
     downloads.remove();
-    cluster.runUntil(() -> getCount(nodeC, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
-
-    replaceNodeAByNodeB();
-
-    assertExpiry(lock, period);
+    return lock;
   }
 
   /** Fails over so that C, which is a learner, acknowledges the new epoch before it starts. */

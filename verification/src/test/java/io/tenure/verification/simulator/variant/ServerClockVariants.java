@@ -63,6 +63,13 @@ final class ServerClockVariants {
                 "log.getClock().replaceTime(0, node.loop().getNanos());",
                 ""),
         new BrokenVariant(
+                "A snapshot is durable before its clock sample",
+                "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild",
+                "store.requestSync(() -> commitSnapshot(sink, sourceNodeId));",
+                "commitSnapshot(sink, sourceNodeId);"),
+        new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
             .replaceSource(CLOCK, "Math.max(lagMicros, roundTripMicros)", "0"),
