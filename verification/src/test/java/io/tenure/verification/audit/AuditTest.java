@@ -73,7 +73,10 @@ class AuditTest {
     assertThat(RecordedRun.checkEvents(falsified).getViolatedChecks()).contains(check);
   }
 
-  /** No call of the output keys ever ends, so only the next grant orders a fenced put. */
+  /**
+   * No call of the output key ever ends and no listing shows it, so only the next grant orders a
+   * fenced put.
+   */
   @Test
   void failsOnGetThatMissesFencedPutOfEarlierGrant() {
     String key =
@@ -86,6 +89,7 @@ class AuditTest {
             .key;
     events =
         events.stream()
+            .filter(event -> !(event instanceof Listing))
             .map(
                 event ->
                     event instanceof Call call && call.request().key.equals(key)
