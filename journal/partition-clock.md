@@ -73,7 +73,7 @@ The last row could be fixed if the managers kept the nodes that any epoch withou
 granted without the evicted replica, and guessing wrongly would give two holders.
 
 A later campaign had a lease that was 2.3 s late. A wiped replica was killed between making a snapshot durable and syncing its journal, so it restarted without a clock sample. The same order also kept an old sample that
-was too high: in a scenario, a lease of 10 s ended after 8.0 s. An install now syncs the journal first.
+was too high: in a scenario, a lease of 10 s ended after 8.0 s. An install now syncs the journal first. A checkpoint could overtake the sample in the same way, so a replica that lowers its time by more than 5 ms commits nothing until that is synced.
 
 ## The check had to change
 

@@ -26,6 +26,8 @@ public final class ReplicaLog {
     default void onApplied(LogRecord record) {}
   }
 
+  private static final long MAX_UNSYNCED_DROP_MICROS = 5_000;
+
   private final int partition;
   private final ReplicaLogs logs;
   private final LogStore store;
@@ -42,6 +44,7 @@ public final class ReplicaLog {
   private long appliedIndex;
 
   private int pinCount;
+  private int unsyncedDropCount;
   private int resetCount;
   private boolean syncUnreported;
   private boolean historyUnverified;
@@ -86,6 +89,25 @@ public final class ReplicaLog {
 
   public LogPosition getCommitPosition() {
     return getPosition(commitIndex);
+  }
+
+  /** Sets the time, and starts a sync if that lowers it by more than a message's usual delay. */
+  public void replaceTime(long timeMicros, long nowNanos) {
+    long dropMicros = clock.getTimeMicros(nowNanos) - timeMicros;
+    clock.replaceTime(timeMicros, nowNanos);
+    if (dropMicros > MAX_UNSYNCED_DROP_MICROS) {
+      unsyncedDropCount++;
+      store.requestSync(() -> unsyncedDropCount--);
+    }
+  }
+
+  /** Returns whether a restart could restore a time that {@link #replaceTime} has lowered. */
+  public boolean hasUnsyncedTimeDrop() {
+    return unsyncedDropCount > 0;
+  }
+
+  public void requestSync(Runnable onDurable) {
+    store.requestSync(onDurable);
   }
 
   /** Starts the clock if necessary, and raises it to the time of the last record. */

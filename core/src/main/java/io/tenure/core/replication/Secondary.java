@@ -120,7 +120,7 @@ public final class Secondary {
     replacementCount += ordered ? 1 : 0;
     appendTimeMicros = append.timeMicros();
     if (ordered || commitsWithoutThisTime(append)) {
-      log.getClock().replaceTime(append.timeMicros(), nowNanos);
+      log.replaceTime(append.timeMicros(), nowNanos);
     } else {
       if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
         limitTimeByUncommittedDeadline(nowNanos);
@@ -152,7 +152,7 @@ public final class Secondary {
         long limitMicros =
             record.getTimeMicros() + (nowNanos - replica.getLastRecordNanos()) / 1000;
         if (log.getClock().getTimeMicros(nowNanos) > limitMicros) {
-          log.getClock().replaceTime(limitMicros, nowNanos);
+          log.replaceTime(limitMicros, nowNanos);
         }
         return;
       }
@@ -200,16 +200,34 @@ public final class Secondary {
       if (record.getIndex() > lastIndexBefore) {
         if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS
             && record.getKind() == LogRecord.Kind.EFFECTS) {
-          log.getClock().replaceTime(append.timeMicros(), node.loop().getNanos());
+          log.replaceTime(append.timeMicros(), node.loop().getNanos());
         }
         log.appendRecord(record);
       }
     }
     matchedIndex = endIndex;
-    log.advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
+    advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
     if (append.order() == Append.Order.APPEND && endIndex <= lastIndexBefore) {
       acknowledgeRecords();
     }
+  }
+
+  /**
+   * The state is flushed independently of the log. It must not get a deadline while a restart could
+   * restore a time that is ahead of it (R11).
+   */
+  private void advanceCommitIndex(long index) {
+    if (!log.hasUnsyncedTimeDrop()) {
+      log.advanceCommitIndex(index);
+      return;
+    }
+    long expectedRound = round;
+    log.requestSync(
+        () -> {
+          if (!closed && round == expectedRound && !resendRequested && !transfer.isReplacing()) {
+            log.advanceCommitIndex(index);
+          }
+        });
   }
 
   private void sendAcknowledgement(Acknowledgement.Status status, long index) {

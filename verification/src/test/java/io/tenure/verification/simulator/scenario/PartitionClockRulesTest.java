@@ -200,18 +200,38 @@ class PartitionClockRulesTest extends ScriptedPartition {
 
   @Test
   void ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease() {
-    rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
-    evictNodeC().remove();
-    deliverMessages();
-    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLock(period);
-    deliverMessages();
-    assertThat(nodeC.findReplicas().getAppliedIndex(0)).isEqualTo(lock.fencingToken());
+    Lock lock = acquireLockThatLearnerCommits(period);
 
     replaceNodeAByNodeB();
 
     assertExpiry(lock, period);
+  }
+
+  @Test
+  void ignoresSavedTimeOfLearnerThatRestartedAfterFlushingLease() {
+    cluster.getSpec().nodeSettings.checkpointInterval = Duration.ofMillis(1);
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLockThatLearnerCommits(period);
+    deliverMessages();
+    holdAppends(nodeA, nodeC);
+    restartNode(nodeC);
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  /** The time of the learner C is 2 s ahead until it commits the lock. */
+  private Lock acquireLockThatLearnerCommits(Duration period) {
+    rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    evictNodeC().remove();
+    deliverMessages();
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    Lock lock = acquireLock(period);
+    deliverMessages();
+    assertThat(nodeC.findReplicas().getAppliedIndex(0)).isEqualTo(lock.fencingToken());
+    return lock;
   }
 
   @Test

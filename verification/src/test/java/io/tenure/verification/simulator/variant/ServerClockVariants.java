@@ -70,6 +70,10 @@ final class ServerClockVariants {
                 "store.requestSync(() -> commitSnapshot(sink, sourceNodeId));",
                 "commitSnapshot(sink, sourceNodeId);"),
         new BrokenVariant(
+                "A lease is flushed before the lowered time is synced",
+                "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedAfterFlushingLease")
+            .replaceSource("core.log.ReplicaLog", "dropMicros > MAX_UNSYNCED_DROP_MICROS", "false"),
+        new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
             .replaceSource(CLOCK, "Math.max(lagMicros, roundTripMicros)", "0"),
