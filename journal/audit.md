@@ -107,3 +107,20 @@ least margin of 2^24 records, for a clock that has stepped back to just above th
 On real processes at `db0ba48`, one lock's tokens rose through a backup (6), a forced recovery (1,099,511,627,778), a restore
 (32,180,254,845,216), a forced recovery (32,180,277,573,224), another one, and a second restore of the same backup 7 s later (32,180,301,039,259).
 Old cursors were refused, and without `--holders-stopped` so was a lock.
+
+## Reading the source after R18 to R22
+
+Seven model-run audits each read one area that the auditor had not written, for sequences, and proved each finding with a failing test. The random campaign had reached none of these.
+
+| Area | Findings that lose or repeat data, or give two holders; all fixed |
+| --- | --- |
+| Managers, access, HTTP, commands | `lock run` left its command running under an exported `SHELLOPTS`, or after SIGTERM to its watchdog. One rolled-back disk destroyed a recovered manager group. Tokens fell across a restart, a backup and a restore |
+| Reads and writes | A write applied twice after its primary rebooted and its client froze. An abandoned put landed after an acknowledged delete |
+| Locks | ShedLock ended early after a frozen primary, and on a fast clock. `onLost` was skipped by a close during a refused release, or waited for itself. An HTTP wait of 0.1.0 took another request's grant |
+| Replication and disks | A learner that was ahead of frozen members ended a 10 s lease after 8 s |
+| Feed | None in the feed itself. Change ids differ across the upgrade and across a restore, which is documented, not fixed |
+| Writes again, snapshots, replay, drain | None. A command of `feed --exec` could outlive its feed |
+| Locks again | A close before the loss timer skipped `onLost`. A long freeze ended a ShedLock key during `extend` |
+
+A failing seed then showed that a snapshot or a checkpoint could become durable before its clock sample, which also ended a lease early. Both readings of the locks
+found faults, and so did each look at the partition clock, so those two areas need another.

@@ -18,3 +18,17 @@ The floors are estimates, in µs per `factory` operation on all three nodes:
 | Feed sockets | 1.9 | 4.7 kB at 0.32 per kB for loopback, and 0.4 for AES |
 | Archive | 0.6 | LZ4 of 490 B |
 | Write-back | 0.6 | LZ4 for the flush and the feed |
+
+## The first comparison
+
+[Performance](../docs/performance.md#the-production-shape) has the alternated runs of 0.1.0 and `d868a29`, which adds the safety rules R18 to R22, row segments,
+whole RocksDB indexes, thread ranking and a minimum loop period.
+
+- The total CPU per operation did not change: a median of 37.3 µs against 38.2, inside the old range.
+- Garbage collection fell from 2.5 to 6.5 µs to 0.2 or 0.3, and state reads from 7.3 to 8.9 µs to 5.9 to 6.9. The loops and compaction took the difference.
+- The worst runs improved, but in the third pair 0.1.0 had the lower put p99 at 25,000 per core: 62 ms against 79.
+- The prototype's 9 ms was not reproduced. It also had a minimum sync interval, paced file deletion, options against deoptimization and compaction at
+  `SCHED_IDLE`. Thread ranking and segment reuse have no measured gain of their own yet.
+
+A cold start of `failover.yaml` on eight cores, where six nodes share the CPUs with the generator, collapses with both versions. In five runs each, 0.1.0 lost
+185 to 1,963 leases, and `73509c9` lost 1,192 to 3,106 and mostly failed more requests. A holder now counts 88% of its period, which probably explains a part.
