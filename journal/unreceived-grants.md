@@ -23,3 +23,7 @@ That run's history was not examined, so this is the sequence that separates the 
 
 The benchmark now allows a wait one such grant per 3 s or half period, whichever is shorter. A call without a wait gets none by time, where it had one per half period.
 That slack had hidden grants replaced after a restart, which are now recognized in the feed: an end and a grant of the same lock and lease in one record.
+
+That version still excused more than the history checker. A call that found the lock held explained a grant, and a missed turn explained any grant, at any token.
+The digests now also total the tokens, the grants from the queue and their releases. So a missed turn explains only a released grant from the queue, and the mean of the unreceived
+tokens must lie within the calls that explain them. That is exact for one such call in a bucket. Matching every grant needs the history, which takes too much memory in a long run.

@@ -244,6 +244,7 @@ public final class Benchmark {
           metrics.listStalls(),
           context.getLedger().copyAcknowledged(),
           context.getLedger().copyUnknown(),
+          context.getLedger().copyGrantAllowances(),
           streams,
           feedStart.cursor());
     }

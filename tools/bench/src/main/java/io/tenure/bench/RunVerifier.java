@@ -222,7 +222,8 @@ public final class RunVerifier {
                   "the final cursor delivered index %d of partition %d again"
                       .formatted(index, partition));
             }
-            if (kind == ChangeStream.Kind.LOCK_GRANT) {
+            if (kind == ChangeStream.Kind.LOCK_GRANT
+                || kind == ChangeStream.Kind.LOCK_QUEUED_GRANT) {
               missingGrants.remove(key, index);
             }
           });

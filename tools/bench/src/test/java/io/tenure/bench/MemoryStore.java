@@ -260,7 +260,7 @@ final class MemoryStore implements Driver {
     void end() {
       if (ended.compareAndSet(false, true)) {
         client.grants.remove(this);
-        getPartition(name).append(ChangeStream.Kind.LOCK_END, name, new byte[0]);
+        getPartition(name).append(ChangeStream.Kind.LOCK_RELEASE, name, new byte[0]);
         lock.release();
       }
     }
@@ -352,7 +352,7 @@ final class MemoryStore implements Driver {
         case FEED_GAP -> selected ? 0 : 1;
         case FEED_DUPLICATE -> selected ? 2 : 1;
         case FEED_OMITS_RELEASES_FOR_ONE_READER ->
-            readerId == 1 && entry.kind == Kind.LOCK_END ? 0 : 1;
+            readerId == 1 && entry.kind == Kind.LOCK_RELEASE ? 0 : 1;
         default -> 1;
       };
     }

@@ -1,11 +1,12 @@
 package io.tenure.bench.driver;
 
 import io.tenure.bench.driver.ChangeStream.Kind;
+import io.tenure.protocol.LeaseIds;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes one batch to a listener. The end of a grant and a new grant to the same lease in the same
- * record become one {@link Kind#LOCK_REPLACEMENT}.
+ * Passes one batch to a listener. The release of a grant and a new grant to the same lease in the
+ * same record become one {@link Kind#LOCK_REPLACEMENT}.
  */
 public final class BatchDelivery {
   private static final byte[] NO_VALUE = new byte[0];
@@ -29,8 +30,10 @@ public final class BatchDelivery {
       return;
     }
     deliverPendingEnd();
-    if (kind == Kind.LOCK_END) {
+    if (kind == Kind.LOCK_RELEASE) {
       pendingEnd = new LockChange(partition, index, key, leaseId);
+    } else if (kind == Kind.LOCK_GRANT && LeaseIds.getIndex(leaseId) < index) {
+      listener.onChange(partition, index, Kind.LOCK_QUEUED_GRANT, key, value);
     } else {
       listener.onChange(partition, index, kind, key, value);
     }
@@ -45,7 +48,7 @@ public final class BatchDelivery {
     LockChange end = pendingEnd;
     if (end != null) {
       pendingEnd = null;
-      listener.onChange(end.partition, end.index, Kind.LOCK_END, end.name, NO_VALUE);
+      listener.onChange(end.partition, end.index, Kind.LOCK_RELEASE, end.name, NO_VALUE);
     }
   }
 }

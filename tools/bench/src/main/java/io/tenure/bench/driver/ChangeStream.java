@@ -11,10 +11,12 @@ public interface ChangeStream extends AutoCloseable {
     PUT,
     DELETE,
     LOCK_GRANT,
+    /** A grant to a waiter, whose lease is older than the grant. */
+    LOCK_QUEUED_GRANT,
     /** A new token for the same lease, in place of one that no caller received (R7). */
     LOCK_REPLACEMENT,
-    /** A release or an expiry. */
-    LOCK_END
+    LOCK_RELEASE,
+    LOCK_EXPIRY
   }
 
   /** Receives changes in each partition's commit order. */

@@ -10,6 +10,16 @@ public interface HeldLock {
   /** Returns whether the client may still rely on the grant. */
   boolean isHeld();
 
+  /** Returns the index of the record that created the lease. It is below the token of a waiter. */
+  default long getLeaseIndex() {
+    return getToken();
+  }
+
+  /** Returns a time in which the grant cannot expire. */
+  default long getRemainingNanos() {
+    return 0;
+  }
+
   /** Sends a write that is fenced by this grant, even if the grant has ended. */
   CompletableFuture<Reply> putFenced(String key, byte[] value);
 

@@ -89,7 +89,8 @@ final class TenureChangeStream implements ChangeStream {
             case PUT -> Kind.PUT;
             case DELETE -> Kind.DELETE;
             case LOCK_GRANT -> Kind.LOCK_GRANT;
-            case LOCK_RELEASE, LOCK_EXPIRE -> Kind.LOCK_END;
+            case LOCK_RELEASE -> Kind.LOCK_RELEASE;
+            case LOCK_EXPIRE -> Kind.LOCK_EXPIRY;
             default -> null;
           };
       if (kind != null) {

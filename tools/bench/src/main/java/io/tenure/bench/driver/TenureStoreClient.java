@@ -17,6 +17,7 @@ import io.tenure.history.HistoryClock;
 import io.tenure.history.HistoryEvent.FeedOpened.Origin;
 import io.tenure.history.HistoryRecorder;
 import io.tenure.history.RecordingClient;
+import io.tenure.protocol.LeaseIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -188,6 +189,16 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
     @Override
     public boolean isHeld() {
       return lock.isHeld();
+    }
+
+    @Override
+    public long getLeaseIndex() {
+      return LeaseIds.getIndex(lock.leaseId());
+    }
+
+    @Override
+    public long getRemainingNanos() {
+      return lock.timeLeft().toNanos();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tenure.bench.driver.Reply;
 import io.tenure.bench.driver.StoreClient;
 import io.tenure.bench.measure.EpochClock;
 import io.tenure.bench.measure.Metric;
+import io.tenure.bench.verify.GrantAllowances;
 import io.tenure.bench.verify.LockTracker;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -41,19 +42,29 @@ public final class LockCalls {
       Duration waitTime,
       long intendedNanos) {
     long startNanos = EpochClock.getNanos();
-    HeldLock lock =
-        awaitReply(
-                metric,
-                intendedNanos,
-                client
-                    .acquireLock(tracker.getName(), leasePeriod, waitTime)
-                    .thenApply(
-                        reply -> reply.status() == Reply.Status.REJECTED ? STILL_HELD : reply))
-            .lock();
-    context.ledger.recordPossibleGrants(
-        tracker.getName(), leasePeriod, waitTime, EpochClock.getNanos() - startNanos, lock != null);
+    long previousToken = tracker.getHighestToken();
+    Reply reply =
+        client
+            .acquireLock(tracker.getName(), leasePeriod, waitTime)
+            .thenApply(
+                result -> {
+                  context.metrics.recordReply(
+                      metric,
+                      intendedNanos,
+                      result.status() == Reply.Status.REJECTED ? STILL_HELD : result);
+                  return result;
+                })
+            .join();
+    context.ledger.recordAcquisition(
+        new GrantAllowances.Acquisition(
+            tracker.getName(),
+            leasePeriod,
+            waitTime,
+            previousToken,
+            EpochClock.getNanos() - startNanos,
+            reply));
+    HeldLock lock = reply.lock();
     if (lock != null) {
-      context.ledger.recordGrant(tracker.getName(), lock.getToken());
       tracker.checkGrant(lock);
       lock.onRenewed(
           latencyNanos ->
@@ -71,7 +82,13 @@ public final class LockCalls {
       context.metrics.recordReply(Metric.LEASE_RENEW, EpochClock.getNanos(), LOST);
       return false;
     }
-    return awaitReply(Metric.LOCK_RELEASE, EpochClock.getNanos(), lock.release()).isOk();
+    long startNanos = EpochClock.getNanos();
+    long remainingNanos = lock.getRemainingNanos();
+    boolean released = awaitReply(Metric.LOCK_RELEASE, startNanos, lock.release()).isOk();
+    if (released && EpochClock.getNanos() - startNanos < remainingNanos) {
+      context.ledger.recordRelease(tracker.getName(), lock);
+    }
+    return released;
   }
 
   /** Records the latency in the callback, so that it excludes the time to wake the caller. */

@@ -3,6 +3,7 @@ package io.tenure.bench.report;
 import io.tenure.bench.measure.Stall;
 import io.tenure.bench.measure.TimelineRow;
 import io.tenure.bench.verify.Findings;
+import io.tenure.bench.verify.GrantAllowances;
 import io.tenure.bench.verify.StreamComparison;
 import io.tenure.bench.verify.StreamSummary;
 import io.tenure.bench.verify.WriteDigest;
@@ -23,9 +24,10 @@ public record RunResult(
     List<Stall> stalls,
     WriteDigest acknowledgedWrites,
     WriteDigest unknownWrites,
+    GrantAllowances grantAllowances,
     List<StreamSummary> streams,
     String startCursor) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** What all shards of a run have in common. {@code originNanos} is the end of the warm-up. */
   public record Identity(
@@ -72,6 +74,7 @@ public record RunResult(
         Stall.mergeStalls(concatenateLists(stalls, other.stalls)),
         addDigests(acknowledgedWrites, other.acknowledgedWrites),
         addDigests(unknownWrites, other.unknownWrites),
+        grantAllowances.merge(other.grantAllowances),
         StreamSummary.groupEqual(concatenateLists(streams, other.streams)),
         startCursor.isEmpty() ? other.startCursor : startCursor);
   }
@@ -96,7 +99,8 @@ public record RunResult(
       StreamComparison.compareChains(
           streams.getFirst(), stream, sameEnd && hasAllShards(), findings);
       if (hasAllShards()) {
-        StreamComparison.compareWithWrites(stream, acknowledgedWrites, unknownWrites, findings);
+        StreamComparison.compareWithWrites(
+            stream, acknowledgedWrites, unknownWrites, grantAllowances, findings);
       }
     }
     return findings.createSnapshot();

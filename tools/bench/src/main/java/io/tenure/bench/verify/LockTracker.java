@@ -20,6 +20,10 @@ public final class LockTracker {
     return name;
   }
 
+  public synchronized long getHighestToken() {
+    return highestToken;
+  }
+
   /** Checks a grant before its holder uses it. */
   public synchronized void checkGrant(HeldLock grant) {
     // A grant that expired before this thread ran may rightly have a successor already.

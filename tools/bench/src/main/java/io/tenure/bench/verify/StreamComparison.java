@@ -43,20 +43,32 @@ public final class StreamComparison {
    * outcome.
    */
   public static void compareWithWrites(
-      StreamSummary stream, WriteDigest acknowledged, WriteDigest unknown, Findings findings) {
+      StreamSummary stream,
+      WriteDigest acknowledged,
+      WriteDigest unknown,
+      GrantAllowances allowances,
+      Findings findings) {
     WriteDigest received = stream.writes();
     for (int bucket = 0; bucket < WriteDigest.BUCKET_COUNT; bucket++) {
       long extraCount = received.counts()[bucket] - acknowledged.counts()[bucket];
       String kind = WriteDigest.getKindName(bucket);
+      int grantBucket = bucket - WriteDigest.FIRST_GRANT_BUCKET;
+      long allowedCount =
+          grantBucket < 0
+              ? unknown.counts()[bucket]
+              : allowances.countAllowed(grantBucket, received.grants(), acknowledged.grants());
       String problem;
       if (extraCount < 0) {
         problem = "missed %d acknowledged %s".formatted(-extraCount, kind);
-      } else if (extraCount > unknown.counts()[bucket]) {
-        problem =
-            "received %d duplicate or refused %s"
-                .formatted(extraCount - unknown.counts()[bucket], kind);
+      } else if (extraCount > allowedCount) {
+        problem = "received %d duplicate or refused %s".formatted(extraCount - allowedCount, kind);
       } else if (extraCount == 0 && received.sums()[bucket] != acknowledged.sums()[bucket]) {
         problem = "received %s that differ from the acknowledged ones".formatted(kind);
+      } else if (extraCount > 0
+          && grantBucket >= 0
+          && !allowances.allowsTokens(
+              grantBucket, extraCount, received.grants(), acknowledged.grants())) {
+        problem = "received %s outside the acquisitions that can explain them".formatted(kind);
       } else {
         continue;
       }

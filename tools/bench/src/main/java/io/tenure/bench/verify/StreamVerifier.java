@@ -8,15 +8,18 @@ import io.tenure.history.FeedHashChains;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and summarizes the changes of one run that one reader receives. Not thread-safe. */
 public final class StreamVerifier {
+  private record Grant(long token, boolean queued) {}
+
   private final int readerId;
   private final RunNamespace namespace;
   private final Findings findings;
   private final FeedHashChains chains;
   private final WriteDigest writes;
-  private final Map<String, Long> heldTokens;
+  private final Map<String, Grant> heldGrants;
 
   public StreamVerifier(int readerId, RunNamespace namespace, Findings findings) {
     this(
@@ -34,13 +37,13 @@ public final class StreamVerifier {
       Findings findings,
       FeedHashChains chains,
       WriteDigest writes,
-      Map<String, Long> heldTokens) {
+      Map<String, Grant> heldGrants) {
     this.readerId = readerId;
     this.namespace = namespace;
     this.findings = findings;
     this.chains = chains;
     this.writes = writes;
-    this.heldTokens = heldTokens;
+    this.heldGrants = heldGrants;
   }
 
   /** Returns whether the change is intact and belongs to the run. */
@@ -67,9 +70,9 @@ public final class StreamVerifier {
         writes.addPut(content, index);
       }
       case DELETE -> writes.addDelete(key, index);
-      case LOCK_GRANT -> {
-        writes.addGrant(key, index);
-        if (heldTokens.put(key, index) != null) {
+      case LOCK_GRANT, LOCK_QUEUED_GRANT -> {
+        if (startGrant(key, new Grant(index, kind == ChangeStream.Kind.LOCK_QUEUED_GRANT))
+            != null) {
           findings.addViolation(
               Check.TWO_HOLDERS,
               "reader %d: lock %s was granted token %d before the feed ended its previous grant"
@@ -77,13 +80,18 @@ public final class StreamVerifier {
         }
       }
       case LOCK_REPLACEMENT -> {
-        Long oldToken = heldTokens.put(key, index);
-        if (oldToken != null) {
-          writes.removeGrant(key, oldToken);
+        Grant replaced = startGrant(key, new Grant(index, true));
+        if (replaced != null) {
+          countGrant(key, replaced, -1);
         }
-        writes.addGrant(key, index);
       }
-      case LOCK_END -> heldTokens.remove(key);
+      case LOCK_RELEASE -> heldGrants.remove(key);
+      case LOCK_EXPIRY -> {
+        Grant expired = heldGrants.remove(key);
+        if (expired != null && expired.queued) {
+          writes.addQueuedReleases(key, -1);
+        }
+      }
     }
     if (index < chains.getLastIndex(partition)) {
       findings.addViolation(
@@ -98,10 +106,22 @@ public final class StreamVerifier {
   /** Returns the state to save together with a cursor. */
   public StreamVerifier copy() {
     return new StreamVerifier(
-        readerId, namespace, findings, chains.copy(), writes.copy(), new HashMap<>(heldTokens));
+        readerId, namespace, findings, chains.copy(), writes.copy(), new HashMap<>(heldGrants));
   }
 
   public StreamSummary createSummary(String cursor) {
     return new StreamSummary(List.of(readerId), chains.toDigests(0), writes.copy(), cursor);
+  }
+
+  /** Returns the grant that the feed had not ended, or null. */
+  private @Nullable Grant startGrant(String lock, Grant grant) {
+    countGrant(lock, grant, 1);
+    return heldGrants.put(lock, grant);
+  }
+
+  /** A grant from the queue counts as released until it expires. */
+  private void countGrant(String lock, Grant grant, int count) {
+    writes.addGrants(lock, grant.token, grant.queued, count);
+    writes.addQueuedReleases(lock, grant.queued ? count : 0);
   }
 }

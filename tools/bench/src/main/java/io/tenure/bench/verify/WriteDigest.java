@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * few buckets.
  */
 @SuppressWarnings("ArrayRecordComponent") // Updated in place for every write.
-public record WriteDigest(long[] counts, long[] sums) {
-  private static final int BUCKETS_PER_KIND = 1024;
+public record WriteDigest(long[] counts, long[] sums, GrantTotals grants) {
+  private static final int BUCKETS_PER_KIND = GrantTotals.BUCKET_COUNT;
+  static final int FIRST_GRANT_BUCKET = 2 * BUCKETS_PER_KIND;
   private static final List<String> KIND_NAMES = List.of("puts", "deletes", "lock grants");
   static final int BUCKET_COUNT = BUCKETS_PER_KIND * KIND_NAMES.size();
 
   public static WriteDigest createEmpty() {
-    return new WriteDigest(new long[BUCKET_COUNT], new long[BUCKET_COUNT]);
+    return new WriteDigest(
+        new long[BUCKET_COUNT], new long[BUCKET_COUNT], GrantTotals.createEmpty());
   }
 
   public void addPut(long writeId, long version) {
@@ -33,13 +35,18 @@ public record WriteDigest(long[] counts, long[] sums) {
         version);
   }
 
-  public void addGrant(String lock, long token) {
-    addWrite(getGrantBucket(lock), lock.hashCode(), token);
+  /** Adds {@code count} grants, or removes them if it is negative. */
+  void addGrants(String lock, long token, boolean queued, int count) {
+    int bucket = GrantTotals.getBucket(lock);
+    counts[FIRST_GRANT_BUCKET + bucket] += count;
+    sums[FIRST_GRANT_BUCKET + bucket] += count * hashWrite(lock.hashCode(), token);
+    grants.tokenSums()[bucket] += count * token;
+    grants.queuedCounts()[bucket] += queued ? count : 0;
   }
 
-  void removeGrant(String lock, long token) {
-    counts[getGrantBucket(lock)]--;
-    sums[getGrantBucket(lock)] -= hashWrite(lock.hashCode(), token);
+  /** Adds {@code count} to the grants from the queue that did not expire. */
+  void addQueuedReleases(String lock, int count) {
+    grants.releasedCounts()[GrantTotals.getBucket(lock)] += count;
   }
 
   public void addAll(WriteDigest other) {
@@ -47,14 +54,15 @@ public record WriteDigest(long[] counts, long[] sums) {
       counts[bucket] += other.counts[bucket];
       sums[bucket] += other.sums[bucket];
     }
+    grants.addAll(other.grants);
   }
 
   public long countPutsAndDeletes() {
-    return Arrays.stream(counts, 0, 2 * BUCKETS_PER_KIND).sum();
+    return Arrays.stream(counts, 0, FIRST_GRANT_BUCKET).sum();
   }
 
   public WriteDigest copy() {
-    return new WriteDigest(counts.clone(), sums.clone());
+    return new WriteDigest(counts.clone(), sums.clone(), grants.copy());
   }
 
   static String getKindName(int bucket) {
@@ -65,7 +73,8 @@ public record WriteDigest(long[] counts, long[] sums) {
   public boolean equals(@Nullable Object other) {
     return other instanceof WriteDigest digest
         && Arrays.equals(counts, digest.counts)
-        && Arrays.equals(sums, digest.sums);
+        && Arrays.equals(sums, digest.sums)
+        && grants.equals(digest.grants);
   }
 
   @Override
@@ -76,10 +85,6 @@ public record WriteDigest(long[] counts, long[] sums) {
   private void addWrite(int bucket, long identity, long version) {
     counts[bucket]++;
     sums[bucket] += hashWrite(identity, version);
-  }
-
-  private static int getGrantBucket(String lock) {
-    return 2 * BUCKETS_PER_KIND + Math.floorMod(lock.hashCode(), BUCKETS_PER_KIND);
   }
 
   private static long hashWrite(long identity, long version) {

@@ -1,8 +1,7 @@
 package io.tenure.bench.verify;
 
+import io.tenure.bench.driver.HeldLock;
 import io.tenure.bench.driver.Reply;
-import io.tenure.protocol.Limits;
-import java.time.Duration;
 
 /**
  * The digests of the writes that readers must receive, and of those they may receive. Thread-safe.
@@ -10,6 +9,7 @@ import java.time.Duration;
 public final class WriteLedger {
   private final WriteDigest acknowledged = WriteDigest.createEmpty();
   private final WriteDigest unknown = WriteDigest.createEmpty();
+  private final GrantAllowances grantAllowances = GrantAllowances.createEmpty();
 
   public synchronized void recordPut(long writeId, Reply reply) {
     if (reply.isOk()) {
@@ -27,23 +27,21 @@ public final class WriteLedger {
     }
   }
 
-  public synchronized void recordGrant(String lock, long token) {
-    acknowledged.addGrant(lock, token);
+  public synchronized void recordAcquisition(GrantAllowances.Acquisition call) {
+    HeldLock grant = call.reply().lock();
+    if (grant != null) {
+      acknowledged.addGrants(call.lock(), grant.getToken(), isQueued(grant), 1);
+    }
+    grantAllowances.addAcquisition(call);
   }
 
-  /**
-   * Records the grants that a finished acquisition may have had without receiving them: one before
-   * a failure, and one before each time that a wait can have queued again.
-   */
-  public synchronized void recordPossibleGrants(
-      String lock, Duration leasePeriod, Duration waitTime, long elapsedNanos, boolean granted) {
-    // A wait queues again after its lease has ended, or after it was absent at its turn.
-    long requeueMillis = Math.min(leasePeriod.toMillis() / 2, Limits.WAITER_ABSENCE_MILLIS);
-    long requeueCount =
-        waitTime.isZero() ? 0 : elapsedNanos / (Duration.ofMillis(requeueMillis).toNanos() + 1);
-    for (long i = 0; i < requeueCount + (granted ? 0 : 1); i++) {
-      unknown.addGrant(lock, 0);
-    }
+  /** Records a release that was acknowledged before {@code grant} can have expired. */
+  public synchronized void recordRelease(String lock, HeldLock grant) {
+    acknowledged.addQueuedReleases(lock, isQueued(grant) ? 1 : 0);
+  }
+
+  public synchronized GrantAllowances copyGrantAllowances() {
+    return grantAllowances.copy();
   }
 
   public synchronized WriteDigest copyAcknowledged() {
@@ -52,5 +50,9 @@ public final class WriteLedger {
 
   public synchronized WriteDigest copyUnknown() {
     return unknown.copy();
+  }
+
+  private static boolean isQueued(HeldLock grant) {
+    return grant.getLeaseIndex() < grant.getToken();
   }
 }

@@ -29,9 +29,9 @@ final class HttpChangeStream implements ChangeStream {
           "lock_grant",
           Kind.LOCK_GRANT,
           "lock_release",
-          Kind.LOCK_END,
+          Kind.LOCK_RELEASE,
           "lock_expire",
-          Kind.LOCK_END);
+          Kind.LOCK_EXPIRY);
 
   private record Event(String type, String data, String id) {}
 

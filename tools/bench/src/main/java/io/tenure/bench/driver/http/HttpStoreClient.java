@@ -6,6 +6,7 @@ import io.tenure.bench.driver.HeldLock;
 import io.tenure.bench.driver.Reply;
 import io.tenure.bench.driver.StoreClient;
 import io.tenure.history.HistoryClock;
+import io.tenure.protocol.LeaseIds;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Set;
@@ -145,6 +146,16 @@ final class HttpStoreClient implements StoreClient {
     @Override
     public synchronized boolean isHeld() {
       return !released && System.nanoTime() - deadlineNanos < 0;
+    }
+
+    @Override
+    public long getLeaseIndex() {
+      return LeaseIds.getIndex(grant.path("lease").asLong());
+    }
+
+    @Override
+    public long getRemainingNanos() {
+      return deadlineNanos - System.nanoTime();
     }
 
     @Override
