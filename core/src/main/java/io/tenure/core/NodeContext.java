@@ -1,5 +1,10 @@
 package io.tenure.core;
 
+import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.CommitWindow;
+import io.tenure.core.admission.DiskBucket;
+import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.Member;
@@ -18,7 +23,23 @@ public record NodeContext(
     EventLoop loop,
     Network network,
     Worker.Factory workers,
-    Counters counters) {
+    Counters counters,
+    Admission admission) {
+
+  public NodeContext(
+      UUID clusterId,
+      NodeSettings settings,
+      EventLoop loop,
+      Network network,
+      Worker.Factory workers,
+      Counters counters) {
+    this(clusterId, settings, loop, network, workers, counters,
+        new Admission(
+            new MemoryBudget(settings.callerMemoryBytes),
+            new LoopScheduler(loop),
+            new CommitWindow(settings.maxUncommittedBytes),
+            new DiskBucket(loop, settings.rebuildBytesPerSecond)));
+  }
   /** Opens a connection to another node, and introduces this one as {@code self}. */
   public Connection connectToNode(
       NodeInfo target, Role role, Member self, ConnectionHandler handler) {

@@ -84,6 +84,12 @@ public final class NodeSettings {
   /** The heap memory for cached and not yet written rows. The default is a quarter of the heap. */
   public long rowCacheBytes = Runtime.getRuntime().maxMemory() / 4;
 
+  /**
+   * The memory that callers can make this node hold: a third for requests, responses and streams,
+   * and the rest for retry records, leases and locks. The default is three eighths of the heap.
+   */
+  public long callerMemoryBytes = Runtime.getRuntime().maxMemory() / 8 * 3;
+
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {
     Limits.checkRange("read_lease in ms", readLease.toMillis(), 0, MAX_READ_LEASE.toMillis());
@@ -105,6 +111,7 @@ public final class NodeSettings {
     Limits.checkRange("retention_bytes", retentionBytes, 0, 1L << 50);
     Limits.checkRange("disk_reserve_bytes", diskReserveBytes, 0, 1L << 50);
     Limits.checkRange("row_cache_bytes", rowCacheBytes, 1024, Runtime.getRuntime().maxMemory() / 2);
+    Limits.checkRange("caller_memory_bytes", callerMemoryBytes, 64 << 10, Runtime.getRuntime().maxMemory() / 2);
     Limits.checkRange("separate_value_bytes", separateValueBytes, 0, Limits.MAX_VALUE_BYTES);
     Limits.checkRange("state_memory_bytes", stateMemoryBytes, 16 << 20, 1L << 40);
   }

@@ -1,5 +1,7 @@
 package io.tenure.core.node;
 
+import io.tenure.protocol.access.Principal;
+import io.tenure.core.admission.Caller;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.manager.ManagerLink;
@@ -50,6 +52,7 @@ final class ClientGateway implements Acceptor.Service {
   private final ParkedCalls<PendingCall> parkedCalls;
   private long pendingBytes;
   private long tickCount;
+  private long callerCount;
 
   ClientGateway(NodeContext context, Member self, Replicas replicas, ManagerLink manager) {
     this.context = context;
@@ -81,6 +84,10 @@ final class ClientGateway implements Acceptor.Service {
         manager,
         connection,
         hello.restoreId());
+  }
+
+  Caller createCaller(Principal principal) {
+    return context.admission().memory().createCaller(principal.getName(), ++callerCount);
   }
 
   long getRequestCount(int partition) {

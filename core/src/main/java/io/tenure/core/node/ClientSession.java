@@ -1,5 +1,6 @@
 package io.tenure.core.node;
 
+import io.tenure.core.admission.Caller;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.proto.AdminError;
 import io.tenure.core.manager.proto.AdminReply;
@@ -38,6 +39,7 @@ final class ClientSession implements ConnectionHandler {
   private final ManagerLink manager;
   private final Connection connection;
   private final Principal principal;
+  private final Caller caller;
   private final long restoreId;
   private final OperationAuthorizer authorizer;
   private long lastRequestTick;
@@ -61,6 +63,7 @@ final class ClientSession implements ConnectionHandler {
     this.manager = manager;
     this.connection = connection;
     this.principal = Principal.getPeer(connection);
+    this.caller = gateway.createCaller(principal);
     this.restoreId = principal.isAdmin() ? restoreId : 0; // Any client can read it from the map.
     this.authorizer = new OperationAuthorizer(principal);
   }
@@ -126,7 +129,7 @@ final class ClientSession implements ConnectionHandler {
       }
       gateway.admitCall(
           new PendingCall(
-              loop, gateway, connection, principal, scopeRequestId(request), frameBytes, restoreId),
+              loop, gateway, connection, principal, caller, scopeRequestId(request), frameBytes, restoreId),
           queue,
           relayed);
     } else {

@@ -1,5 +1,6 @@
 package io.tenure.core.node;
 
+import io.tenure.core.admission.Caller;
 import io.tenure.core.state.ClientCall;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.access.Principal;
@@ -35,6 +36,7 @@ final class PendingCall implements ClientCall {
   private final ClientGateway gateway;
   private final Connection connection;
   private final Principal principal;
+  private final Caller caller;
   private final Request request;
   private final int memoryBytes;
   private final long restoreId;
@@ -49,11 +51,13 @@ final class PendingCall implements ClientCall {
       ClientGateway gateway,
       Connection connection,
       Principal principal,
+      Caller caller,
       Request request,
       int frameBytes,
       long restoreId) {
     this.restoreId = restoreId;
     this.principal = principal;
+    this.caller = caller;
     this.loop = loop;
     this.gateway = gateway;
     this.connection = connection;
@@ -70,6 +74,11 @@ final class PendingCall implements ClientCall {
       }
     }
     return fenceCount;
+  }
+
+  @Override
+  public Caller getCaller() {
+    return caller;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.core.node;
 
+import io.tenure.core.admission.Caller;
 import io.tenure.core.NodeContext;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
@@ -188,6 +189,11 @@ final class PrimaryReader {
     @Override
     public Request getRequest() {
       return request;
+    }
+
+    @Override
+    public Caller getCaller() {
+      return context.admission().memory().getOwnCaller();
     }
 
     @Override

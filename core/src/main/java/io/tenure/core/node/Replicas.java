@@ -2,7 +2,7 @@ package io.tenure.core.node;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.feed.CommittedLogs;
 import io.tenure.core.health.HealthMonitor;
 import io.tenure.core.log.DiskLoad;
@@ -82,7 +82,7 @@ public final class Replicas implements CommittedLogs {
     this.startNanos = node.loop().getNanos();
     this.runningClock = new RunningClock(startNanos);
     this.diskLoad = new DiskLoad(node.settings(), logs, startNanos);
-    RateLimiter rebuildLimiter = new RateLimiter(node.settings().rebuildBytesPerSecond);
+    DiskBucket rebuildLimiter = node.admission().disk();
     this.peers = new Peers(node, self, map, runningClock, diskLoad, rebuildLimiter, events);
     this.transfers = new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica);
     this.health = new HealthMonitor(node, self, runningClock, diskLoad, peers);

@@ -1,6 +1,6 @@
 package io.tenure.core.peer;
 
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.runtime.EventLoop;
 import java.util.LinkedHashSet;
@@ -15,11 +15,11 @@ final class CatchUpQueue {
   private static final int WINDOW_BYTES = 1 << 20;
 
   private final EventLoop loop;
-  private final RateLimiter rebuildLimiter;
+  private final DiskBucket rebuildLimiter;
   private final Set<FollowerStream> activeStreams = new LinkedHashSet<>();
   private final LinkedHashSet<FollowerStream> waitingStreams = new LinkedHashSet<>();
 
-  CatchUpQueue(EventLoop loop, RateLimiter rebuildLimiter) {
+  CatchUpQueue(EventLoop loop, DiskBucket rebuildLimiter) {
     this.loop = loop;
     this.rebuildLimiter = rebuildLimiter;
   }

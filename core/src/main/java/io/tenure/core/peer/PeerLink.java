@@ -2,7 +2,7 @@ package io.tenure.core.peer;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.message.Acknowledgement;
@@ -80,7 +80,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       Peers peers,
       Member member,
       RunningClock runningClock,
-      RateLimiter rebuildLimiter) {
+      DiskBucket rebuildLimiter) {
     this.node = node;
     this.peers = peers;
     this.member = member;

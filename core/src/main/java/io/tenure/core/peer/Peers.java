@@ -2,7 +2,7 @@ package io.tenure.core.peer;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.Replica;
@@ -42,7 +42,7 @@ public final class Peers implements FollowerLink.Pool {
   private final ClusterMap map;
   private final RunningClock runningClock;
   private final DiskLoad diskLoad;
-  private final RateLimiter rebuildLimiter;
+  private final DiskBucket rebuildLimiter;
   private final Listener listener;
   private final Timeouts timeouts;
   private final Map<Integer, PeerLink> linksByNodeId = new TreeMap<>();
@@ -57,7 +57,7 @@ public final class Peers implements FollowerLink.Pool {
       ClusterMap map,
       RunningClock runningClock,
       DiskLoad diskLoad,
-      RateLimiter rebuildLimiter,
+      DiskBucket rebuildLimiter,
       Listener listener) {
     this.node = node;
     this.self = self;

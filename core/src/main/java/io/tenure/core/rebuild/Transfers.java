@@ -1,7 +1,7 @@
 package io.tenure.core.rebuild;
 
 import io.tenure.core.NodeContext;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.ReplicaTransfer;
@@ -20,7 +20,7 @@ public final class Transfers {
   private final Member self;
   private final ClusterMap map;
   private final ReplicaLogs logs;
-  private final RateLimiter rebuildLimiter;
+  private final DiskBucket rebuildLimiter;
   private final IntFunction<Replica> replicas;
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
@@ -30,7 +30,7 @@ public final class Transfers {
       Member self,
       ClusterMap map,
       ReplicaLogs logs,
-      RateLimiter rebuildLimiter,
+      DiskBucket rebuildLimiter,
       IntFunction<Replica> replicas) {
     this.node = node;
     this.self = self;

@@ -1,6 +1,6 @@
 package io.tenure.core.rebuild;
 
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.replication.Primary;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.message.TransferChunk;
@@ -49,7 +49,7 @@ final class UploadSession implements ConnectionHandler {
   private final EventLoop loop;
   private final ClusterMap map;
   private final LogStore store;
-  private final RateLimiter rebuildLimiter;
+  private final DiskBucket rebuildLimiter;
   private final UploadQueue<UploadSession> uploads;
   private final IntFunction<Replica> replicas;
   private final Connection connection;
@@ -67,7 +67,7 @@ final class UploadSession implements ConnectionHandler {
       EventLoop loop,
       ClusterMap map,
       LogStore store,
-      RateLimiter rebuildLimiter,
+      DiskBucket rebuildLimiter,
       UploadQueue<UploadSession> uploads,
       IntFunction<Replica> replicas,
       Connection connection) {

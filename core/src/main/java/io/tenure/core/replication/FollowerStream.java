@@ -2,7 +2,7 @@ package io.tenure.core.replication;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
@@ -45,7 +45,7 @@ public final class FollowerStream {
   private final ReplicaLog log;
   private final FollowerLink link;
   private final LogStore store;
-  private final RateLimiter rebuildLimiter;
+  private final DiskBucket rebuildLimiter;
   private final FollowerClock clock = new FollowerClock();
   private Mode mode = Mode.WAITING;
   private long round;
@@ -73,7 +73,7 @@ public final class FollowerStream {
       Primary primary,
       FollowerLink link,
       LogStore store,
-      RateLimiter rebuildLimiter) {
+      DiskBucket rebuildLimiter) {
     this.node = node;
     this.primary = primary;
     this.log = primary.getLog();

@@ -4,7 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.admission.CommitBacklog;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.map.PartitionConfig;
@@ -23,7 +23,7 @@ public final class Primaries {
   private final ReplicaLogs logs;
   private final FollowerLink.Pool links;
   private final RunningClock runningClock;
-  private final RateLimiter rebuildLimiter;
+  private final DiskBucket rebuildLimiter;
   private final Function<Primary, MembershipAdvisor> advisorFactory;
   private final CommitBacklog backlog = new CommitBacklog();
   private final ByteWriter recordWriter = new ByteWriter();
@@ -36,7 +36,7 @@ public final class Primaries {
       ReplicaLogs logs,
       FollowerLink.Pool links,
       RunningClock runningClock,
-      RateLimiter rebuildLimiter,
+      DiskBucket rebuildLimiter,
       Function<Primary, MembershipAdvisor> advisorFactory) {
     this.node = node;
     this.logs = logs;
@@ -49,6 +49,7 @@ public final class Primaries {
 
   public void handleTick(long nowNanos) {
     backlog.handleTick(nowNanos);
+    node.admission().commitWindow().handleTick();
     List<Primary> duePrimaries = List.copyOf(activePrimaries);
     activePrimaries.clear();
     duePrimaries.forEach(Primary::handleTick);
@@ -81,7 +82,7 @@ public final class Primaries {
   }
 
   @Nullable ErrorCode checkAdmission(Primary primary) {
-    if (uncommittedBytes > node.settings().maxUncommittedBytes
+    if (uncommittedBytes > node.admission().commitWindow().getLimitBytes()
         || logs.getStates().isBacklogged()
         || (backlog.isFull() && primary.isCommitDelayed())) {
       node.counters().increment(Counters.Event.OVERLOAD_REFUSALS);

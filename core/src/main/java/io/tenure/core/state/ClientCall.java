@@ -1,5 +1,6 @@
 package io.tenure.core.state;
 
+import io.tenure.core.admission.Caller;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 
@@ -8,6 +9,9 @@ import io.tenure.protocol.request.Result;
  */
 public interface ClientCall {
   Request getRequest();
+
+  /** Returns who is charged for the memory that this call makes the node hold. */
+  Caller getCaller();
 
   /** Returns the authenticated principal, which is empty without authentication. */
   default String getPrincipal() {

@@ -4,7 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.RunningClock;
-import io.tenure.core.admission.RateLimiter;
+import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.Proposal;
 import io.tenure.core.replication.message.Acknowledgement;
@@ -85,7 +85,7 @@ final class ReplicaFixture {
             (name, _) -> name.equals("getCommitLimit") ? Long.MAX_VALUE : null);
     Primaries primaries =
         new Primaries(
-            node, logs, links, new RunningClock(0), new RateLimiter(1 << 20), _ -> advisor);
+            node, logs, links, new RunningClock(0), new DiskBucket(node.loop(), 1 << 20), _ -> advisor);
     replica =
         new Replica(
             node,

@@ -17,7 +17,7 @@ public sealed interface Result {
   static Result decode(ByteReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case Failure.TYPE -> new Failure(ErrorCode.decode(reader), reader.readString());
+      case Failure.TYPE -> new Failure(ErrorCode.decode(reader), reader.readString(), reader.readString(), reader.readVarInt());
       case Redirect.TYPE ->
           new Redirect(
               PartitionConfig.decode(reader.readStructure()),
@@ -62,15 +62,26 @@ public sealed interface Result {
     };
   }
 
-  /** A refusal. */
-  record Failure(ErrorCode code, String message) implements Result {
+  /**
+   * A refusal.
+   *
+   * @param limitName the limit that refused the call, such as {@code call_queue}, or empty
+   * @param retryDelayMillis how long the caller should wait before its next attempt, or 0
+   */
+  record Failure(ErrorCode code, String message, String limitName, int retryDelayMillis) implements Result {
     static final int TYPE = 0;
+
+    public Failure(ErrorCode code, String message) {
+      this(code, message, "", 0);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       code.encode(writer);
       writer.writeString(message);
+      writer.writeString(limitName);
+      writer.writeVarInt(retryDelayMillis);
     }
   }
 

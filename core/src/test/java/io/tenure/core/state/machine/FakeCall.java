@@ -2,6 +2,8 @@ package io.tenure.core.state.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.admission.Caller;
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.state.ClientCall;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.ClockRange;
@@ -14,6 +16,7 @@ import io.tenure.runtime.ByteWriter;
 
 /** An attempt whose request and result pass through their codecs. */
 final class FakeCall implements ClientCall {
+  Caller caller = new MemoryBudget(1L << 40).getOwnCaller();
   /** Above every discard floor. */
   static final CallOrigin RECENT_ORIGIN = new CallOrigin(Long.MAX_VALUE, 0);
 
@@ -51,6 +54,11 @@ final class FakeCall implements ClientCall {
     ByteWriter writer = new ByteWriter();
     sentRequest.encode(writer);
     request = Request.decode(new ByteReader(writer.toByteArray()));
+  }
+
+  @Override
+  public Caller getCaller() {
+    return caller;
   }
 
   @Override

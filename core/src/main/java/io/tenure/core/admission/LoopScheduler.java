@@ -1,0 +1,132 @@
+package io.tenure.core.admission;
+
+import io.tenure.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Divides the event loop among work that can wait. Each iteration first handles its input, so peers
+ * and renewals never queue here. Then each {@link WorkClass} with work gets one slice, in
+ * proportion to its weight, in which its jobs take steps in turn.
+ */
+public final class LoopScheduler {
+  /** The slice of {@link WorkClass#CALLS}, unless the rest of an iteration takes longer. */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Slices grow with the time between them, so that reading input cannot displace the work. */
+  private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
+  /** The least cost of a step, which also ends a slice under a simulated clock. */
+  private static final long MIN_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(4);
+
+  private final EventLoop loop;
+  private final List<Lane> lanes = Arrays.stream(WorkClass.values()).map(Lane::new).toList();
+  private final Runnable roundTask = this::runRound;
+  private boolean roundScheduled;
+  private long lastRoundEndNanos;
+
+  public LoopScheduler(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /**
+   * Creates an idle job. The jobs of a class take equal turns, so create one per node and kind of
+   * work, not one per partition.
+   *
+   * @param step does about 100 µs of work at most, and returns whether more is ready. A longer step
+   *     is repaid from its class's next slices.
+   */
+  @SuppressWarnings("EnumOrdinal")
+  public Job createJob(WorkClass workClass, BooleanSupplier step) {
+    return new Job(lanes.get(workClass.ordinal()), step);
+  }
+
+  /** Runs {@code task} once, as a step of {@code workClass}, in order of submission. */
+  @SuppressWarnings("EnumOrdinal")
+  public void execute(WorkClass workClass, Runnable task) {
+    Lane lane = lanes.get(workClass.ordinal());
+    lane.tasks.add(task);
+    lane.taskJob.wake();
+  }
+
+  private void runRound() {
+    long sliceNanos =
+        Math.clamp(2 * (loop.getNanos() - lastRoundEndNanos), SLICE_NANOS, MAX_SLICE_NANOS);
+    for (Lane lane : lanes) {
+      lane.runSlice(sliceNanos * lane.workClass.weight / WorkClass.CALLS.weight);
+    }
+    roundScheduled = false;
+    for (Lane lane : lanes) {
+      roundScheduled |= !lane.readyJobs.isEmpty();
+    }
+    if (roundScheduled) {
+      lastRoundEndNanos = loop.getNanos();
+      loop.execute(roundTask);
+    }
+  }
+
+  /** Work that proceeds in steps. */
+  public final class Job {
+    private final Lane lane;
+    private final BooleanSupplier step;
+    private boolean ready;
+
+    private Job(Lane lane, BooleanSupplier step) {
+      this.lane = lane;
+      this.step = step;
+    }
+
+    /** Has the job take steps until one returns false. None runs during this call. */
+    public void wake() {
+      if (!ready) {
+        ready = true;
+        lane.readyJobs.add(this);
+        if (!roundScheduled) {
+          roundScheduled = true;
+          lastRoundEndNanos = loop.getNanos();
+          loop.defer(roundTask);
+        }
+      }
+    }
+  }
+
+  private final class Lane {
+    final WorkClass workClass;
+    final ArrayDeque<Job> readyJobs = new ArrayDeque<>();
+    final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    final Job taskJob = new Job(this, this::runNextTask);
+
+    /** Negative after a step that overran its slice. */
+    long creditNanos;
+
+    Lane(WorkClass workClass) {
+      this.workClass = workClass;
+    }
+
+    void runSlice(long sliceNanos) {
+      creditNanos = Math.clamp(creditNanos, -MAX_SLICE_NANOS, 0) + sliceNanos;
+      if (readyJobs.isEmpty()) {
+        return;
+      }
+      long startNanos = loop.getNanos();
+      while (creditNanos > 0 && !readyJobs.isEmpty()) {
+        Job job = readyJobs.remove();
+        job.ready = false;
+        if (job.step.getAsBoolean()) {
+          job.wake();
+        }
+        long endNanos = loop.getNanos();
+        creditNanos -= Math.max(MIN_STEP_NANOS, endNanos - startNanos);
+        startNanos = endNanos;
+      }
+    }
+
+    private boolean runNextTask() {
+      tasks.remove().run();
+      return !tasks.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.tenure.core.admission;
+
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Result;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Memory with max-min fair shares, first among principals and then among each one's callers. Below
+ * 75% every charge is allowed. The last 10% are a reserve for renewals and releases.
+ *
+ * <p>Charged memory cannot be taken back, so between those marks the shares fall to zero with the
+ * square of the free space. However many callers take their share, room remains for a smaller one.
+ */
+public final class MemoryPool {
+  private static final double PRESSURE_FRACTION = 0.75;
+  private static final double RESERVE_FRACTION = 0.1;
+
+  /** The shares are computed again after this fraction of the capacity was charged. */
+  private static final int SHARE_UPDATE_DIVISOR = 64;
+
+  private final String limitName;
+  private final long capacityBytes;
+  private final long pressureBytes;
+  private final long limitBytes;
+
+  /** Bounded by the names that the credentials hold. */
+  private final Map<String, PrincipalShare> principals = new LinkedHashMap<>();
+
+  private long usedBytes;
+  private long changedBytesSinceUpdate;
+  private long principalLevelBytes;
+  private long updateCount;
+
+  /** The accounts of one principal that hold memory. */
+  static final class PrincipalShare {
+    private final List<MemoryAccount> accounts = new ArrayList<>();
+    private long usedBytes;
+    private long callerLevelBytes;
+    private long updateCount;
+  }
+
+  MemoryPool(String limitName, long capacityBytes) {
+    this.limitName = limitName;
+    this.capacityBytes = capacityBytes;
+    this.pressureBytes = (long) (capacityBytes * PRESSURE_FRACTION);
+    this.limitBytes = (long) (capacityBytes * (1 - RESERVE_FRACTION));
+  }
+
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns whether callers over their share are refused. */
+  public boolean isUnderPressure() {
+    return usedBytes >= pressureBytes;
+  }
+
+  boolean hasReserve() {
+    return usedBytes < capacityBytes;
+  }
+
+  MemoryAccount createAccount(String principal) {
+    return new MemoryAccount(
+        this, principals.computeIfAbsent(principal, _ -> new PrincipalShare()));
+  }
+
+  void addBytes(MemoryAccount account, long byteCount) {
+    long oldBytes = account.usedBytes;
+    if (oldBytes + byteCount < 0) {
+      throw new IllegalStateException(
+          "an account of %s released %d bytes but held %d".formatted(limitName, -byteCount, oldBytes));
+    }
+    account.usedBytes += byteCount;
+    account.principal.usedBytes += byteCount;
+    usedBytes += byteCount;
+    changedBytesSinceUpdate += Math.abs(byteCount);
+    List<MemoryAccount> accounts = account.principal.accounts;
+    if (oldBytes == 0 && byteCount != 0) {
+      account.index = accounts.size();
+      accounts.add(account);
+    } else if (oldBytes != 0 && account.usedBytes == 0) {
+      MemoryAccount last = accounts.removeLast();
+      if (account.index < accounts.size()) {
+        last.index = account.index;
+        accounts.set(last.index, last);
+      }
+    }
+  }
+
+  /** Returns how much a caller of {@code principal} may hold under pressure. */
+  long computeShareBytes(PrincipalShare principal) {
+    if (changedBytesSinceUpdate > capacityBytes / SHARE_UPDATE_DIVISOR) {
+      changedBytesSinceUpdate = 0;
+      updateCount++;
+      principalLevelBytes =
+          computeLevel(
+              principals.values().stream().mapToLong(share -> share.usedBytes).toArray(),
+              pressureBytes);
+    }
+    if (principal.updateCount != updateCount) {
+      principal.updateCount = updateCount;
+      principal.callerLevelBytes =
+          computeLevel(
+              principal.accounts.stream().mapToLong(account -> account.usedBytes).toArray(),
+              principalLevelBytes);
+    }
+    double freeFraction =
+        Math.clamp((double) (limitBytes - usedBytes) / (limitBytes - pressureBytes), 0, 1);
+    return (long) (principal.callerLevelBytes * freeFraction * freeFraction);
+  }
+
+  Result.Failure createRefusal(MemoryAccount account, String subject) {
+    return new Result.Failure(
+        ErrorCode.OVERLOADED,
+        "no memory for "
+            + subject
+            + ": the caller holds "
+            + account.usedBytes
+            + " bytes of "
+            + limitName
+            + " and its share is "
+            + computeShareBytes(account.principal)
+            + " of "
+            + capacityBytes
+            + ", which grows with caller_memory_bytes",
+        limitName,
+        Admission.RETRY_DELAY_MILLIS);
+  }
+
+  /**
+   * Returns the max-min level: the most that the largest of {@code demands} can have if every
+   * smaller one is met up to that level.
+   */
+  private static long computeLevel(long[] demands, long supply) {
+    Arrays.sort(demands);
+    long remaining = supply;
+    int index = 0;
+    while (index < demands.length - 1 && demands[index] <= remaining / (demands.length - index)) {
+      remaining -= demands[index++];
+    }
+    return remaining / Math.max(1, demands.length - index);
+  }
+}
