@@ -33,13 +33,20 @@ public record NodeContext(
       Network network,
       Worker.Factory workers,
       Counters counters) {
-    this(clusterId, settings, loop, network, workers, counters,
+    this(
+        clusterId,
+        settings,
+        loop,
+        network,
+        workers,
+        counters,
         new Admission(
             new MemoryBudget(settings.callerMemoryBytes),
             new LoopScheduler(loop),
             new CommitWindow(settings.maxUncommittedBytes),
             new DiskBucket(loop, settings.rebuildBytesPerSecond)));
   }
+
   /** Opens a connection to another node, and introduces this one as {@code self}. */
   public Connection connectToNode(
       NodeInfo target, Role role, Member self, ConnectionHandler handler) {

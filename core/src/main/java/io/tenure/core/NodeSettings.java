@@ -111,7 +111,8 @@ public final class NodeSettings {
     Limits.checkRange("retention_bytes", retentionBytes, 0, 1L << 50);
     Limits.checkRange("disk_reserve_bytes", diskReserveBytes, 0, 1L << 50);
     Limits.checkRange("row_cache_bytes", rowCacheBytes, 1024, Runtime.getRuntime().maxMemory() / 2);
-    Limits.checkRange("caller_memory_bytes", callerMemoryBytes, 64 << 10, Runtime.getRuntime().maxMemory() / 2);
+    Limits.checkRange(
+        "caller_memory_bytes", callerMemoryBytes, 64 << 10, Runtime.getRuntime().maxMemory() / 2);
     Limits.checkRange("separate_value_bytes", separateValueBytes, 0, Limits.MAX_VALUE_BYTES);
     Limits.checkRange("state_memory_bytes", stateMemoryBytes, 16 << 20, 1L << 40);
   }

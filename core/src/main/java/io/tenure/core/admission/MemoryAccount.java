@@ -21,9 +21,7 @@ public final class MemoryAccount {
     return !pool.isUnderPressure() || usedBytes + byteCount <= pool.computeShareBytes(principal);
   }
 
-  /**
-   * Like {@link #canCharge}, for work that keeps or ends a hold. It may use the pool's reserve.
-   */
+  /** Like {@link #canCharge}, for work that keeps or ends a hold. It may use the pool's reserve. */
   public boolean canChargeReserve(long byteCount) {
     return pool.hasReserve() || canCharge(byteCount);
   }

@@ -76,7 +76,8 @@ public final class MemoryPool {
     long oldBytes = account.usedBytes;
     if (oldBytes + byteCount < 0) {
       throw new IllegalStateException(
-          "an account of %s released %d bytes but held %d".formatted(limitName, -byteCount, oldBytes));
+          "an account of %s released %d bytes but held %d"
+              .formatted(limitName, -byteCount, oldBytes));
     }
     account.usedBytes += byteCount;
     account.principal.usedBytes += byteCount;

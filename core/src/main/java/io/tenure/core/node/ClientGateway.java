@@ -1,15 +1,15 @@
 package io.tenure.core.node;
 
-import io.tenure.protocol.access.Principal;
-import io.tenure.core.admission.Caller;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.Caller;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;

@@ -129,7 +129,14 @@ final class ClientSession implements ConnectionHandler {
       }
       gateway.admitCall(
           new PendingCall(
-              loop, gateway, connection, principal, caller, scopeRequestId(request), frameBytes, restoreId),
+              loop,
+              gateway,
+              connection,
+              principal,
+              caller,
+              scopeRequestId(request),
+              frameBytes,
+              restoreId),
           queue,
           relayed);
     } else {

@@ -1,7 +1,7 @@
 package io.tenure.core.node;
 
-import io.tenure.core.admission.Caller;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.Caller;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;

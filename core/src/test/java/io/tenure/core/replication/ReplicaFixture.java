@@ -85,7 +85,12 @@ final class ReplicaFixture {
             (name, _) -> name.equals("getCommitLimit") ? Long.MAX_VALUE : null);
     Primaries primaries =
         new Primaries(
-            node, logs, links, new RunningClock(0), new DiskBucket(node.loop(), 1 << 20), _ -> advisor);
+            node,
+            logs,
+            links,
+            new RunningClock(0),
+            new DiskBucket(node.loop(), 1 << 20),
+            _ -> advisor);
     replica =
         new Replica(
             node,

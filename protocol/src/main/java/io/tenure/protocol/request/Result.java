@@ -17,7 +17,12 @@ public sealed interface Result {
   static Result decode(ByteReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case Failure.TYPE -> new Failure(ErrorCode.decode(reader), reader.readString(), reader.readString(), reader.readVarInt());
+      case Failure.TYPE ->
+          new Failure(
+              ErrorCode.decode(reader),
+              reader.readString(),
+              reader.readString(),
+              reader.readVarInt());
       case Redirect.TYPE ->
           new Redirect(
               PartitionConfig.decode(reader.readStructure()),
@@ -68,7 +73,8 @@ public sealed interface Result {
    * @param limitName the limit that refused the call, such as {@code call_queue}, or empty
    * @param retryDelayMillis how long the caller should wait before its next attempt, or 0
    */
-  record Failure(ErrorCode code, String message, String limitName, int retryDelayMillis) implements Result {
+  record Failure(ErrorCode code, String message, String limitName, int retryDelayMillis)
+      implements Result {
     static final int TYPE = 0;
 
     public Failure(ErrorCode code, String message) {

@@ -17,6 +17,7 @@ import io.tenure.runtime.ByteWriter;
 /** An attempt whose request and result pass through their codecs. */
 final class FakeCall implements ClientCall {
   Caller caller = new MemoryBudget(1L << 40).getOwnCaller();
+
   /** Above every discard floor. */
   static final CallOrigin RECENT_ORIGIN = new CallOrigin(Long.MAX_VALUE, 0);
 

@@ -22,8 +22,6 @@ record RunPlan(
     Duration faultPhase,
     Duration idlePhase) {
   /** Only the idle phases above 200 s can reach this count. */
-  private static final int MAX_IDLE_SCRUB_COUNT = 200;
-
   static RunPlan drawPlan(long seed) {
     // The complement keeps these draws independent of the simulation's own.
     RandomChoices choices = new RandomChoices(new SplittableRandom(~seed));
@@ -59,22 +57,14 @@ record RunPlan(
             /* triggerProbability= */ choices.drawElement(List.of(0.0, 0.05, 0.15, 0.4)),
             freezesServers,
             freezesClients);
-    RunPlan plan =
-        new RunPlan(
-            cluster,
-            workload,
-            faults,
-            Duration.ofNanos(choices.drawLogUniform(100_000, 8_000_000)),
-            choices.drawBoolean(0.25) ? choices.drawMillis(2_000, 10_000) : Duration.ZERO,
-            choices.drawMillis(6_000, 16_000).multipliedBy(timeScale),
-            drawIdlePhase(choices));
-    // Each scrub adds records and reads the whole archive, so the event count of a correct run
-    // grows with the square of the number of scrubs.
-    Duration minScrubInterval = plan.idlePhase.dividedBy(MAX_IDLE_SCRUB_COUNT);
-    if (cluster.nodeSettings.scrubInterval.compareTo(minScrubInterval) < 0) {
-      cluster.nodeSettings.scrubInterval = minScrubInterval;
-    }
-    return plan;
+    return new RunPlan(
+        cluster,
+        workload,
+        faults,
+        Duration.ofNanos(choices.drawLogUniform(100_000, 8_000_000)),
+        choices.drawBoolean(0.25) ? choices.drawMillis(2_000, 10_000) : Duration.ZERO,
+        choices.drawMillis(6_000, 16_000).multipliedBy(timeScale),
+        drawIdlePhase(choices));
   }
 
   /** Most idle phases outlast the retention of request ids, and a few outlast any lease. */

@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.campaign;
 
 import io.tenure.core.Counters;
+import io.tenure.core.NodeSettings;
 import io.tenure.history.History;
 import io.tenure.history.check.CheckResult;
 import io.tenure.history.check.HistoryChecks;
@@ -27,6 +28,7 @@ public final class SeededRun {
   private static final int MAX_FRAMES_PER_SECOND = 200_000;
 
   private static final Duration IDLE_MARGIN = Duration.ofSeconds(2);
+  private static final int MAX_IDLE_SCRUB_COUNT = 200;
 
   private final RunPlan plan;
   private final SimulatedCluster cluster;
@@ -76,7 +78,25 @@ public final class SeededRun {
     Duration idleTime = plan.idlePhase().minus(IDLE_MARGIN.multipliedBy(2));
     workload.suspendSteps(idleTime);
     faults.suspendFaults(idleTime);
-    cluster.runFor(idleTime.plus(IDLE_MARGIN));
+    runWithFewerScrubs(idleTime);
+    cluster.runFor(IDLE_MARGIN);
+  }
+
+  /**
+   * Each scrub adds records and reads the whole archive, so the event count of a correct run grows
+   * with the square of the number of scrubs. The drawn interval applies again early enough that no
+   * scrub is postponed beyond {@code idleTime}.
+   */
+  private void runWithFewerScrubs(Duration idleTime) {
+    NodeSettings settings = cluster.getSpec().nodeSettings;
+    Duration drawnInterval = settings.scrubInterval;
+    Duration idleInterval = idleTime.dividedBy(MAX_IDLE_SCRUB_COUNT);
+    if (drawnInterval.compareTo(idleInterval) < 0) {
+      settings.scrubInterval = idleInterval;
+    }
+    cluster.runFor(idleTime.minus(idleInterval));
+    settings.scrubInterval = drawnInterval;
+    cluster.runFor(idleInterval);
   }
 
   private void runPhases() {
