@@ -46,5 +46,12 @@ public final class FrameTypes {
   public static final int GROUP_REQUEST = 91;
   public static final int GROUP_RESPONSE = 92;
 
+  // Client and gateway, and gateway and node.
+  public static final int ENVELOPE = 100;
+  public static final int CHANNEL_OPEN = 101;
+  public static final int CHANNEL_CLOSE = 102;
+  public static final int BIND_CREDENTIAL = 103;
+  public static final int DRAIN = 104;
+
   private FrameTypes() {}
 }

@@ -15,5 +15,9 @@ public enum Role {
   /** Raft traffic between managers. */
   MANAGER,
   /** An operator's commands that create or change the manager group. */
-  BOOTSTRAP
+  BOOTSTRAP,
+  /** A gateway's channels to a node. */
+  GATEWAY,
+  /** A client's channels through a node that acts as its gateway. */
+  FORWARDING
 }

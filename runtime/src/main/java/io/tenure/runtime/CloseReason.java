@@ -1,6 +1,6 @@
 package io.tenure.runtime;
 
-/** Why a connection ended. */
+/** Why a connection ended. The ordinal is the wire value. */
 public enum CloseReason {
   /** The host answered that nothing listens on the port. No frame was delivered. */
   REFUSED,

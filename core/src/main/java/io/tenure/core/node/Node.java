@@ -10,6 +10,7 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.channel.ChannelService;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
@@ -149,6 +150,7 @@ public final class Node {
       acceptor.setIdentity(self);
       started.replicas.start(acceptor);
       acceptor.addService(Role.CLIENT, started.gateway);
+      acceptor.addService(Role.GATEWAY, new ChannelService(context.loop(), acceptor));
       acceptor.addService(Role.FEED, RestoreGuard.guardService(map, started.feed));
       handleTick();
     }

@@ -31,6 +31,10 @@ public record Hello(
     return new Hello(clusterId, role, sender, support, targetNodeId, newRestoreId);
   }
 
+  public Hello withTargetNodeId(int newTargetNodeId) {
+    return new Hello(clusterId, role, sender, support, newTargetNodeId, restoreId);
+  }
+
   @Override
   public int getType() {
     return FrameTypes.HELLO;

@@ -10,13 +10,22 @@ import java.util.UUID;
 /**
  * Accepts a {@link Hello}.
  *
- * @param sender the accepting node, or {@link Member#NONE} from a manager
+ * @param sender the accepting node, or {@link Member#NONE} from a manager or a gateway
  * @param clockNanos the sender's monotonic clock
  * @param wireVersion with {@code features}, what both ends use on this connection
  */
 public record Welcome(
-    UUID clusterId, Member sender, long clockNanos, int wireVersion, long features)
+    UUID clusterId,
+    Member sender,
+    long clockNanos,
+    int wireVersion,
+    long features,
+    EndpointKind endpointKind)
     implements Message {
+  public Welcome(UUID clusterId, Member sender, long clockNanos, int wireVersion, long features) {
+    this(clusterId, sender, clockNanos, wireVersion, features, EndpointKind.SERVER);
+  }
+
   @Override
   public int getType() {
     return FrameTypes.WELCOME;
@@ -29,6 +38,7 @@ public record Welcome(
     writer.writeLong(clockNanos);
     writer.writeVarInt(wireVersion);
     writer.writeVarLong(features);
+    writer.writeEnum(endpointKind);
   }
 
   public static Welcome decode(ByteReader reader) {
@@ -37,6 +47,7 @@ public record Welcome(
         Member.decode(reader),
         reader.readLong(),
         reader.readVarInt(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readEnum(EndpointKind.values()));
   }
 }

@@ -3,7 +3,13 @@ package io.tenure.protocol.handshake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.channel.BindCredential;
+import io.tenure.protocol.channel.ChannelClose;
+import io.tenure.protocol.channel.ChannelOpen;
+import io.tenure.protocol.channel.Drain;
+import io.tenure.protocol.channel.Envelope;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedConfirm;
@@ -43,6 +49,7 @@ import io.tenure.protocol.request.WriteOrder;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Message;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,6 +92,7 @@ class WireFormatTest {
   @Test
   void encodesAndDecodesGoldenBytes() throws IOException {
     addConnectionFrames();
+    addChannelFrames();
     addRequests();
     addResponses();
     addFeedFrames();
@@ -92,6 +100,8 @@ class WireFormatTest {
         List.of(
             ErrorCode.class,
             Role.class,
+            EndpointKind.class,
+            CloseReason.class,
             EffectKind.class,
             FeedNotice.Kind.class,
             LagReply.Status.class,
@@ -132,6 +142,20 @@ class WireFormatTest {
         RelayedGet::decode);
     addFrame(new ClockProbe(1, 2), ClockProbe::decode);
     addFrame(new AdminMessage(1, VALUE), AdminMessage::decode);
+  }
+
+  private void addChannelFrames() {
+    addFrame(new ChannelOpen(300, 1, 2, true), ChannelOpen::decode);
+    addFrame(new ChannelClose(300, CloseReason.RESET, "detail"), ChannelClose::decode);
+    addFrame(
+        new Envelope(300, new MapRequest(1)),
+        reader -> {
+          long channelId = reader.readVarLong();
+          assertThat(reader.readByte()).isEqualTo(FrameTypes.MAP_REQUEST);
+          return new Envelope(channelId, MapRequest.decode(reader));
+        });
+    addFrame(new BindCredential(2, Authenticate.BY_CERTIFICATE), BindCredential::decode);
+    addFrame(new Drain(300), Drain::decode);
   }
 
   private void addRequests() {

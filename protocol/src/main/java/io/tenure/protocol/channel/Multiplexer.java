@@ -1,0 +1,182 @@
+package io.tenure.protocol.channel;
+
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.Principal;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.MalformedDataException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries {@link Channel}s on one connection, whose handler passes its events here. Only the end
+ * that connected opens channels. While the connection is unwritable, they share it by deficit round
+ * robin.
+ *
+ * <p>The low bits of a channel id index a table. The rest is a serial number, so that a late frame
+ * of a closed channel never reaches the next one with that index.
+ */
+public final class Multiplexer {
+  private static final int INDEX_BITS = 20;
+
+  /** The most channels that one connection carries at a time. */
+  public static final int MAX_CHANNELS = 1 << INDEX_BITS;
+
+  private static final int QUANTUM_BYTES = 16 << 10;
+
+  private final EventLoop loop;
+  private final Connection connection;
+  private final BitSet usedIndexes = new BitSet();
+  private final Set<Channel> backloggedChannels = new LinkedHashSet<>();
+  private @Nullable Channel[] channels = new Channel[0];
+  private int channelCount;
+  private long queuedBytes;
+  private long lastSerialNumber;
+  private boolean closed;
+
+  public Multiplexer(EventLoop loop, Connection connection) {
+    this.loop = loop;
+    this.connection = connection;
+  }
+
+  /**
+   * Opens a channel to a node. A failure arrives as {@link ConnectionHandler#onClose}. See {@link
+   * ChannelOpen} for the parameters.
+   */
+  public Channel openChannel(
+      int targetNodeId, int credentialIndex, boolean urgent, ConnectionHandler handler) {
+    int index = usedIndexes.nextClearBit(0);
+    Channel channel =
+        new Channel(this, ++lastSerialNumber << INDEX_BITS | index, Principal.UNRESTRICTED);
+    channel.setHandler(handler);
+    if (closed || index >= MAX_CHANNELS) {
+      String detail =
+          closed
+              ? "the shared connection is closed"
+              : "the connection has reached its limit of %d channels".formatted(MAX_CHANNELS);
+      channel.markRejected();
+      loop.execute(() -> channel.handleClose(CloseReason.UNREACHABLE, detail));
+    } else {
+      addChannel(index, channel);
+      connection.send(new ChannelOpen(channel.id, targetNodeId, credentialIndex, urgent));
+    }
+    return channel;
+  }
+
+  /**
+   * Accepts a channel whose peer is {@code principal}. The caller sets its handler or closes it.
+   *
+   * @throws MalformedDataException if its index is in use or not below {@code maxChannelCount}
+   */
+  public Channel acceptChannel(ChannelOpen open, Principal principal, int maxChannelCount) {
+    int index = getIndex(open.channelId());
+    if (index >= maxChannelCount || usedIndexes.get(index)) {
+      throw new MalformedDataException(
+          "channel index %d is in use or exceeds the limit of %d channels per connection"
+              .formatted(index, maxChannelCount));
+    }
+    Channel channel = new Channel(this, open.channelId(), principal);
+    addChannel(index, channel);
+    return channel;
+  }
+
+  /** Returns false, and reads nothing, unless the frame is an envelope or closes a channel. */
+  public boolean handleFrame(int type, ByteReader body) {
+    if (type == FrameTypes.ENVELOPE) {
+      Channel channel = findChannel(body.readVarLong());
+      if (channel != null) {
+        channel.handleFrame(body.readByte(), body);
+      }
+    } else if (type == FrameTypes.CHANNEL_CLOSE) {
+      ChannelClose frame = ChannelClose.decode(body);
+      Channel channel = findChannel(frame.channelId());
+      if (channel != null) {
+        channel.handleClose(frame.reason(), frame.detail());
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Writes the channels' backlogs. */
+  public void handleWritable() {
+    while (!backloggedChannels.isEmpty() && connection.isWritable()) {
+      Channel channel = backloggedChannels.iterator().next();
+      backloggedChannels.remove(channel);
+      channel.writeBacklog(QUANTUM_BYTES);
+    }
+  }
+
+  /** Reports the end of the connection to every channel's handler, before it returns. */
+  public void handleClose(CloseReason reason, String detail) {
+    closed = true;
+    for (Channel channel : channels) {
+      if (channel != null) {
+        channel.handleClose(reason, detail);
+      }
+    }
+  }
+
+  public int getChannelCount() {
+    return channelCount;
+  }
+
+  /** Returns the queued bytes of the connection and of all channels. */
+  public long getQueuedBytes() {
+    return queuedBytes + connection.getQueuedBytes();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  boolean canWriteDirectly() {
+    return backloggedChannels.isEmpty() && connection.isWritable();
+  }
+
+  void addBackloggedChannel(Channel channel) {
+    backloggedChannels.add(channel);
+  }
+
+  void addQueuedBytes(int byteCount) {
+    queuedBytes += byteCount;
+  }
+
+  void removeChannel(Channel channel) {
+    int index = getIndex(channel.id);
+    channels[index] = null;
+    usedIndexes.clear(index);
+    channelCount--;
+    backloggedChannels.remove(channel);
+  }
+
+  private void addChannel(int index, Channel channel) {
+    if (index >= channels.length) {
+      channels = Arrays.copyOf(channels, Math.max(index + 1, 2 * channels.length));
+    }
+    channels[index] = channel;
+    usedIndexes.set(index);
+    channelCount++;
+  }
+
+  private @Nullable Channel findChannel(long channelId) {
+    int index = getIndex(channelId);
+    Channel channel = index < channels.length ? channels[index] : null;
+    return channel != null && channel.id == channelId ? channel : null;
+  }
+
+  private static int getIndex(long channelId) {
+    return (int) channelId & (MAX_CHANNELS - 1);
+  }
+}
