@@ -28,6 +28,9 @@ way to tell the holder; a refused renewal already does both. It also replaced th
 The secret has 63 random bits. It guards against mistakes within one principal, since other principals are refused anyway. Only grants and revocations
 store its hash, because rows are rebuilt from those two. HTTP takes it in a header: a query parameter ends up in proxy logs.
 
+An acquisition under an existing lease first ignored its secret. An HTTP caller that sent the header only there believed its hold protected, while a release by the
+public token ended it at once. Such an acquisition is now refused unless the secret is the lease's. Adopting it instead would lock out the lease's other users.
+
 `releaseLock` still returns nothing, because a result would change the type of its future. The command line reads the lock afterwards, which also gives the time left.
 
 ## Closing

@@ -73,7 +73,8 @@ public sealed interface Mutation extends Operation {
    *     {@code leaseId}
    * @param holder a label that other clients see
    * @param queue whether to join the lock's FIFO queue if it is held
-   * @param secret the release secret of the new lease (R20); ignored with a {@code leaseId}
+   * @param secret the release secret of the new lease (R20); with a {@code leaseId}, none or that
+   *     of the lease
    */
   record Acquire(
       byte[] name,

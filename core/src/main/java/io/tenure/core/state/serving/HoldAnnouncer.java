@@ -107,11 +107,13 @@ final class HoldAnnouncer {
     }
     if (call.isConnected()) {
       claim.announced = true;
-    } else {
-      unclaimedGrants.recordContact(claim);
-      unclaimedGrants.watchGrant(claim.name.bytes, claim.index);
     }
-    return addTimeLeft(grant);
+    if (claim.announced) {
+      return addTimeLeft(grant);
+    }
+    unclaimedGrants.recordContact(claim);
+    unclaimedGrants.watchGrant(claim.name.bytes, claim.index);
+    return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
   }
 
   private Result addTimeLeft(Result.LockGranted grant) {

@@ -14,6 +14,7 @@ import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Result;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionChecker {
   private final SpeculativeState state;
+  private final MessageDigest sha256;
 
-  TransactionChecker(SpeculativeState state) {
+  TransactionChecker(SpeculativeState state, MessageDigest sha256) {
     this.state = state;
+    this.sha256 = sha256;
   }
 
   @Nullable Result checkTransaction(
@@ -121,6 +124,14 @@ final class TransactionChecker {
   }
 
   private @Nullable Result checkAcquire(Mutation.Acquire acquire) {
+    Lease lease = acquire.secret().value() == 0 ? null : state.leases.findLease(acquire.leaseId());
+    if (lease != null && lease.secretHash != acquire.secret().computeHash(sha256)) {
+      // The caller would rely on a secret without which the grant can be released (R20).
+      return new Result.Failure(
+          ErrorCode.INVALID_ARGUMENT,
+          "lease %d was not created with this release secret; send the secret with the request that creates the lease"
+              .formatted(lease.id));
+    }
     long holdoffMicros = state.committed.header.lockHoldoffEndMicros - state.getTimeMicros();
     if (holdoffMicros > 0) {
       return new Result.Failure(

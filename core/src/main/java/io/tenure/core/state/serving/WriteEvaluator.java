@@ -31,7 +31,7 @@ final class WriteEvaluator {
     this.sha256 = sha256;
     this.state = state;
     this.lifecycle = lifecycle;
-    this.checker = new TransactionChecker(state);
+    this.checker = new TransactionChecker(state, sha256);
   }
 
   Result evaluateWrite(Operation operation, String principal, boolean admin) {

@@ -84,6 +84,29 @@ final class HoldStateTest {
     assertFailure(node.runCall(createRetry(call)), ErrorCode.OUTCOME_UNKNOWN);
   }
 
+  @ParameterizedTest(name = "leaseSecret={0}")
+  @ValueSource(longs = {0, 7})
+  void refusesAnAcquisitionWhoseSecretWouldNotProtectTheGrant(long secretValue) {
+    Operation grant = new Operation.GrantLease(PERIOD_MILLIS, new ReleaseSecret(secretValue));
+    long leaseId = ((Result.LeaseGranted) node.runOperation(grant)).leaseId();
+
+    assertFailure(node.runOperation(createAcquire(leaseId)), ErrorCode.INVALID_ARGUMENT);
+    assertThat(findToken()).isEmpty();
+    assertThat(node.runOperation(new Mutation.Acquire(LOCK, leaseId, 0, "worker", true)))
+        .isInstanceOf(Result.LockGranted.class);
+  }
+
+  @Test
+  void statesNoTimeLeftForAGrantThatItWillReleaseAsUnannounced() {
+    Result.LockGranted first = acquireLock();
+    FakeCall poll = node.startCall(createPoll(enqueueWaiter()));
+    poll.connected = false;
+
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+
+    assertThat(((Result.LockGranted) node.awaitResult(poll)).remainingMillis()).isZero();
+  }
+
   @Test
   void storesNoSecretInTheLog() {
     node.runOperation(new Mutation.Release(LOCK, acquireLock().token(), SECRET));

@@ -84,14 +84,16 @@ record OperationGenerator(RandomGenerator random, ReferenceModel model) {
       case 2 -> new Mutation.Put(key, value, random.nextLong(1, 800), 0);
       case 3 -> new Mutation.Put(key, value, 0, drawLeaseId());
       case 4 -> new Mutation.Delete(key);
-      case 5, 6 ->
-          new Mutation.Acquire(
-              lockName,
-              random.nextBoolean() ? 0 : drawLeaseId(),
-              1000,
-              "worker",
-              queue,
-              drawSecret());
+      case 5, 6 -> {
+        long leaseId = random.nextBoolean() ? 0 : drawLeaseId();
+        yield new Mutation.Acquire(
+            lockName,
+            leaseId,
+            1000,
+            "worker",
+            queue,
+            leaseId == 0 || random.nextInt(8) == 0 ? drawSecret() : ReleaseSecret.NONE);
+      }
       default -> new Mutation.Release(lockName, model.getToken(lockName), drawSecret());
     };
   }

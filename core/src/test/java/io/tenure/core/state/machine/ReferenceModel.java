@@ -313,6 +313,11 @@ final class ReferenceModel {
       case Mutation.Delete delete -> isKeyDue(toText(delete.key())) ? EXPIRY_DUE : null;
       case Mutation.Acquire acquire when checkLease(acquire.leaseId()) != null ->
           checkLease(acquire.leaseId());
+      case Mutation.Acquire acquire
+          when acquire.leaseId() != 0
+              && !List.of(ReleaseSecret.NONE, leases.get(acquire.leaseId()).secret())
+                  .contains(acquire.secret()) ->
+          "INVALID_ARGUMENT";
       case Mutation.Acquire acquire ->
           findHolder(acquire.name()).isEmpty()
                   || (acquire.queue() && findClaim(acquire.name(), acquire.leaseId(), 0).isEmpty())
