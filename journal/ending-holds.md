@@ -66,3 +66,6 @@ the wait is unsafe by the same amount. The node measures the wait on its unslewe
 
 `System.nanoTime` stops during a suspend, and Java 17 cannot read another clock. Trusting the wall clock would lose every hold at a step, and reading `/proc/uptime` in each
 `isHeld()` costs system calls. So a jump of the wall clock against the monotonic one only triggers that read. This is tested with injected clocks, not with a real suspend.
+
+`deadlineNanos()` converted with the offset from before a suspend until some thread had read the clock, which an idle event loop does once a second. A holder that compared it with
+`System.nanoTime` believed in an expired hold for that long. Reading the offset now checks for a suspend too.

@@ -34,3 +34,8 @@ Now `bash -p` ignores functions and `BASH_ENV`, and the other variables pass the
 ## Limits
 
 Two limits remain. A descendant of another user cannot be signalled, and SIGKILL of both the client and the watchdog leaves the command running.
+
+## An ignored signal
+
+The deadline reaches the watchdog's `wait` as SIGUSR1. A shell cannot trap a signal that it inherits as ignored, so under a parent that ignores SIGUSR1 the watchdog never acted:
+after SIGKILL to `tenure`, the command ran on under the next holder. The launcher now restores that signal's default action, as it already cleared the signal mask.

@@ -23,6 +23,7 @@ final class Libc {
   private static final int F_SETFD = 2;
   private static final int FD_CLOEXEC = 1;
   private static final int SIG_SETMASK = 2;
+  private static final int SIG_DFL = 0;
   private static final int SIGNAL_SET_BYTES = 128;
 
   record Pipe(int readDescriptor, int writeDescriptor) {}
@@ -74,6 +75,13 @@ final class Libc {
       MemorySegment emptySet = arena.allocate(SIGNAL_SET_BYTES, Long.BYTES);
       checkResult("sigprocmask", call("sigprocmask", SIG_SETMASK, emptySet.address(), 0));
     }
+  }
+
+  /**
+   * Restores the default action of {@code signal}. An ignored one would survive {@link #execute}.
+   */
+  static void resetSignal(int signal) {
+    call("signal", signal, SIG_DFL);
   }
 
   /** Replaces this process with {@code command}. It returns only by throwing. */

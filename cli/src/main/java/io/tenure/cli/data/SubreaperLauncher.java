@@ -6,6 +6,9 @@ import java.util.Objects;
 
 /** Becomes a subreaper, which a shell cannot do, and replaces itself with its arguments. */
 public final class SubreaperLauncher {
+  /** The signal of the watchdog's deadline. A shell cannot trap one that it inherits as ignored. */
+  private static final int SIGUSR1 = 10;
+
   private SubreaperLauncher() {}
 
   public static void main(String[] command) throws IOException {
@@ -16,6 +19,7 @@ public final class SubreaperLauncher {
         Libc.setCloseOnExecute(descriptor);
       }
     }
+    Libc.resetSignal(SIGUSR1);
     Libc.unblockSignals();
     Libc.execute(command);
   }

@@ -40,6 +40,10 @@ final class CommandProcesses implements AutoCloseable {
       throws IOException {
     ProcessBuilder builder = createCommand(arguments, unsplitArguments);
     builder.environment().putAll(environment);
+    return startProcess(builder);
+  }
+
+  Process startProcess(ProcessBuilder builder) throws IOException {
     Process process = builder.redirectErrorStream(true).start();
     processes.add(process);
     return process;

@@ -96,20 +96,39 @@ class ScriptCommandsTest {
     assertDescendantEndsBeforeNextGrant("terminated");
   }
 
-  /** The descendant ignores SIGTERM, and has left both the session and its parent. */
+  /** A shell cannot trap a signal that its parent ignored. */
+  @Test
+  void endsDescendantWhenCallerIgnoresSignals() throws Exception {
+    ProcessBuilder builder = createDetachedDescendant("ignored");
+    builder
+        .command()
+        .addAll(0, List.of("sh", "-c", "trap '' HUP INT QUIT USR1 ALRM; exec \"$@\"", "sh"));
+    sendSignal("KILL", startDetachedDescendant(builder).pid());
+    assertDescendantEndsBeforeNextGrant("ignored");
+  }
+
   private Process startDetachedDescendant(String lockName, Map<String, String> environment)
       throws Exception {
-    Process run =
-        commands.startCommand(
-            environment,
-            "lock run " + lockName + " --ttl 4s -- sh -c",
-            """
-            trap '' TERM; cd "$0"; echo $PPID >watchdog; echo $$ >command
-            (setsid sh -c 'echo $$ >pid.tmp; mv pid.tmp pid; exec sleep 100' &); sleep 100
-            """,
-            directory.toString());
+    ProcessBuilder builder = createDetachedDescendant(lockName);
+    builder.environment().putAll(environment);
+    return startDetachedDescendant(builder);
+  }
+
+  private Process startDetachedDescendant(ProcessBuilder builder) throws Exception {
+    Process run = commands.startProcess(builder);
     waitUntil(() -> Files.exists(directory.resolve("pid")));
     return run;
+  }
+
+  /** The descendant ignores SIGTERM, and has left both the session and its parent. */
+  private ProcessBuilder createDetachedDescendant(String lockName) {
+    return commands.createCommand(
+        "lock run " + lockName + " --ttl 4s -- sh -c",
+        """
+        trap '' TERM; cd "$0"; echo $PPID >watchdog; echo $$ >command
+        (setsid sh -c 'echo $$ >pid.tmp; mv pid.tmp pid; exec sleep 100' &); sleep 100
+        """,
+        directory.toString());
   }
 
   private void assertDescendantEndsBeforeNextGrant(String lockName) throws IOException {

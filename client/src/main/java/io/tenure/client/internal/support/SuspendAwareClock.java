@@ -54,6 +54,7 @@ final class SuspendAwareClock {
 
   /** Returns the monotonic clock less this one. Each suspend lowers it. */
   long getOriginNanos() {
+    getNanos(); // Detects a suspend that no other thread has seen yet.
     return originNanos;
   }
 

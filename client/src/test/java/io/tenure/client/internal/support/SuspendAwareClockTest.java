@@ -28,6 +28,15 @@ class SuspendAwareClockTest {
         .isEqualTo(monotonicSeconds * SECOND_NANOS);
   }
 
+  /** The origin converts a hold's deadline, which may be the first thing read after a suspend. */
+  @Test
+  void lowersTheOriginBeforeTheClockIsRead() {
+    SuspendAwareClock clock = createClock(true);
+    long originNanos = clock.getOriginNanos();
+    advanceClocks(0, 60);
+    assertThat(clock.getOriginNanos()).isEqualTo(originNanos - 60 * SECOND_NANOS);
+  }
+
   @ParameterizedTest(name = "stepSeconds={0}")
   @ValueSource(ints = {-3_600, 3_600})
   void ignoresAWallClockStep(int stepSeconds) {
