@@ -348,6 +348,10 @@ public final class DiskLogStore implements LogStore, Closeable {
     }
   }
 
+  StoreClock getStoreClock() {
+    return table.clock;
+  }
+
   private void saveStoreClock() {
     table.advanceClock(bootId, context.loop().getNanos());
     journal.getBuffer().writeEnum(EntryType.STORE_CLOCK);

@@ -15,10 +15,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,9 +32,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class LogStoreModelTest {
   private static final int CRASH_COUNT = 12;
 
-  /** Far more than a run lasts, so the uptime that a reboot adds keeps samples apart. */
-  private static final long SAMPLE_STEP_MICROS = 1_000_000_000_000L;
-
   /**
    * One partition: every record since {@code base}, including history that the store has not
    * received or has deleted.
@@ -41,7 +41,7 @@ final class LogStoreModelTest {
       List<LogRecord> records,
       long commitIndex,
       long checkpointedIndex,
-      long sampleMicros) {
+      @Nullable ClockSample sample) {
     long getLastIndex() {
       return records.isEmpty() ? base.index() : records.getLast().getIndex();
     }
@@ -64,15 +64,41 @@ final class LogStoreModelTest {
 
     ModelLog withRecords(List<LogRecord> newRecords) {
       return new ModelLog(
-          base, List.copyOf(newRecords), commitIndex, checkpointedIndex, sampleMicros);
+          base, List.copyOf(newRecords), commitIndex, checkpointedIndex, sample);
     }
 
-    ModelLog withMarks(long newCommitIndex, long newCheckpointedIndex, long newSampleMicros) {
-      return new ModelLog(base, records, newCommitIndex, newCheckpointedIndex, newSampleMicros);
+    ModelLog withMarks(long newCommitIndex, long newCheckpointedIndex, @Nullable ClockSample newSample) {
+      return new ModelLog(base, records, newCommitIndex, newCheckpointedIndex, newSample);
+    }
+
+    /** R11: a sample gains the time up to {@code lastNanos}, and restarts at {@code firstNanos}. */
+    ModelLog carrySampleAcrossBoots(long lastNanos, long firstNanos) {
+      if (sample == null) {
+        return this;
+      }
+      long gainMicros = Math.max(0, lastNanos - sample.localNanos()) / 1000;
+      return withMarks(
+          commitIndex,
+          checkpointedIndex,
+          new ClockSample(sample.timeMicros() + gainMicros, firstNanos));
     }
   }
 
-  private record ModelState(List<ModelLog> logs, long mapVersion) {}
+  /** A reading of the machine's clock that the store has journaled. */
+  private record ClockReading(UUID bootId, long localNanos) {}
+
+  private record ModelState(List<ModelLog> logs, long mapVersion, ClockReading reading) {
+    ModelState withReading(ClockReading next) {
+      return new ModelState(
+          next.bootId.equals(reading.bootId)
+              ? logs
+              : logs.stream()
+                  .map(log -> log.carrySampleAcrossBoots(reading.localNanos, next.localNanos))
+                  .toList(),
+          mapVersion,
+          next);
+    }
+  }
 
   /**
    * The state after every call since the last start. A crash must keep one that is not older than
@@ -81,9 +107,13 @@ final class LogStoreModelTest {
   private final List<ModelState> states = new ArrayList<>();
 
   private final NavigableMap<Long, Integer> stateIndexesBySequence = new TreeMap<>();
+
+  /** The clock readings since the last start. */
+  private final List<ClockReading> readings = new ArrayList<>();
+
   private int durableStateIndex;
   private int pendingCallCount;
-  private long lastSampleMicros;
+  private boolean running;
   private SimulatedStore node;
   private RandomGenerator random;
 
@@ -104,8 +134,10 @@ final class LogStoreModelTest {
     states.add(
         new ModelState(
             Collections.nCopies(
-                random.nextInt(1, 7), new ModelLog(LogPosition.ORIGIN, List.of(), 0, 0, 0)),
-            0));
+                random.nextInt(1, 7), new ModelLog(LogPosition.ORIGIN, List.of(), 0, 0, null)),
+            0,
+            new ClockReading(node.machine.getBootId(), 0)));
+    node.simulation.setEventHook(this::recordClockReading);
     for (int crash = 0; crash < CRASH_COUNT; crash++) {
       restartStore();
       if (random.nextBoolean()) {
@@ -126,7 +158,21 @@ final class LogStoreModelTest {
     restartStore();
   }
 
+  /** Adds a state if the store has read the clock for its journal in the last event. */
+  private void recordClockReading() {
+    if (running && !getStoreReading().equals(readings.getLast())) {
+      readings.add(getStoreReading());
+      assertThat(getStoreReading().localNanos).isEqualTo(node.machine.getNanos());
+      states.add(states.getLast().withReading(getStoreReading()));
+    }
+  }
+
+  private ClockReading getStoreReading() {
+    return new ClockReading(node.machine.getBootId(), node.store.getStoreClock().localNanos);
+  }
+
   private void crashStore() {
+    running = false;
     if (random.nextInt(3) == 0) {
       node.process.kill();
     } else {
@@ -147,19 +193,19 @@ final class LogStoreModelTest {
     } else if (choice < 86) {
       long commitIndex = log.roundDown(random.nextLong(log.commitIndex, log.getLastIndex() + 1));
       node.store.markCommitted(partition, commitIndex);
-      setLog(partition, log.withMarks(commitIndex, log.checkpointedIndex, log.sampleMicros));
+      setLog(partition, log.withMarks(commitIndex, log.checkpointedIndex, log.sample));
     } else if (choice < 92) {
       node.store.markCheckpointed(partition, log.commitIndex);
-      setLog(partition, log.withMarks(log.commitIndex, log.commitIndex, log.sampleMicros));
+      setLog(partition, log.withMarks(log.commitIndex, log.commitIndex, log.sample));
     } else if (choice < 96) {
-      lastSampleMicros += SAMPLE_STEP_MICROS;
-      node.store.saveClockSample(
-          partition, new ClockSample(lastSampleMicros, node.machine.getNanos()));
-      setLog(partition, log.withMarks(log.commitIndex, log.checkpointedIndex, lastSampleMicros));
+      ClockSample sample = new ClockSample(random.nextLong(1L << 50), node.machine.getNanos());
+      node.store.saveClockSample(partition, sample);
+      setLog(partition, log.withMarks(log.commitIndex, log.checkpointedIndex, sample));
     } else if (choice < 97) {
       resetLog(partition);
     } else if (choice < 99) {
-      states.add(new ModelState(states.getLast().logs, states.getLast().mapVersion + 1));
+      ModelState last = states.getLast();
+      states.add(new ModelState(last.logs, last.mapVersion + 1, last.reading));
       node.store.saveMapVersion(states.getLast().mapVersion, -states.getLast().mapVersion);
     } else if (choice < 107) {
       long toIndex = node.store.getFirstIndex(partition) - 1;
@@ -217,7 +263,7 @@ final class LogStoreModelTest {
             history,
             position.index(),
             position.index(),
-            position.index() == 0 ? 0 : getLog(partition).sampleMicros));
+            position.index() == 0 ? null : getLog(partition).sample));
     int stateIndex = states.size() - 1;
     pendingCallCount++;
     node.store.reset(
@@ -280,21 +326,26 @@ final class LogStoreModelTest {
                 Math.max(durableStateIndex, acknowledged == null ? 0 : acknowledged.getValue()),
                 states.size()));
     openDespitePowerLoss();
-    List<RecoveredLog> recoveredLogs = getRecoveredLogs();
     if (random.nextInt(3) == 0) {
       // What recovery has reported is durable.
+      List<RecoveredLog> firstLogs = getRecoveredLogs();
       node.machine.losePower();
       openDespitePowerLoss();
       assertThat(getRecoveredLogs())
           .usingRecursiveFieldByFieldElementComparatorIgnoringFields("clockSample")
-          .isEqualTo(recoveredLogs);
+          .isEqualTo(firstLogs);
     }
+    List<RecoveredLog> recoveredLogs = getRecoveredLogs();
+    ClockReading reading = getStoreReading();
+    readings.clear();
+    readings.add(reading);
+    running = true;
     List<List<LogRecord>> contents =
         recoveredLogs.stream()
             .map(log -> node.readRecords(log.partition(), log.lastIndex()))
             .toList();
-    ModelState state =
-        candidates.reversed().stream()
+    List<ModelState> matches =
+        candidates.stream()
             .filter(
                 candidate ->
                     candidate.mapVersion == node.store.getMapVersion()
@@ -305,12 +356,13 @@ final class LogStoreModelTest {
                                     matchesModel(
                                         log,
                                         contents.get(log.partition()),
-                                        candidate.logs.get(log.partition()))))
-            .findFirst()
-            .orElseThrow(
-                () -> new AssertionError("no prefix of the calls leads to " + recoveredLogs));
+                                        candidate.withReading(reading).logs.get(log.partition()))))
+            .toList();
+    assertThat(matches).as("prefixes of the calls that lead to %s", recoveredLogs).isNotEmpty();
+    // The matches can differ in their clock readings, of which a later restart shows one.
     states.clear();
-    states.add(state);
+    states.addAll(matches);
+    readings.forEach(next -> states.add(states.getLast().withReading(next)));
     stateIndexesBySequence.clear();
     durableStateIndex = 0;
     pendingCallCount = 0;
@@ -339,8 +391,7 @@ final class LogStoreModelTest {
     long baseIndex = log.base().index();
     return log.lastIndex() == model.getLastIndex()
         && log.commitIndex() == model.commitIndex
-        && (log.clockSample() == null ? 0 : log.clockSample().timeMicros()) / SAMPLE_STEP_MICROS
-            == model.sampleMicros / SAMPLE_STEP_MICROS
+        && Objects.equals(log.clockSample(), model.sample)
         && baseIndex >= model.base.index()
         && baseIndex <= model.checkpointedIndex
         && (log.base().primaryEpoch() == 0
@@ -361,6 +412,6 @@ final class LogStoreModelTest {
   private void setLog(int partition, ModelLog log) {
     List<ModelLog> logs = new ArrayList<>(states.getLast().logs);
     logs.set(partition, log);
-    states.add(new ModelState(logs, states.getLast().mapVersion));
+    states.add(new ModelState(logs, states.getLast().mapVersion, states.getLast().reading));
   }
 }
