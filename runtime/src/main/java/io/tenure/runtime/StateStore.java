@@ -7,13 +7,40 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's ordered key-value store, with keys compared as unsigned bytes. Calls block, so they
- * belong on a worker or in start-up code. Thread-safe.
+ * A node's ordered key-value store, with keys compared as unsigned bytes. Calls block unless they
+ * say otherwise, so they belong on a worker or in start-up code. Thread-safe.
  *
  * <p>A crash keeps a prefix of the written batches that includes all those written before the last
  * {@link #flush}.
  */
 public interface StateStore extends Closeable {
+  /** The result of {@link #tryGetValue} that has no answer. Compare it by identity. */
+  @SuppressWarnings("MutablePublicArray")
+  byte[] WOULD_BLOCK = new byte[0];
+
+  /**
+   * Returns the value of {@code key}, null if it is absent, or {@link #WOULD_BLOCK} if only {@link
+   * #getValues} can tell. It never waits for the disk or for a lock, and leaves failures to {@link
+   * #getValues}.
+   */
+  default byte @Nullable [] tryGetValue(byte[] key) {
+    return WOULD_BLOCK;
+  }
+
+  /**
+   * Returns false if {@code key} is known to have no stored row with a TTL deadline. It reads no
+   * value. The producer of a batch may call it, and then sees the earlier batches.
+   */
+  default boolean mayHaveDeadline(byte[] key) {
+    return true;
+  }
+
+  /**
+   * Hints that the rows from {@code fromKey} inclusive to {@code toKey} exclusive will be read
+   * soon. It does not block.
+   */
+  default void prefetchRows(byte[] fromKey, byte[] toKey) {}
+
   /** Returns each key's value, or null where it is absent. */
   List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException;
 
@@ -34,6 +61,14 @@ public interface StateStore extends Closeable {
   View openView() throws IOException;
 
   /**
+   * Like {@link #openView()}, for scans between {@code fromKey} and {@code toKey} only. Writes to
+   * other keys cost nothing extra while it is open.
+   */
+  default View openView(byte[] fromKey, byte[] toKey) throws IOException {
+    return openView();
+  }
+
+  /**
    * Collects the changes of one batch, which apply in order. Arguments are copied during the call.
    */
   interface Batch {
@@ -43,6 +78,12 @@ public interface StateStore extends Closeable {
 
     /** Deletes from {@code fromKey} inclusive to {@code toKey} exclusive. */
     void deleteRange(byte[] fromKey, byte[] toKey);
+
+    /**
+     * Hints whether the following puts are unlikely to be read, as on a secondary, so that they
+     * need not stay in the page cache. A batch starts with false.
+     */
+    default void setCold(boolean cold) {}
   }
 
   /** The store at one instant. */

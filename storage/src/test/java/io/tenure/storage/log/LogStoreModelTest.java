@@ -63,11 +63,11 @@ final class LogStoreModelTest {
     }
 
     ModelLog withRecords(List<LogRecord> newRecords) {
-      return new ModelLog(
-          base, List.copyOf(newRecords), commitIndex, checkpointedIndex, sample);
+      return new ModelLog(base, List.copyOf(newRecords), commitIndex, checkpointedIndex, sample);
     }
 
-    ModelLog withMarks(long newCommitIndex, long newCheckpointedIndex, @Nullable ClockSample newSample) {
+    ModelLog withMarks(
+        long newCommitIndex, long newCheckpointedIndex, @Nullable ClockSample newSample) {
       return new ModelLog(base, records, newCommitIndex, newCheckpointedIndex, newSample);
     }
 

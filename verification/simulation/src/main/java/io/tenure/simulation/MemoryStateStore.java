@@ -29,6 +29,11 @@ public final class MemoryStateStore implements StateStore {
   private int openViewCount;
 
   @Override
+  public synchronized byte @Nullable [] tryGetValue(byte[] key) {
+    return rows.get(key);
+  }
+
+  @Override
   public synchronized List<byte @Nullable []> getValues(List<byte[]> keys) {
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
     keys.forEach(key -> values.add(rows.get(key)));
@@ -67,7 +72,12 @@ public final class MemoryStateStore implements StateStore {
   }
 
   @Override
-  public synchronized View openView() {
+  public View openView() {
+    return openView(new byte[0], new byte[] {-1, -1});
+  }
+
+  @Override
+  public synchronized View openView(byte[] lowerKey, byte[] upperKey) {
     TreeMap<byte[], byte[]> viewRows = rows;
     sharingViewCount++;
     openViewCount++;
@@ -77,6 +87,10 @@ public final class MemoryStateStore implements StateStore {
       @Override
       public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         Invariants.checkInvariant(!closed, "scan of a closed view");
+        Invariants.checkInvariant(
+            Arrays.compareUnsigned(lowerKey, fromKey) <= 0
+                && Arrays.compareUnsigned(toKey, upperKey) <= 0,
+            "scan outside the range of its view");
         for (Map.Entry<byte[], byte[]> row : viewRows.subMap(fromKey, toKey).entrySet()) {
           if (!visitor.visitRow(row.getKey(), row.getValue())) {
             return;

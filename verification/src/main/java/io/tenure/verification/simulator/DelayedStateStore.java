@@ -21,6 +21,13 @@ record DelayedStateStore(
   /** A row with this value stands for one that fails its checksum. */
   static final byte[] DAMAGED_VALUE = "damaged row".getBytes(StandardCharsets.UTF_8);
 
+  /** Half of the reads miss the page cache. */
+  @Override
+  public byte @Nullable [] tryGetValue(byte[] key) {
+    byte[] value = random.nextBoolean() ? WOULD_BLOCK : store.tryGetValue(key);
+    return Arrays.equals(value, DAMAGED_VALUE) ? WOULD_BLOCK : value;
+  }
+
   @Override
   public List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException {
     addRandomDelay();
@@ -46,7 +53,16 @@ record DelayedStateStore(
   @Override
   public StateStore.View openView() throws IOException {
     addRandomDelay();
-    StateStore.View view = store.openView();
+    return checkValues(store.openView());
+  }
+
+  @Override
+  public StateStore.View openView(byte[] fromKey, byte[] toKey) throws IOException {
+    addRandomDelay();
+    return checkValues(store.openView(fromKey, toKey));
+  }
+
+  private static StateStore.View checkValues(StateStore.View view) {
     return new StateStore.View() {
       @Override
       public void scanRows(byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)

@@ -24,6 +24,25 @@ public final class ChecksummedStateStore implements StateStore {
   }
 
   @Override
+  public byte @Nullable [] tryGetValue(byte[] key) {
+    byte[] stored = store.tryGetValue(key);
+    if (stored == null) {
+      return null;
+    }
+    return isIntact(key, stored) ? removeChecksum(stored) : WOULD_BLOCK;
+  }
+
+  @Override
+  public boolean mayHaveDeadline(byte[] key) {
+    return store.mayHaveDeadline(key);
+  }
+
+  @Override
+  public void prefetchRows(byte[] fromKey, byte[] toKey) {
+    store.prefetchRows(fromKey, toKey);
+  }
+
+  @Override
   public List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException {
     List<byte @Nullable []> values = new ArrayList<>(store.getValues(keys));
     for (int i = 0; i < keys.size(); i++) {
@@ -56,6 +75,11 @@ public final class ChecksummedStateStore implements StateStore {
   @Override
   public View openView() throws IOException {
     return new ChecksummedView(store.openView());
+  }
+
+  @Override
+  public View openView(byte[] fromKey, byte[] toKey) throws IOException {
+    return new ChecksummedView(store.openView(fromKey, toKey));
   }
 
   @Override
@@ -105,6 +129,11 @@ public final class ChecksummedStateStore implements StateStore {
     @Override
     public void deleteRange(byte[] fromKey, byte[] toKey) {
       batch.deleteRange(fromKey, toKey);
+    }
+
+    @Override
+    public void setCold(boolean cold) {
+      batch.setCold(cold);
     }
   }
 

@@ -9,7 +9,7 @@ public final class DamagedRowException extends DataDamagedException {
 
   public final byte[] storeKey;
 
-  DamagedRowException(byte[] storeKey) {
+  public DamagedRowException(byte[] storeKey) {
     super(
         "the state row with key %s fails its checksum"
             .formatted(HexFormat.of().formatHex(storeKey)));
