@@ -18,8 +18,9 @@ Microseconds keep tokens below 2^53, exact in JSON, for 285 years. [The audit](a
 
 A promotion from reports moves the indexes of a restored cluster up by 2^24, which is 17 s of the clock. The backup at first recorded only
 the generation's start and the indexes of keys. A cluster that was restored, restarted six times and backed up had issued token 32208887363209, and
-its next restore issued 32208854118887. The backup now records each partition's base index. Restarts after the backup remain invisible to it; they matter only while
-they outnumber the 17 s periods since the cluster's own restore.
+its next restore issued 32208854118887. The backup now records each partition's base index. Restarts after the backup remain invisible to it, so the cluster itself must not outrun the clock.
+Servers read no wall clock, but they can prove elapsed time: such a promotion now leaves a window of 2^18, which is 262 ms and less than a restart takes, and the primary raises the limit by at
+most one index per microsecond that it has run. That also bounds the growth by eight times the records, which outran the clock above 111,000 records/s on one partition.
 
 ## Closing a cluster during its restore
 

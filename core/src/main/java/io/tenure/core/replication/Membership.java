@@ -222,10 +222,16 @@ public final class Membership {
 
   /** Asks for a higher limit (R7), unless the epoch's one proposal may be needed for a join. */
   void extendWindowIfDue() {
-    if (config.window().needsExtension(primary.getLastIndex(), config.generationIndex())
-        && !needsReplacement()) {
+    if (computeLimitIndex() > config.window().limitIndex() && !needsReplacement()) {
       submitProposal(self, config.inSync());
     }
+  }
+
+  private long computeLimitIndex() {
+    return config
+        .window()
+        .computeLimitIndex(
+            primary.getLastIndex(), config.generationIndex(), primary.getClockIndex());
   }
 
   /** There is one proposal per epoch (R1), and none goes below the floor (R3). */
@@ -239,7 +245,7 @@ public final class Membership {
             config.epoch(),
             proposedPrimary,
             List.copyOf(inSync),
-            config.window().computeLimitIndex(primary.getLastIndex(), config.generationIndex()),
+            computeLimitIndex(),
             inSync.stream().allMatch(this::hasSyncedEpochStart));
     proposal = submitted;
     updateRequiredStreams();

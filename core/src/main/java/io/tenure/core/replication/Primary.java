@@ -46,6 +46,7 @@ public final class Primary implements PrimaryLog {
   private final List<Runnable> timeJumpListeners = new ArrayList<>();
   private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
+  private long startNanos;
   private long lastRound;
   private long uncommittedBytes;
   private long uncommittedCount;
@@ -78,7 +79,7 @@ public final class Primary implements PrimaryLog {
 
   /** Contacts the followers, and starts the epoch once {@code leaseEndNanos} has passed. */
   void start(long leaseEndNanos) {
-    long startNanos = node.loop().getNanos();
+    startNanos = node.loop().getNanos();
     membership.updateConfig(membership.getConfig());
     if (leaseEndNanos > startNanos) {
       node.loop().schedule(leaseEndNanos - startNanos, this::startEpoch);
@@ -123,6 +124,12 @@ public final class Primary implements PrimaryLog {
    */
   long getEpochStartIndex() {
     return epochStartIndex;
+  }
+
+  /** Returns the index that the log would have reached at one record per microsecond. */
+  long getClockIndex() {
+    return Math.min(epochStartIndex, Math.max(log.getLastIndex(), getBaseIndex()))
+        + (node.loop().getNanos() - startNanos) / 1000;
   }
 
   /** Returns whether the epoch-start record has committed. */
@@ -320,6 +327,7 @@ public final class Primary implements PrimaryLog {
     if (outstanding) {
       advanceCommitIndex();
       advisor.detectLag();
+      membership.extendWindowIfDue();
 
       markActive();
     }

@@ -25,6 +25,9 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
   /** A restored cluster's indexes must not outrun the clock index. This is 17 s of it. */
   private static final long MIN_SIZE_AFTER_RESTORE = 1L << 24;
 
+  /** 262 ms of the clock index, which is less than any process takes to restart. */
+  private static final long RESTART_SIZE_AFTER_RESTORE = 1L << 18;
+
   /** The window is at least this multiple of the records since the base index. */
   private static final int GROWTH_FACTOR = 8;
 
@@ -38,15 +41,30 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
     return generationIndex == 0 ? MIN_SIZE : MIN_SIZE_AFTER_RESTORE;
   }
 
-  /** Returns whether a log that ends at {@code lastIndex} has less than half its window left. */
-  public boolean needsExtension(long lastIndex, long generationIndex) {
-    return limitIndex - lastIndex < computeSize(lastIndex, generationIndex) / 2;
+  /** Returns the size of the window that follows a promotion from reports. */
+  public static long getRestartSize(long generationIndex) {
+    return generationIndex == 0 ? MIN_SIZE : RESTART_SIZE_AFTER_RESTORE;
   }
 
-  /** Returns the limit to propose for a log that ends at {@code lastIndex}. */
-  public long computeLimitIndex(long lastIndex, long generationIndex) {
-    return needsExtension(lastIndex, generationIndex)
-        ? Math.max(baseIndex, lastIndex) + computeSize(lastIndex, generationIndex)
+  /**
+   * Returns the limit to propose for a log that ends at {@code lastIndex}: the present one, unless
+   * less than half the window is left.
+   *
+   * <p>The next restart continues at the limit, and a later restore at the clock index. So in a
+   * restored cluster the limit must rise no faster than one index per microsecond.
+   *
+   * @param clockIndex the index at which the primary started, plus the microseconds since then
+   */
+  public long computeLimitIndex(long lastIndex, long generationIndex, long clockIndex) {
+    long size = Math.max(getMinSize(generationIndex), GROWTH_FACTOR * (lastIndex - baseIndex));
+    long minRemaining = size / 2;
+    if (generationIndex > 0 && size > clockIndex - lastIndex) {
+      size = Math.max(RESTART_SIZE_AFTER_RESTORE, clockIndex - lastIndex);
+      // An idle partition makes one proposal, not one for each doubling of the size.
+      minRemaining = (size < MIN_SIZE_AFTER_RESTORE ? RESTART_SIZE_AFTER_RESTORE : size) / 2;
+    }
+    return limitIndex - lastIndex < minRemaining
+        ? Math.max(baseIndex, lastIndex) + size
         : limitIndex;
   }
 
@@ -68,7 +86,8 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
       mergeWithNext(points, points.size() - 3);
     }
     long lastIndex = recovery.lastIndex();
-    long newBaseIndex = lastIndex > limitIndex ? lastIndex + size : limitIndex;
+    long margin = recoveries.isEmpty() ? Math.max(size, MIN_SIZE_AFTER_RESTORE) : size;
+    long newBaseIndex = lastIndex > limitIndex ? lastIndex + margin : limitIndex;
     return new IndexWindow(newBaseIndex, newBaseIndex + size, List.copyOf(points));
   }
 
@@ -93,10 +112,6 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
     points.set(
         offset,
         new RecoveryPoint(next.primaryEpoch(), lower.lastPrimaryEpoch(), lower.lastIndex()));
-  }
-
-  private long computeSize(long lastIndex, long generationIndex) {
-    return Math.max(getMinSize(generationIndex), GROWTH_FACTOR * (lastIndex - baseIndex));
   }
 
   void encode(ByteWriter writer) {

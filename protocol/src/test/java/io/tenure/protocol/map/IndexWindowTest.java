@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IndexWindowTest {
   private static final long SIZE = IndexWindow.getMinSize(0);
@@ -37,9 +39,56 @@ class IndexWindowTest {
   void growsWithRecordsOfRestoredCluster() {
     long generationIndex = 32_000_000_000_000L;
     IndexWindow window = IndexWindow.create(generationIndex);
-    assertThat(window.needsExtension(generationIndex + 1_000_000, generationIndex)).isFalse();
-    assertThat(window.computeLimitIndex(generationIndex + 10_000_000, generationIndex))
+    long clockIndex = generationIndex + 3_600_000_000L;
+
+    assertThat(window.computeLimitIndex(generationIndex + 1_000_000, generationIndex, clockIndex))
+        .isEqualTo(window.limitIndex());
+    assertThat(window.computeLimitIndex(generationIndex + 10_000_000, generationIndex, clockIndex))
         .isEqualTo(generationIndex + 90_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1000, 0", "20000, 0", "1000, 500", "20000, 500", "600000, 200"})
+  void keepsRestoredClusterBelowLaterRestore(int uptimeMillis, int recordsPerMillisecond) {
+    long generationIndex = 32_000_000_000_000L;
+    long wallClockIndex = generationIndex;
+    IndexWindow window = IndexWindow.create(generationIndex);
+
+    for (long epoch = 1; epoch <= 200; epoch++) {
+      long lastIndex = window.baseIndex();
+      for (long millis = 20; millis <= uptimeMillis; millis += 20) {
+        lastIndex += 20L * recordsPerMillisecond;
+        assertThat(lastIndex <= window.limitIndex()).as("the limit stalls no commit").isTrue();
+        window =
+            window.raiseLimit(
+                window.computeLimitIndex(
+                    lastIndex, generationIndex, window.baseIndex() + 1000 * millis));
+      }
+      wallClockIndex += 1000L * uptimeMillis + 300_000;
+      window =
+          window.advancePast(
+              new RecoveryPoint(epoch + 1, epoch, lastIndex),
+              IndexWindow.getRestartSize(generationIndex));
+
+      assertThat(window.limitIndex())
+          .isLessThan(Math.max(wallClockIndex, generationIndex + 60_000_000) + (1L << 24));
+    }
+  }
+
+  @Test
+  void extendsIdleRestoredPartitionOnceAfterRestart() {
+    long generationIndex = 32_000_000_000_000L;
+    IndexWindow window =
+        IndexWindow.create(generationIndex)
+            .advancePast(
+                new RecoveryPoint(2, 1, generationIndex),
+                IndexWindow.getRestartSize(generationIndex));
+    long baseIndex = window.baseIndex();
+
+    assertThat(window.computeLimitIndex(baseIndex, generationIndex, baseIndex + 16_000_000))
+        .isEqualTo(window.limitIndex());
+    assertThat(window.computeLimitIndex(baseIndex, generationIndex, baseIndex + 17_000_000))
+        .isEqualTo(baseIndex + (1L << 24));
   }
 
   @Test

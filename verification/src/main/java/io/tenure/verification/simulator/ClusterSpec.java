@@ -11,6 +11,9 @@ public final class ClusterSpec {
   public int partitionCount = 1;
   public int scatterWidth = ClusterSettings.DEFAULT_SCATTER_WIDTH;
 
+  /** The index above which the logs start. It is positive in a restored cluster. */
+  public long baseIndex;
+
   /** The number of zones over which nodes are spread, or 0 for none. */
   public int zoneCount;
 

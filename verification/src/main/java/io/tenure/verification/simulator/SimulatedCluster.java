@@ -98,7 +98,8 @@ public final class SimulatedCluster {
       addNode();
     }
     byte[] command =
-        new ClusterSettings(spec.partitionCount, spec.nodeCount, spec.scatterWidth, 0, false)
+        new ClusterSettings(
+                spec.partitionCount, spec.nodeCount, spec.scatterWidth, spec.baseIndex, false)
             .toBootstrapCommand();
     awaitResult(
         operator

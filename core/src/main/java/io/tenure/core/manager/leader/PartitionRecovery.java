@@ -209,7 +209,7 @@ final class PartitionRecovery {
                       .setPartition(partition)
                       .setBaseEpoch(config.epoch())
                       .addAllReports(reportsByNodeId.values())
-                      .setWindowSize(IndexWindow.getMinSize(config.generationIndex()))
+                      .setWindowSize(IndexWindow.getRestartSize(config.generationIndex()))
                       .setTimeout(
                           expired
                               ? RestartPromotion.Timeout.EXPIRED

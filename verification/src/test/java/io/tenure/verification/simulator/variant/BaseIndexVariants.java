@@ -20,7 +20,7 @@ final class BaseIndexVariants {
                 "BaseIndexRulesTest.savesAcknowledgedRecordsBeforeSnapshotReplacesThem")
             .replaceSource(
                 "protocol.map.IndexWindow",
-                "lastIndex > limitIndex ? lastIndex + size : limitIndex",
+                "lastIndex > limitIndex ? lastIndex + margin : limitIndex",
                 "lastIndex"),
         new BrokenVariant(
                 "A crash loop merges the oldest recoveries",
