@@ -46,7 +46,7 @@ An audit showed that any failover suffices, at any time while the partition stay
 | --- | --- |
 | As a learner, and commits it | A learner replaces its time whenever an append advances its commit index |
 | As a member, and is evicted before its acknowledgement arrives | For a new primary, it limits its time to that record's, plus the time for which it has held the record |
-| In a snapshot | It drops its time before the install, unless it is listed |
+| In a snapshot | It drops its time before the install, unless the primary listed it when that index was committed. Its own map cannot tell: an evicted replica with a stale map ended a lease of 10 s early |
 
 Replacing the time with every record was rejected: while R3 blocks, such an append could be in flight at the join, and lower the time of the only other member. A blocked partition advances no commit index.
 For the second row I first replaced the time too. `PartialPowerLossTest` then failed: a deposed primary, whose commit index was not yet synced, lost the uptime that only it had counted.
@@ -73,7 +73,9 @@ The last row could be fixed if the managers kept the nodes that any epoch withou
 granted without the evicted replica, and guessing wrongly would give two holders.
 
 A later campaign had a lease that was 2.3 s late. A wiped replica was killed between making a snapshot durable and syncing its journal, so it restarted without a clock sample. The same order also kept an old sample that
-was too high: in a scenario, a lease of 10 s ended after 8.0 s. An install now syncs the journal first. A checkpoint could overtake the sample in the same way, so a replica that lowers its time by more than 5 ms commits nothing until that is synced.
+was too high: in a scenario, a lease of 10 s ended after 8.0 s. An install now syncs the journal first. A checkpoint could overtake the sample in the same way, so a replica that lowers its saved time applies no later commit until that is synced.
+My first version of that rule lived in the secondary and ignored reductions under 5 ms. A snapshot whose position the log already held bypassed it, and small reductions could add up. It now lives in `ReplicaLog`, the only caller that can
+lower the clock, and has no threshold: a learner syncs its records anyway.
 
 ## The check had to change
 

@@ -36,17 +36,19 @@ public final class PartitionClock {
   }
 
   /**
-   * Sets the time, which may lower it. A lower time is durable before any record that the caller
-   * appends afterwards.
+   * Sets the time, and returns whether that lowered the saved sample. A lower sample is durable
+   * before any record that the caller appends afterwards.
    */
-  public void replaceTime(long timeMicros, long nowNanos) {
+  boolean replaceTime(long timeMicros, long nowNanos) {
     offsetNanos = timeMicros * 1000 - nowNanos;
     long unsavedNanos = offsetNanos - savedOffsetNanos;
-    if (!running || unsavedNanos < 0 || unsavedNanos > SAVE_THRESHOLD_NANOS) {
+    boolean lowered = running && unsavedNanos < 0;
+    if (!running || lowered || unsavedNanos > SAVE_THRESHOLD_NANOS) {
       savedOffsetNanos = offsetNanos;
       sampleStore.accept(new ClockSample(timeMicros, nowNanos));
     }
     running = true;
+    return lowered;
   }
 
   /** Continues from the sample that an earlier process saved. */

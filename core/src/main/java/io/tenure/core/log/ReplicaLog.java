@@ -7,6 +7,7 @@ import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import java.util.ArrayDeque;
 
 /**
  * One replica's log and the state it is applied to. The tail, which holds at least the unapplied
@@ -26,13 +27,15 @@ public final class ReplicaLog {
     default void onApplied(LogRecord record) {}
   }
 
-  private static final long MAX_UNSYNCED_DROP_MICROS = 5_000;
-
   private final int partition;
   private final ReplicaLogs logs;
   private final LogStore store;
   private final PartitionState state;
   private final PartitionClock clock;
+
+  /** The commit index at each reduction of the time that is not durable yet, oldest first. */
+  private final ArrayDeque<Long> applyLimits = new ArrayDeque<>(0);
+
   private RecordQueue tail = new RecordQueue();
   private IndexGaps tailGaps = new IndexGaps();
   private Listener listener = new Listener() {};
@@ -44,7 +47,7 @@ public final class ReplicaLog {
   private long appliedIndex;
 
   private int pinCount;
-  private int unsyncedDropCount;
+
   private int resetCount;
   private boolean syncUnreported;
   private boolean historyUnverified;
@@ -91,23 +94,28 @@ public final class ReplicaLog {
     return getPosition(commitIndex);
   }
 
-  /** Sets the time, and starts a sync if that lowers it by more than a message's usual delay. */
+  /**
+   * Sets the time. The state is flushed independently of the log, and must not get a deadline while
+   * a restart could restore a time that is ahead of it (R11). So later commits are applied only
+   * once a lower time is durable.
+   */
   public void replaceTime(long timeMicros, long nowNanos) {
-    long dropMicros = clock.getTimeMicros(nowNanos) - timeMicros;
-    clock.replaceTime(timeMicros, nowNanos);
-    if (dropMicros > MAX_UNSYNCED_DROP_MICROS) {
-      unsyncedDropCount++;
-      store.requestSync(() -> unsyncedDropCount--);
+    if (clock.replaceTime(timeMicros, nowNanos)) {
+      applyLimits.addLast(commitIndex);
+      store.requestSync(
+          () -> {
+            applyLimits.removeFirst();
+            applyCommittedRecords();
+          });
     }
   }
 
-  /** Returns whether a restart could restore a time that {@link #replaceTime} has lowered. */
-  public boolean hasUnsyncedTimeDrop() {
-    return unsyncedDropCount > 0;
-  }
-
-  public void requestSync(Runnable onDurable) {
-    store.requestSync(onDurable);
+  /**
+   * Commits and applies every durable record for a forced recovery, which ends their leases (R15).
+   */
+  public void applySyncedRecords() {
+    commitIndex = Math.max(commitIndex, syncedIndex);
+    applyRecords(syncedIndex);
   }
 
   /** Starts the clock if necessary, and raises it to the time of the last record. */
@@ -303,7 +311,13 @@ public final class ReplicaLog {
   }
 
   private void applyCommittedRecords() {
-    long targetIndex = Math.min(commitIndex, syncedIndex);
+    applyRecords(
+        Math.min(
+            syncedIndex,
+            applyLimits.isEmpty() ? commitIndex : Math.min(commitIndex, applyLimits.getFirst())));
+  }
+
+  private void applyRecords(long targetIndex) {
     if (targetIndex <= appliedIndex) {
       return;
     }

@@ -129,10 +129,10 @@ final class ReplicaRebuild implements ReplicaTransfer {
    */
   void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink, int sourceNodeId) {
     snapshotDownload = null;
-    PartitionConfig config = map.findConfig(log.getPartition());
-    if (config == null || config.findInSync(self.nodeId()) == null) {
+    Secondary secondary = replica.getSecondary();
+    if (secondary == null || !secondary.isTimeCountedThrough(position.index())) {
       // The snapshot may have deadlines that were set without this replica's time (R11).
-      log.getClock().replaceTime(0, node.loop().getNanos());
+      log.replaceTime(0, node.loop().getNanos());
     }
     if (!hasLostState() && log.containsPosition(position)) {
       sink.abort();
@@ -171,7 +171,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public void startGeneration(PartitionConfig config) {
-    log.advanceCommitIndex(log.getSyncedIndex());
+    log.applySyncedRecords();
     long timeMicros = log.getClock().getTimeMicros(node.loop().getNanos());
     long maxLeaseMicros = TimeUnit.MILLISECONDS.toMicros(Limits.MAX_LEASE_MILLIS);
     beginReplacement();

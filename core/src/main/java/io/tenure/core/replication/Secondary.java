@@ -30,6 +30,9 @@ public final class Secondary {
    */
   private long matchedIndex = -1;
 
+  /** The commit index in the last append for which the primary waited for this replica. */
+  private long listedCommitIndex;
+
   private long replacementCount;
   private long appendTimeMicros;
   private boolean resendRequested;
@@ -99,6 +102,13 @@ public final class Secondary {
     }
   }
 
+  /**
+   * Returns whether no deadline up to {@code index} was set by a time behind this replica's (R11).
+   */
+  public boolean isTimeCountedThrough(long index) {
+    return index <= listedCommitIndex;
+  }
+
   /** Asks for the records after the commit index, and ignores the rest of this round. */
   public void requestResend() {
     throttled = false;
@@ -119,6 +129,9 @@ public final class Secondary {
     boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
     replacementCount += ordered ? 1 : 0;
     appendTimeMicros = append.timeMicros();
+    if (append.timeOrder() == Append.TimeOrder.RAISE) {
+      listedCommitIndex = append.commitIndex();
+    }
     if (ordered || commitsWithoutThisTime(append)) {
       log.replaceTime(append.timeMicros(), nowNanos);
     } else {
@@ -206,28 +219,10 @@ public final class Secondary {
       }
     }
     matchedIndex = endIndex;
-    advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
+    log.advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
     if (append.order() == Append.Order.APPEND && endIndex <= lastIndexBefore) {
       acknowledgeRecords();
     }
-  }
-
-  /**
-   * The state is flushed independently of the log. It must not get a deadline while a restart could
-   * restore a time that is ahead of it (R11).
-   */
-  private void advanceCommitIndex(long index) {
-    if (!log.hasUnsyncedTimeDrop()) {
-      log.advanceCommitIndex(index);
-      return;
-    }
-    long expectedRound = round;
-    log.requestSync(
-        () -> {
-          if (!closed && round == expectedRound && !resendRequested && !transfer.isReplacing()) {
-            log.advanceCommitIndex(index);
-          }
-        });
   }
 
   private void sendAcknowledgement(Acknowledgement.Status status, long index) {

@@ -62,7 +62,11 @@ abstract class Actor {
   }
 
   final void scheduleStep() {
-    scheduleStep(choices.drawMillis(1, context.spec.maxThinkMillis()));
+    scheduleStep(drawThinkTime());
+  }
+
+  Duration drawThinkTime() {
+    return choices.drawMillis(1, context.spec.maxThinkMillis());
   }
 
   final void scheduleStep(Duration delay) {

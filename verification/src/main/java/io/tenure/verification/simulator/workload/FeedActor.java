@@ -59,6 +59,12 @@ final class FeedActor extends Actor {
     return false;
   }
 
+  /** The liveness check times the feed, so the reader polls continuously during it. */
+  @Override
+  Duration drawThinkTime() {
+    return context.stopping ? Duration.ofMillis(1) : super.drawThinkTime();
+  }
+
   @Override
   CompletableFuture<?> runStep() {
     return startStep()

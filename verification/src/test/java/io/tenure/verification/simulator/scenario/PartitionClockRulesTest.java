@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.core.Counters;
+import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -201,7 +202,9 @@ class PartitionClockRulesTest extends ScriptedPartition {
   @Test
   void ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease() {
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLockThatLearnerCommits(period);
+    Lock lock = acquireLockWithoutLearner(period);
+    deliverMessages();
+    assertThat(nodeC.findReplicas().getAppliedIndex(0)).isEqualTo(lock.fencingToken());
 
     replaceNodeAByNodeB();
 
@@ -211,11 +214,19 @@ class PartitionClockRulesTest extends ScriptedPartition {
   @Test
   void ignoresSavedTimeOfLearnerThatRestartedAfterFlushingLease() {
     cluster.getSpec().nodeSettings.checkpointInterval = Duration.ofMillis(1);
+    FrameRules.Rule commits =
+        rules.holdFrames(
+            selectAppends(
+                nodeC,
+                append -> append.order() == Append.Order.COMMIT && append.commitIndex() > 1));
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLockThatLearnerCommits(period);
-    deliverMessages();
+    Lock lock = acquireLockWithoutLearner(period);
+    awaitSync(nodeC, lock.fencingToken());
+    blockJournal(nodeC);
+    commits.remove();
+    cluster.runFor(Duration.ofMillis(100));
     holdAppends(nodeA, nodeC);
-    restartNode(nodeC);
+    restartNode(nodeC, () -> nodeC.getDisk().setSyncStuck(false));
 
     replaceNodeAByNodeB();
 
@@ -223,15 +234,12 @@ class PartitionClockRulesTest extends ScriptedPartition {
   }
 
   /** The time of the learner C is 2 s ahead until it commits the lock. */
-  private Lock acquireLockThatLearnerCommits(Duration period) {
+  private Lock acquireLockWithoutLearner(Duration period) {
     rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
     evictNodeC().remove();
     deliverMessages();
     freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
-    Lock lock = acquireLock(period);
-    deliverMessages();
-    assertThat(nodeC.findReplicas().getAppliedIndex(0)).isEqualTo(lock.fencingToken());
-    return lock;
+    return acquireLock(period);
   }
 
   @Test
@@ -248,13 +256,56 @@ class PartitionClockRulesTest extends ScriptedPartition {
   @Test
   void ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease() {
     Duration period = Duration.ofSeconds(10);
+    FrameRules.Rule chunks = rules.holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_CHUNK);
     Lock lock = acquireLockInSnapshotOfNodeC(period);
-    cluster.runUntil(() -> nodeC.findReplicas().getAppliedIndex(0) >= lock.fencingToken());
-    restartNode(nodeC);
+    blockJournal(nodeC);
+    chunks.remove();
+    cluster.runFor(Duration.ofMillis(100));
+    restartNode(nodeC, () -> nodeC.getDisk().setSyncStuck(false));
 
     replaceNodeAByNodeB();
 
     assertExpiry(lock, period);
+  }
+
+  @Test
+  void ignoresTimeOfEvictedReplicaWithStaleMapThatInstalledLease() {
+    cluster.getSpec().nodeSettings.retentionBytes = 1024;
+    FrameRules.Rule maps = holdLaterMaps(nodeC);
+    FrameRules.Rule appends = rules.dropFrames(selectAppends(nodeC, _ -> true));
+    evictNodeC().remove();
+    writeBeyondRetention();
+    FrameRules.Rule downloads =
+        rules.holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_REQUEST);
+    appends.remove();
+    cluster.runUntil(downloads::hasMatched);
+    holdAppends(nodeA, nodeC);
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLock(period);
+    downloads.remove();
+    cluster.runUntil(() -> getCount(nodeC, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+    assertThat(nodeC.findKnownConfig(0).findInSync(nodeC.getNodeId())).isNotNull();
+    maps.remove();
+
+    replaceNodeAByNodeB();
+
+    assertExpiry(lock, period);
+  }
+
+  /**
+   * Returns once the sync of the next counter (R19) hangs, so that later entries stay in memory.
+   */
+  private void blockJournal(SimulatedNode node) {
+    node.getDisk().setSyncStuck(true);
+    cluster.runFor(Duration.ofMillis(1_100));
+  }
+
+  private void writeBeyondRetention() {
+    for (int i = 0; i < 40; i++) {
+      cluster.awaitResult(client.putAsync("filler", new byte[100_000]));
+    }
+    cluster.runUntil(() -> nodeA.getFirstRetainedIndex(0) > 10);
   }
 
   /** Returns when the learner C, whose time is 2 s ahead, starts to download the lock. */
@@ -262,10 +313,7 @@ class PartitionClockRulesTest extends ScriptedPartition {
     cluster.getSpec().nodeSettings.retentionBytes = 1024;
     nodeC.kill();
     evictNodeC().remove();
-    for (int i = 0; i < 40; i++) {
-      cluster.awaitResult(client.putAsync("filler", new byte[100_000]));
-    }
-    cluster.runUntil(() -> nodeA.getFirstRetainedIndex(0) > 10);
+    writeBeyondRetention();
     FrameRules.Rule downloads =
         rules.holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_REQUEST);
     startNodes(nodeC);

@@ -61,7 +61,7 @@ final class PromiseVariants {
             .replaceSource(
                 REPLICA,
                 "log.raiseTimeToLastRecord(node.loop().getNanos());",
-                "log.getClock().replaceTime(0, node.loop().getNanos());"
+                "log.replaceTime(0, node.loop().getNanos());"
                     + " log.raiseTimeToLastRecord(node.loop().getNanos());")
             .replaceSource(PRIMARY, "raiseTime(timeMicros,", "raiseTime(0,"),
         new BrokenVariant(

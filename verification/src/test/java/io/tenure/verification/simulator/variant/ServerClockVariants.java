@@ -59,9 +59,7 @@ final class ServerClockVariants {
                 "A learner keeps its time when it installs a lease",
                 "PartitionClockRulesTest.ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease")
             .replaceSource(
-                "core.rebuild.ReplicaRebuild",
-                "log.getClock().replaceTime(0, node.loop().getNanos());",
-                ""),
+                "core.rebuild.ReplicaRebuild", "log.replaceTime(0, node.loop().getNanos());", ""),
         new BrokenVariant(
                 "A snapshot is durable before its clock sample",
                 "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease")
@@ -72,7 +70,17 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A lease is flushed before the lowered time is synced",
                 "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedAfterFlushingLease")
-            .replaceSource("core.log.ReplicaLog", "dropMicros > MAX_UNSYNCED_DROP_MICROS", "false"),
+            .replaceSource(
+                "core.log.ReplicaLog",
+                "applyLimits.addLast(commitIndex);",
+                "applyLimits.addLast(Long.MAX_VALUE);"),
+        new BrokenVariant(
+                "A replica that installs a lease trusts its own map",
+                "PartitionClockRulesTest.ignoresTimeOfEvictedReplicaWithStaleMapThatInstalledLease")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild",
+                "!secondary.isTimeCountedThrough(position.index())",
+                "map.findConfig(log.getPartition()).findInSync(self.nodeId()) == null"),
         new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")

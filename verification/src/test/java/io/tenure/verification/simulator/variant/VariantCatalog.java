@@ -1,10 +1,14 @@
 package io.tenure.verification.simulator.variant;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The deliberate defects, each with the scenario that must catch it. */
 final class VariantCatalog {
+  private static final Pattern SCENARIO_PATTERN =
+      Pattern.compile(System.getProperty("tenure.variant.scenarios", ""));
+
   private VariantCatalog() {}
 
   static List<BrokenVariant> listVariants() {
@@ -23,6 +27,7 @@ final class VariantCatalog {
             FencedWriteVariants.listVariants(),
             RestartVariants.listVariants())
         .flatMap(List::stream)
+        .filter(variant -> SCENARIO_PATTERN.matcher(variant.scenario()).find())
         .toList();
   }
 }
