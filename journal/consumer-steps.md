@@ -28,10 +28,13 @@ A forced recovery can lose a consumer's definition, and its next instance then s
 | --- | --- |
 | Copies of the definition in other partitions | The usual forced recovery, of a small cluster from one old node, loses them all |
 | Start such a consumer at the recovery | Skips what it had not read before, and replays old changes to a new consumer |
-| Register names with the managers | Exact, but clients would depend on the managers. Not built |
-| Refuse unknown names in a recovered partition until they are deleted | Chosen. A new name there costs one command |
+| Refuse unknown names in a recovered partition until they are deleted | Built first. Every new name there cost a command, for ever |
+| Register the name's slot with the managers before creating it | Chosen. At most 16,384 entries, and no removal that could race with a creation. Creation now needs the managers |
 
-A restored cluster refuses the consumers of its backup. One created after the backup is unknown there, and still starts anew.
+A consumer of 0.1.0 is registered when it next opens. Before that, a recovery from a replica older than the consumer still loses it unnoticed.
+
+A restored cluster has no witness of a consumer that was created after the backup. Starting unknown names at the restore would replay changes to new ones, so they
+are refused unless their start skips nothing, until the operator says once that all earlier consumers are back.
 
 ## A command that outlived its feed
 

@@ -32,8 +32,23 @@ may have applied would need state on the nodes, or a cursor of unbounded size.
 | Partition, index and a hash of the key | Short, but it changes the ids of rows as well as of changes |
 | Partition, index and the key, as rows already had | Chosen. A record writes a key or grants a lock at most once |
 
-The chosen id has two limits, both seen on real processes. A put that 0.1.0 delivered as `0.2.0` is `0.2.kb3JkZXIvMQ` after the upgrade; keeping the old id for old
-records would leave their snapshot rows with another one. A restore writes each key again, so it changes every id; keeping them needs the original partition and index in backups and rows.
+The chosen id had two limits, both seen on real processes. A restore wrote each key again, which changed every id. And a put that 0.1.0 delivered as `0.2.0` was
+`0.2.kb3JkZXIvMQ` after the upgrade.
+
+| Ids through a restore | Verdict |
+| --- | --- |
+| Restore the versions too | An output that keeps each key's highest index would skip the restored value |
+| An internal key with each key's origin | Doubles the rows, and a snapshot must join them |
+| The origin in the lease id field, which a restored key never uses | Chosen: no new field in any row, and it ends with the next write of the key |
+
+No single id can be right for a row of 0.1.0. One of its readers stored the log's id, another the snapshot's, and the row has no ordinal.
+
+| Ids through the upgrade | Verdict |
+| --- | --- |
+| Old records keep the old id for every reader | A new reader then gets two ids for one put |
+| Guess ordinal 0 for an old row that shares its version with no other | Needs a scan of the partition, and can give a row the id of another change, so a reader could skip it |
+| Old records keep the old id for readers that continue an old cursor | Chosen. It covers what such a reader applied but had not saved |
+| An expired cursor continues with the rows after it (`snapshotIfExpired`) | Chosen as well: it is exact, and needs no id. It misses removals, so a copy of the store must not use it, and it cannot be the default |
 
 ## Epochs
 

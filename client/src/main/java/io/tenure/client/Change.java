@@ -34,7 +34,7 @@ public interface Change {
 
   /**
    * Returns an id that is unique in the cluster, and the same for every reader and filter. A
-   * snapshot row has the id of the change that wrote it.
+   * snapshot row has the id of the change that wrote it, and a restored key keeps its id.
    */
   String id();
 

@@ -19,9 +19,10 @@ final class FeedOptionValues implements FeedOptions {
   private final Set<Change.Kind> kinds;
   private final List<Integer> partitions;
   private final boolean untilCaughtUp;
+  private final boolean snapshotIfExpired;
 
   FeedOptionValues(Start start, @Nullable FeedCursor cursor) {
-    this(start, cursor, "", EnumSet.allOf(Change.Kind.class), List.of(), false);
+    this(start, cursor, "", EnumSet.allOf(Change.Kind.class), List.of(), false, false);
   }
 
   private FeedOptionValues(
@@ -30,13 +31,15 @@ final class FeedOptionValues implements FeedOptions {
       String prefix,
       Set<Change.Kind> kinds,
       List<Integer> partitions,
-      boolean untilCaughtUp) {
+      boolean untilCaughtUp,
+      boolean snapshotIfExpired) {
     this.start = start;
     this.cursor = cursor;
     this.prefix = prefix;
     this.kinds = kinds;
     this.partitions = partitions;
     this.untilCaughtUp = untilCaughtUp;
+    this.snapshotIfExpired = snapshotIfExpired;
   }
 
   @Override
@@ -49,7 +52,8 @@ final class FeedOptionValues implements FeedOptions {
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(prefix)) {
       throw new IllegalArgumentException("prefix '%s' has an unpaired surrogate".formatted(prefix));
     }
-    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, untilCaughtUp);
+    return new FeedOptionValues(
+        start, cursor, prefix, kinds, partitions, untilCaughtUp, snapshotIfExpired);
   }
 
   @Override
@@ -58,7 +62,13 @@ final class FeedOptionValues implements FeedOptions {
       throw new IllegalArgumentException("kinds is empty; name at least one kind");
     }
     return new FeedOptionValues(
-        start, cursor, prefix, EnumSet.copyOf(List.of(kinds)), partitions, untilCaughtUp);
+        start,
+        cursor,
+        prefix,
+        EnumSet.copyOf(List.of(kinds)),
+        partitions,
+        untilCaughtUp,
+        snapshotIfExpired);
   }
 
   @Override
@@ -67,12 +77,17 @@ final class FeedOptionValues implements FeedOptions {
       throw new IllegalArgumentException("partitions is empty; name at least one partition");
     }
     return new FeedOptionValues(
-        start, cursor, prefix, kinds, List.copyOf(partitions), untilCaughtUp);
+        start, cursor, prefix, kinds, List.copyOf(partitions), untilCaughtUp, snapshotIfExpired);
   }
 
   @Override
   public FeedOptions untilCaughtUp() {
-    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, true);
+    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, true, snapshotIfExpired);
+  }
+
+  @Override
+  public FeedOptions snapshotIfExpired() {
+    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, untilCaughtUp, true);
   }
 
   @Override
@@ -103,5 +118,10 @@ final class FeedOptionValues implements FeedOptions {
   @Override
   public boolean isUntilCaughtUp() {
     return untilCaughtUp;
+  }
+
+  @Override
+  public boolean isSnapshotIfExpired() {
+    return snapshotIfExpired;
   }
 }

@@ -66,6 +66,13 @@ public sealed interface FeedOptions permits FeedOptionValues {
    */
   FeedOptions untilCaughtUp();
 
+  /**
+   * Replaces history that has expired by a snapshot of the keys and locks that were written after
+   * the cursor, instead of failing with {@code CURSOR_EXPIRED}. Nothing that the cursor covers is
+   * delivered again, but the reader misses the removals and the overwritten values of that history.
+   */
+  FeedOptions snapshotIfExpired();
+
   Start getStart();
 
   Optional<FeedCursor> getCursor();
@@ -78,4 +85,6 @@ public sealed interface FeedOptions permits FeedOptionValues {
   List<Integer> getPartitions();
 
   boolean isUntilCaughtUp();
+
+  boolean isSnapshotIfExpired();
 }

@@ -28,6 +28,8 @@ public final class FrameTypes {
   public static final int FEED_NOTICE = 34;
   public static final int FEED_LAG_REQUEST = 35;
   public static final int FEED_LAG_REPLY = 36;
+  public static final int CONSUMER_REGISTER = 37;
+  public static final int CONSUMER_REGISTERED = 38;
 
   // Node and node.
   public static final int APPEND = 50;

@@ -24,6 +24,11 @@ public final class Keys {
     return CONSUMERS_PREFIX + consumerName + "/";
   }
 
+  /** Returns that prefix with the consumer's hash tag. */
+  public static String getConsumerKeyPrefix(String consumerName) {
+    return getConsumerPrefix(consumerName) + "{" + consumerName + "}";
+  }
+
   /**
    * Returns the name of the consumer that {@code key} belongs to, which is empty for the prefix of
    * all consumers, or null for any other key.

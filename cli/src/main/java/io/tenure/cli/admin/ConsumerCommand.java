@@ -12,6 +12,7 @@ import io.tenure.client.FeedLag;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.ConsumerStatus;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.core.manager.proto.AdminRequest;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,6 +89,23 @@ public final class ConsumerCommand {
             .getOut()
             .println(JsonLines.createObject().put("name", name).put("deleted", true));
       }
+    }
+  }
+
+  @Command(
+      name = "allow-new",
+      description =
+          "After a restore, confirm that every consumer of the old cluster runs again or is"
+              + " retired. Unknown names may then start anywhere.")
+  void allowNewConsumers(@Mixin(name = "client") ClientArguments arguments)
+      throws InterruptedException {
+    try (AdminClient admin = AdminClient.connect(arguments)) {
+      admin.sendRequest(AdminRequest.newBuilder().setAllowNewConsumers(true));
+    }
+    if (arguments.isJson()) {
+      spec.commandLine()
+          .getOut()
+          .println(JsonLines.createObject().put("new_consumers_allowed", true));
     }
   }
 

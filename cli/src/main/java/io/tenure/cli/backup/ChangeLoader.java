@@ -1,9 +1,9 @@
 package io.tenure.cli.backup;
 
 import io.tenure.client.OverloadedException;
-import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.keys.InternalWrites;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -61,10 +61,7 @@ final class ChangeLoader {
     if (value == null) {
       return client.deleteAsync(change.key());
     }
-    PutOptions options = PutOptions.defaults();
-    return client.putAsync(
-        change.key(),
-        value,
-        change.ttlMillis() == 0 ? options : options.ttl(Duration.ofMillis(change.ttlMillis())));
+    return InternalWrites.putRestoredKey(
+        client, change.key(), value, change.ttlMillis(), change.origin());
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.cli.backup;
 
 import io.tenure.client.Change;
+import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.protocol.Limits;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null for a deletion
  * @param ttlMillis 0 without a TTL
+ * @param origin one of {@link Origins}, or 0 in a backup of format version 1
  */
 @SuppressWarnings("ArrayRecordComponent")
-record KeyChange(String key, byte @Nullable [] value, long ttlMillis) {
+record KeyChange(String key, byte @Nullable [] value, long ttlMillis, long origin) {
   private static final int NO_VALUE = -1;
 
   /** Leases end with their cluster, so a key that is attached to one is recorded as deleted. */
@@ -25,10 +27,11 @@ record KeyChange(String key, byte @Nullable [] value, long ttlMillis) {
     return new KeyChange(
         change.key(),
         stored ? change.value() : null,
-        change.ttl().orElse(Duration.ZERO).toMillis());
+        change.ttl().orElse(Duration.ZERO).toMillis(),
+        InternalWrites.getOrigin(change));
   }
 
-  static KeyChange readChange(DataInput input) throws IOException {
+  static KeyChange readChange(DataInput input, int formatVersion) throws IOException {
     byte[] key = new byte[input.readUnsignedShort()];
     input.readFully(key);
     int valueLength = input.readInt();
@@ -39,7 +42,10 @@ record KeyChange(String key, byte @Nullable [] value, long ttlMillis) {
       input.readFully(value);
     }
     return new KeyChange(
-        new String(key, StandardCharsets.UTF_8), value, value == null ? 0 : input.readLong());
+        new String(key, StandardCharsets.UTF_8),
+        value,
+        value == null ? 0 : input.readLong(),
+        value == null || formatVersion == 1 ? 0 : input.readLong());
   }
 
   void writeChange(DataOutput output) throws IOException {
@@ -50,6 +56,7 @@ record KeyChange(String key, byte @Nullable [] value, long ttlMillis) {
     if (value != null) {
       output.write(value);
       output.writeLong(ttlMillis);
+      output.writeLong(origin);
     }
   }
 }

@@ -30,7 +30,7 @@ record Manifest(
     long highestIndex,
     List<Part> parts,
     Map<String, String> consumers) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final String FILE_NAME = "manifest.json";
 
   private static final String CHECKSUM_FIELD = "crc32c";
@@ -50,9 +50,10 @@ record Manifest(
     }
     try {
       JsonNode json = MAPPER.readTree(file.toFile());
-      if (json.path("format_version").asInt() != FORMAT_VERSION) {
+      int formatVersion = json.path("format_version").asInt();
+      if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
         throw new MalformedDataException(
-            "%s has format_version '%s'; this release reads %d"
+            "%s has format_version '%s'; this release reads 1 to %d"
                 .formatted(file, json.path("format_version"), FORMAT_VERSION));
       }
       JsonNode checksum = ((ObjectNode) json).remove(CHECKSUM_FIELD);

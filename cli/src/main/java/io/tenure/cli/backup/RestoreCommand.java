@@ -152,7 +152,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Manifest.Part part = manifest.parts().get(partIndex);
     try (DataInputStream input = new PartFile(directory, partIndex).openChanges()) {
       for (long i = 0; i < part.changes(); i++) {
-        KeyChange change = KeyChange.readChange(input);
+        KeyChange change = KeyChange.readChange(input, manifest.formatVersion());
         if (change.key().equals(MARKER_KEY)) {
           throw new IllegalArgumentException(
               "backup %s has the key %s: it was taken during an incomplete restore, and lacks keys"

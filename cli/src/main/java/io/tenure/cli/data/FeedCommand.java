@@ -87,6 +87,13 @@ public final class FeedCommand extends ClientCommand {
   boolean untilCaughtUp;
 
   @Option(
+      names = "--snapshot-if-expired",
+      description =
+          "If the cursor has expired, continue with the keys and locks written after it. Removals"
+              + " in the expired history are missed.")
+  boolean snapshotIfExpired;
+
+  @Option(
       names = "--exec",
       paramLabel = "COMMAND",
       description =
@@ -159,6 +166,7 @@ public final class FeedCommand extends ClientCommand {
             };
     options = options.prefix(prefix).kinds(kinds);
     options = partitions.isEmpty() ? options : options.partitions(partitions);
+    options = snapshotIfExpired ? options.snapshotIfExpired() : options;
     return untilCaughtUp ? options.untilCaughtUp() : options;
   }
 

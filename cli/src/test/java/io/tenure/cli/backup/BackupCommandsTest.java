@@ -13,6 +13,7 @@ import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.cli.security.SecurityDirectory;
+import io.tenure.client.Change;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.FeedCursor;
@@ -27,7 +28,9 @@ import io.tenure.client.TenureException;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.server.security.AccessFile;
 import io.tenure.testing.CommandResult;
@@ -353,5 +356,57 @@ class BackupCommandsTest {
             "--endpoints",
             cluster.getEndpoints());
     assertThat(result.requireExitCode(expectedExitCode).getAllOutput()).contains(expectedText);
+  }
+
+  @Test
+  void keepsChangeIdsThroughRestoresAndRefusesConsumerCreatedAfterBackup() throws Exception {
+    Path backup = directory.resolve("backup");
+    Path secondBackup = directory.resolve("second-backup");
+    List<String> ids;
+    try (LocalCluster source = startCluster("source", 3, 4, new RestoreOptions());
+        TenureClient client = TenureClient.connect(source.getEndpoints())) {
+      IntStream.range(0, 20).forEach(index -> client.put("order/" + index, VALUE));
+      client.transaction().put("order/{1}a", VALUE).put("order/{1}b", VALUE).commit();
+      client.put("order/ttl", VALUE, PutOptions.defaults().ttl(Duration.ofHours(1)));
+      ids = readIds(client, FeedOptions.fromEarliest());
+      assertOutput(source, ExitCodes.SUCCESS, "backed up", "backup", backup);
+    }
+    try (LocalCluster target = startCluster("target", 3, 7, createOptions(backup, true));
+        TenureClient client = TenureClient.connect(target.getEndpoints())) {
+      assertOutput(target, ExitCodes.SUCCESS, "restored", "restore", backup);
+      assertThat(readIds(client, FeedOptions.fromSnapshot())).hasSize(23).isEqualTo(ids);
+      assertThat(readIds(client, FeedOptions.fromEarliest())).isEqualTo(ids);
+      client.put("order/0", VALUE);
+      assertThat(readIds(client, FeedOptions.fromSnapshot())).filteredOn(ids::contains).hasSize(22);
+      ids = readIds(client, FeedOptions.fromSnapshot());
+      assertThatThrownBy(
+              () ->
+                  InternalWrites.putRestoredKey(
+                          client, "order/0", VALUE, 0, Origins.createOrigin(0, 1))
+                      .join())
+          .hasMessageContaining("must be positive");
+      assertOutput(target, ExitCodes.SUCCESS, "backed up", "backup", secondBackup);
+
+      Consumers consumers = new Consumers(client);
+      assertThatThrownBy(() -> consumers.openInstance("late", CONSUMER_OPTIONS))
+          .hasFieldOrPropertyWithValue("code", TenureException.Code.CURSOR_EXPIRED);
+      consumers.openInstance("late", ConsumerOptions.of(FeedOptions.fromSnapshot())).close();
+      assertOutput(target, ExitCodes.SUCCESS, "", "consumer", Path.of("allow-new"));
+      consumers.openInstance("new", CONSUMER_OPTIONS).close();
+    }
+    try (LocalCluster target = startCluster("third", 3, 1, createOptions(secondBackup, true));
+        TenureClient client = TenureClient.connect(target.getEndpoints())) {
+      assertOutput(target, ExitCodes.SUCCESS, "restored", "restore", secondBackup);
+      assertThat(readIds(client, FeedOptions.fromSnapshot())).isEqualTo(ids);
+    }
+  }
+
+  private static List<String> readIds(TenureClient client, FeedOptions options) {
+    List<Change> changes = new ArrayList<>();
+    try (FeedReader reader = client.openFeed(options.prefix("order/").untilCaughtUp())) {
+      reader.forEach(batch -> changes.addAll(batch.changes()));
+    }
+    assertThat(changes).map(Change::lease).containsOnly(0L);
+    return changes.stream().map(Change::id).sorted().toList();
   }
 }

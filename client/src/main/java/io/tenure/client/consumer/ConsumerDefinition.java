@@ -19,10 +19,13 @@ import java.util.stream.IntStream;
  * round-robin into shards, each with one lock and one stored cursor.
  *
  * @param version the version of the key that stores this definition
+ * @param registered whether the managers know the consumer, which they do not if release 0.1.0
+ *     created it
  */
-record ConsumerDefinition(long version, FeedCursor start, Set<Change.Kind> kinds, String prefix) {
+record ConsumerDefinition(
+    long version, FeedCursor start, Set<Change.Kind> kinds, String prefix, boolean registered) {
   static final int MAX_SHARDS = 64;
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
 
   static String encode(FeedCursor start, FeedOptions filter) {
     return String.join(
@@ -35,10 +38,11 @@ record ConsumerDefinition(long version, FeedCursor start, Set<Change.Kind> kinds
 
   static ConsumerDefinition decode(KeyValue entry) {
     String[] fields = entry.valueAsString().split("\n", 4);
-    if (!fields[0].equals(FORMAT_VERSION)) {
+    boolean registered = fields[0].equals(FORMAT_VERSION);
+    if (!registered && !fields[0].equals("1")) {
       throw new RefusedException(
           TenureException.Code.UNSUPPORTED_VERSION,
-          "consumer definition has format version %s; this client supports %s"
+          "consumer definition has format version %s; this client supports 1 to %s"
               .formatted(fields[0], FORMAT_VERSION));
     }
     Set<Change.Kind> kinds =
@@ -49,7 +53,8 @@ record ConsumerDefinition(long version, FeedCursor start, Set<Change.Kind> kinds
         entry.version(),
         FeedCursor.parse(fields[1]),
         Collections.unmodifiableSet(kinds),
-        fields[3]);
+        fields[3],
+        registered);
   }
 
   /** Returns the partitions of each shard. */

@@ -199,7 +199,9 @@ final class ConsumerInstance {
         .thenCompose(
             lease -> {
               lease.onRenewed(deadlineNanos -> enforceProcessingTimeout(lease));
-              ConsumerSession started = new ConsumerSession(client, store, definition, lease);
+              ConsumerSession started =
+                  new ConsumerSession(
+                      client, store, definition, lease, options.feed.isSnapshotIfExpired());
               session = started;
               return client
                   .acquireLockAsync(

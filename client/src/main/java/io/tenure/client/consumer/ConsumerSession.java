@@ -3,6 +3,7 @@ package io.tenure.client.consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Lease;
 import io.tenure.client.Lock;
@@ -36,6 +37,7 @@ final class ConsumerSession {
   private final ConsumerDefinition definition;
   private final List<List<Integer>> partitionsByShard;
   private final Lease lease;
+  private final boolean snapshotIfExpired;
   private final NavigableMap<Integer, OwnedShard> ownedShards = new ConcurrentSkipListMap<>();
   private @Nullable FeedReader reader;
 
@@ -50,7 +52,12 @@ final class ConsumerSession {
   private record OwnedShard(Lock lock, FeedCursor committedCursor) {}
 
   ConsumerSession(
-      TenureClient client, ConsumerStore store, ConsumerDefinition definition, Lease lease) {
+      TenureClient client,
+      ConsumerStore store,
+      ConsumerDefinition definition,
+      Lease lease,
+      boolean snapshotIfExpired) {
+    this.snapshotIfExpired = snapshotIfExpired;
     this.client = client;
     this.store = store;
     this.definition = definition;
@@ -94,8 +101,9 @@ final class ConsumerSession {
   private CompletableFuture<FeedReader> openReader() {
     FeedCursor start =
         FeedCursor.merge(ownedShards.values().stream().map(OwnedShard::committedCursor).toList());
+    FeedOptions options = definition.createFeedOptions(start);
     return client
-        .openFeedAsync(definition.createFeedOptions(start))
+        .openFeedAsync(snapshotIfExpired ? options.snapshotIfExpired() : options)
         .thenCompose(
             opened -> {
               reader = opened;

@@ -2,6 +2,7 @@ package io.tenure.client.consumer;
 
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
@@ -11,9 +12,11 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.feed.ConsumerRegistration;
 import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.feed.ConsumerRegistered;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,7 +56,7 @@ final class ConsumerStore {
     this.client = client;
     this.engine = InternalWrites.getEngine(client);
     this.name = name;
-    this.keyPrefix = Keys.getConsumerPrefix(name) + "{" + name + "}";
+    this.keyPrefix = Keys.getConsumerKeyPrefix(name);
   }
 
   static List<String> listNames(TenureClient client) {
@@ -98,33 +101,41 @@ final class ConsumerStore {
             });
   }
 
-  /**
-   * Call it after finding no definition. A forced recovery may have lost one, and nothing in the
-   * partition tells that from a new name. So it fails until the consumer has been deleted since.
-   */
-  CompletableFuture<?> checkNotLost() {
-    return findForcedRecoveryIndex()
-        .thenCompose(
-            recoveryIndex ->
-                recoveryIndex == 0
-                    ? CompletableFuture.completedFuture(null)
-                    : client
-                        .getAsync(getTombstoneKey())
-                        .thenAccept(
-                            tombstone -> {
-                              if (tombstone.map(KeyValue::version).orElse(0L) <= recoveryIndex) {
-                                throw new RefusedException(
-                                    TenureException.Code.CURSOR_EXPIRED,
-                                    "consumer %s does not exist, but a forced recovery of partition %d may have lost it; run 'tenure consumer delete %s' to let it start anew, from a snapshot if it has run before"
-                                        .formatted(name, getPartition(), name));
-                              }
-                            }));
+  /** Records the name with the managers, who tell whether it may have been lost. */
+  CompletableFuture<ConsumerRegistered> registerName() {
+    return ConsumerRegistration.registerConsumer(engine, name, getPartition());
   }
 
-  private CompletableFuture<Long> findForcedRecoveryIndex() {
-    return engine.publish(
-        CompletableFuture.supplyAsync(
-            () -> engine.getRoutes().getForcedRecoveryIndex(getPartition()), engine.getLoop()));
+  /**
+   * Call it after finding no definition, and before creating one. It fails if the consumer may have
+   * been lost, and has not been deleted since. After a restore, a snapshot or a cursor skips
+   * nothing.
+   */
+  CompletableFuture<?> checkNotLost(FeedOptions.Start start) {
+    return registerName()
+        .thenCompose(
+            loss ->
+                client
+                    .getAsync(getTombstoneKey())
+                    .thenAccept(
+                        tombstone ->
+                            checkLoss(loss, tombstone.map(KeyValue::version).orElse(0L), start)));
+  }
+
+  private void checkLoss(ConsumerRegistered loss, long deletionIndex, FeedOptions.Start start) {
+    if (deletionIndex < loss.recoveryIndex()) {
+      throw new RefusedException(
+          TenureException.Code.CURSOR_EXPIRED,
+          "consumer %s was lost in a forced recovery of partition %d; run 'tenure consumer delete %s' to let it start anew, from a snapshot if it has run before"
+              .formatted(name, getPartition(), name));
+    }
+    if (deletionIndex < loss.restoreIndex()
+        && (start == FeedOptions.Start.LATEST || start == FeedOptions.Start.EARLIEST)) {
+      throw new RefusedException(
+          TenureException.Code.CURSOR_EXPIRED,
+          "consumer %s is not in the backup that this cluster was restored from, and would skip changes if it ran before the restore; start it from a snapshot, or run 'tenure consumer allow-new' once all earlier consumers run again"
+              .formatted(name));
+    }
   }
 
   private int getPartition() {
@@ -225,7 +236,8 @@ final class ConsumerStore {
    * existed nor can have been lost.
    */
   boolean deleteKeys(Optional<ConsumerDefinition> definition) {
-    boolean recovered = Futures.await(findForcedRecoveryIndex()) > 0;
+    ConsumerRegistered loss = Futures.await(registerName());
+    boolean recovered = loss.recoveryIndex() > 0 || loss.restoreIndex() > 0;
     if (definition.isEmpty() && !recovered) {
       return false;
     }

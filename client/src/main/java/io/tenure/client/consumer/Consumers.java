@@ -42,8 +42,8 @@ public final class Consumers {
    * instance gets partitions once it polls.
    *
    * @throws IllegalArgumentException if the consumer exists with another filter
-   * @throws RefusedException with {@code CURSOR_EXPIRED} if a forced recovery may have lost the
-   *     consumer, until {@link #deleteConsumer}
+   * @throws RefusedException with {@code CURSOR_EXPIRED} if a forced recovery or a restore may have
+   *     lost the consumer, until {@link #deleteConsumer}
    */
   public FeedConsumer openInstance(String name, ConsumerOptions options) {
     return Futures.await(openInstanceAsync(name, options));
@@ -62,13 +62,21 @@ public final class Consumers {
         .thenCompose(
             stored ->
                 stored.isPresent()
-                    ? CompletableFuture.completedFuture(stored.get())
+                    ? registerIfNeeded(store, stored.get())
                     : store
-                        .checkNotLost()
+                        .checkNotLost(feed.getStart())
                         .thenCompose(checked -> resolveStart(feed))
                         .thenCompose(
                             start -> store.createDefinition(ConsumerDefinition.encode(start, feed)))
                         .thenCompose(created -> findOrCreateDefinition(store, feed)));
+  }
+
+  /** An existing consumer also opens while the managers are down. Its next instance tries again. */
+  private static CompletableFuture<ConsumerDefinition> registerIfNeeded(
+      ConsumerStore store, ConsumerDefinition definition) {
+    return definition.registered()
+        ? CompletableFuture.completedFuture(definition)
+        : store.registerName().handle((loss, failure) -> definition);
   }
 
   private CompletableFuture<FeedConsumer> createInstance(
@@ -135,8 +143,8 @@ public final class Consumers {
   }
 
   /**
-   * Deletes the consumer with its cursor, and returns whether it existed or a forced recovery may
-   * have lost it.
+   * Deletes the consumer with its cursor, and returns whether it existed or a forced recovery or a
+   * restore may have lost it.
    *
    * @throws LockHeldException if an instance is running
    */

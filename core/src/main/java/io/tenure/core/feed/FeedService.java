@@ -7,6 +7,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.feed.ConsumerRegister;
 import io.tenure.protocol.feed.FeedConfirm;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
@@ -50,12 +51,15 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final SendPacer pacer;
   private final CommittedLogs logs;
   private final LogStore store;
+  private final ConsumerRegistrar registrar;
   private final Map<Integer, FeedStream> streamsById = new TreeMap<>();
   private boolean tickScheduled;
   private long tickCount;
   private long lastBatchTick;
 
-  public FeedService(NodeContext context, CommittedLogs logs, LogStore store) {
+  public FeedService(
+      NodeContext context, CommittedLogs logs, LogStore store, ConsumerRegistrar registrar) {
+    this.registrar = registrar;
     this.context = context;
     this.logs = logs;
     pacer = new SendPacer(context.loop(), TICK_NANOS, streamsById::size);
@@ -152,6 +156,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     private final BitSet confirmingPartitions = new BitSet();
     private final LagResponder lagResponder;
     private boolean opened;
+    private boolean registering;
 
     StreamHandler(FeedStream stream, Connection connection) {
       this.connection = connection;
@@ -163,6 +168,12 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     public void onFrame(int type, ByteReader body) {
       if (type == FrameTypes.FEED_LAG_REQUEST) {
         lagResponder.handleRequest(LagRequest.decode(body));
+        return;
+      }
+      if (type == FrameTypes.CONSUMER_REGISTER && !registering) {
+        registering = true;
+        registrar.handleRequest(connection, ConsumerRegister.decode(body));
+
         return;
       }
       if (opened == (type == FrameTypes.FEED_OPEN)) {

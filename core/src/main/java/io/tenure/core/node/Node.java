@@ -1,6 +1,7 @@
 package io.tenure.core.node;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.feed.ConsumerRegistrar;
 import io.tenure.core.feed.FeedService;
 import io.tenure.core.log.Checkpointer;
 import io.tenure.core.log.LogReplay;
@@ -120,7 +121,12 @@ public final class Node {
       replicas = new Replicas(context, self, map, manager, logs, this);
       gateway = new ClientGateway(context, self, replicas, manager);
       states.setGrantChecker(gateway.getGrantChecker());
-      feed = new FeedService(context, replicas, logs.getStore());
+      feed =
+          new FeedService(
+              context,
+              replicas,
+              logs.getStore(),
+              new ConsumerRegistrar(manager::forwardAdminRequest));
     }
 
     @Override

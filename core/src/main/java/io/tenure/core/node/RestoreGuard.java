@@ -1,10 +1,12 @@
 package io.tenure.core.node;
 
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Connection;
@@ -38,6 +40,13 @@ final class RestoreGuard {
   /** Returns the refusal of a call on a connection with {@code restoreId}, or null. */
   static Result.@Nullable Failure findRefusal(ClusterMap map, long restoreId, Operation operation) {
     long currentId = map.getMode().restoreId();
+    if (restoreId == 0
+        && operation instanceof Mutation.Put put
+        && Origins.isOrigin(put.leaseId())) {
+      return new Result.Failure(
+          ErrorCode.INVALID_ARGUMENT,
+          "lease id is %d; it must be positive".formatted(put.leaseId()));
+    }
     // A restore creates no lock, so showing one is a correct probe of the partition.
     if (restoreId == currentId || operation instanceof Operation.ShowLock) {
       return null;

@@ -1,8 +1,10 @@
 package io.tenure.protocol.feed;
 
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.nio.ByteBuffer;
@@ -18,13 +20,16 @@ import java.util.Optional;
 public class EncodedChange {
   private static final EffectKind[] KINDS = EffectKind.values();
 
+  private static final int VERSION_1_FLAG = 1;
+
   private final byte[] array;
   private final int kindCode;
   private final long index;
   private final int ordinal;
   private final long ttlMillis;
   private final long token;
-  private final long leaseId;
+  private final long leaseField;
+  private final boolean version1;
   private final int keyOffset;
   private final int keyLength;
   private final int valueOffset;
@@ -38,9 +43,10 @@ public class EncodedChange {
     index = reader.readVarLong();
     ordinal = reader.readVarInt();
     kindCode = reader.readVarInt();
-    leaseId = reader.readVarLong();
+    leaseField = reader.readVarLong();
     token = reader.readVarLong();
     ttlMillis = reader.readVarLong();
+    version1 = reader.getOffset() < headerEndOffset && (reader.readByte() & VERSION_1_FLAG) != 0;
     reader.skip(headerEndOffset - reader.getOffset());
     keyLength = reader.readVarInt();
     keyOffset = reader.getOffset();
@@ -84,7 +90,12 @@ public class EncodedChange {
         kind == EffectKind.PUT && deadlineOrToken != 0
             ? Math.max(1, (deadlineOrToken - record.getTimeMicros()) / 1000)
             : 0;
+    int lengthOffset = writer.getSize();
     writeHeader(writer, record.getIndex(), ordinal, kind, effect.getLeaseId(), token, ttlMillis);
+    if (RecordBody.isVersion1(record, effect)) {
+      writer.writeByte(VERSION_1_FLAG);
+      writer.getArray()[lengthOffset]++;
+    }
     writer.writeVarInt(effect.getKeyLength());
     writer.writeRaw(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
     int valueLength = kind == EffectKind.PUT ? effect.getValueLength() : 0;
@@ -119,7 +130,17 @@ public class EncodedChange {
   }
 
   public final long lease() {
-    return leaseId;
+    return Origins.toLeaseId(leaseField);
+  }
+
+  /** Returns one of {@link Origins} for a restored key, and otherwise 0. */
+  public final long getOrigin() {
+    return Math.min(leaseField, 0);
+  }
+
+  /** Returns whether this is a put or a grant from a log record of release 0.1.0. */
+  public final boolean isVersion1() {
+    return version1;
   }
 
   public final String key() {

@@ -127,9 +127,13 @@ public final class EffectReader {
     };
   }
 
+  boolean hasClaimId() {
+    return payloadLength > 0 && getArray()[payloadOffset] == Effect.LockChange.CLAIM_ID_MARKER;
+  }
+
   private Effect toLockChange(ByteReader payload) {
     long claimId = 0;
-    if (payloadLength > 0 && getArray()[payloadOffset] == Effect.LockChange.CLAIM_ID_MARKER) {
+    if (hasClaimId()) {
       payload.skip(1);
       claimId = payload.readLong();
     }

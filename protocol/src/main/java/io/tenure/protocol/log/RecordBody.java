@@ -19,6 +19,17 @@ public final class RecordBody {
     return new EffectReader(body);
   }
 
+  /** Returns whether {@code effect} is a put or a grant, and release 0.1.0 wrote {@code record}. */
+  public static boolean isVersion1(LogRecord record, EffectReader effect) {
+    EffectKind kind = effect.getKind();
+    if (kind != EffectKind.PUT && kind != EffectKind.LOCK_GRANT) {
+      return false;
+    }
+    int causeType = record.openBody().readByte();
+    // Since version 2, every grant that no call caused has a claim id.
+    return causeType == Call.VERSION_1_TYPE || (causeType == Expiry.TYPE && !effect.hasClaimId());
+  }
+
   /** Why a record was written. */
   public sealed interface Cause {
     void encode(ByteWriter writer);

@@ -32,7 +32,8 @@ public sealed interface Mutation extends Operation {
    * Replaces a key's value, TTL and lease. Gets {@link Result.Written}.
    *
    * @param ttlMillis the time after which the key expires, or 0
-   * @param leaseId the lease with which the key ends, or 0; excludes {@code ttlMillis}
+   * @param leaseId the lease with which the key ends, or 0; excludes {@code ttlMillis}. A restore
+   *     sends one of {@link io.tenure.protocol.Origins} instead
    */
   record Put(byte[] key, byte[] value, long ttlMillis, long leaseId) implements Mutation {
     static final int TYPE = 0;

@@ -3,6 +3,7 @@ package io.tenure.protocol.request;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.Slots;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -36,7 +37,10 @@ public final class OperationValidator {
    */
   public static int validateOperation(Operation operation, int partitionCount) {
     OperationValidator validator = new OperationValidator(partitionCount);
-    validator.checkOperation(operation);
+    validator.checkOperation(
+        operation instanceof Mutation.Put put && Origins.isOrigin(put.leaseId())
+            ? new Mutation.Put(put.key(), put.value(), put.ttlMillis(), LeaseIds.NONE)
+            : operation);
     return validator.partition;
   }
 

@@ -10,6 +10,8 @@ import io.tenure.protocol.channel.ChannelClose;
 import io.tenure.protocol.channel.ChannelOpen;
 import io.tenure.protocol.channel.Drain;
 import io.tenure.protocol.channel.Envelope;
+import io.tenure.protocol.feed.ConsumerRegister;
+import io.tenure.protocol.feed.ConsumerRegistered;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedConfirm;
@@ -245,6 +247,8 @@ class WireFormatTest {
     addFrame(
         new LagReply(request, LagReply.Status.HISTORY_MISSING, 2, 3, 4, List.of(5, 6)),
         LagReply::decode);
+    addFrame(new ConsumerRegister("billing"), ConsumerRegister::decode);
+    addFrame(new ConsumerRegistered(2, 3), ConsumerRegistered::decode);
   }
 
   private void addFrame(Message message, Function<ByteReader, Message> decoder) {

@@ -4,6 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.feed.CommittedLogs;
+import io.tenure.core.feed.ConsumerRegistrar;
 import io.tenure.core.feed.FeedService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
@@ -97,7 +98,8 @@ final class FakeNode implements CommittedLogs {
                 this::createWorker,
                 counters),
             this,
-            createLogStore());
+            createLogStore(),
+            new ConsumerRegistrar((_, _) -> {}));
     Acceptor acceptor = new Acceptor(process.getEventLoop(), cluster.clusterId);
     acceptor.setIdentity(getInfo().toMember());
     acceptor.addService(Role.FEED, service);

@@ -50,6 +50,20 @@ class PinnedFormatsTest {
               readChanges(client, FeedOptions.from(cursor).prefix("key/")).stream()
                   .collect(Collectors.toMap(Change::key, Change::valueAsString)))
           .isEqualTo(createExpectedValues(CURSOR_KEY_COUNT));
+      client.put("new", "");
+      assertThat(
+              readChanges(
+                  client,
+                  FeedOptions.from(FeedCursor.parse(cursor.toString())).kinds(Change.Kind.PUT)))
+          .as("a reader of release 0.1.0 gets its records under the ids that it may have stored")
+          .allSatisfy(
+              change ->
+                  assertThat(change.id())
+                      .isEqualTo(
+                          "%d.%d.%s",
+                          change.partition(),
+                          change.index(),
+                          change.key().equals("new") ? "kbmV3" : change.ordinal()));
 
       assertThat(readChanges(client, FeedOptions.fromEarliest()))
           .map(Change::id)

@@ -31,6 +31,7 @@ final class CursorCodec {
     writer.writeString(filter.prefix());
     writer.writeVarInt(
         filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
+    writer.writeBoolean(cursor.keepsVersion1Ids());
     int skippedCount = 0;
     long previousIndex = 0;
     for (Position position : cursor.copyPositions()) {
@@ -66,6 +67,7 @@ final class CursorCodec {
     if (bound != null) {
       writer.writeBoolean(bound.locksComplete());
       writer.writeBytes(bound.lastName());
+      writer.writeVarLong(bound.coveredIndex());
     }
   }
 
@@ -97,6 +99,7 @@ final class CursorCodec {
     Limits.checkRange("cursor's partition count", partitionCount, 1, Limits.MAX_PARTITIONS);
     // Version 1 has no filter, so it resumes with any.
     FeedFilter filter = version == 1 ? FeedFilter.ALL : readFilter(reader);
+    boolean keepsVersion1Ids = version == 1 || reader.readBoolean();
     Position[] positions = new Position[partitionCount];
     long partition = -1;
     long index = 0;
@@ -116,9 +119,9 @@ final class CursorCodec {
       Limits.checkRange("cursor's index", index, Position.UNRESOLVED, Long.MAX_VALUE - 1);
       int nextOrdinal = (header & HAS_ORDINAL) != 0 ? reader.readVarInt() : 0;
       positions[(int) partition] =
-          new Position(index, primaryEpoch, nextOrdinal, readBound(reader, header));
+          new Position(index, primaryEpoch, nextOrdinal, readBound(reader, header, version));
     } while (reader.getRemaining() > 0);
-    return new PositionCursor(clusterId, filter, positions);
+    return new PositionCursor(clusterId, filter, positions, keepsVersion1Ids);
   }
 
   private static FeedFilter readFilter(ByteReader reader) {
@@ -127,9 +130,10 @@ final class CursorCodec {
     return new FeedFilter(prefix, kindMask == ALL_KINDS ? FeedFilter.ALL.kindMask() : kindMask);
   }
 
-  private static @Nullable SnapshotBound readBound(ByteReader reader, long header) {
+  private static @Nullable SnapshotBound readBound(ByteReader reader, long header, int version) {
     return (header & HAS_SNAPSHOT_BOUND) != 0
-        ? new SnapshotBound(reader.readBoolean(), reader.readBytes())
+        ? new SnapshotBound(
+            reader.readBoolean(), reader.readBytes(), version == 1 ? 0 : reader.readVarLong())
         : null;
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.Change;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.runtime.ByteReader;
@@ -11,10 +12,13 @@ final class DecodedChange extends EncodedChange implements Change {
   private final int partition;
   private final boolean snapshot;
 
-  DecodedChange(ByteReader reader, int partition, boolean snapshot) {
+  private final boolean keepsVersion1Id;
+
+  DecodedChange(ByteReader reader, int partition, boolean snapshot, boolean keepsVersion1Id) {
     super(reader);
     this.partition = partition;
     this.snapshot = snapshot;
+    this.keepsVersion1Id = keepsVersion1Id;
   }
 
   static Kind toKind(EffectKind kind) {
@@ -36,14 +40,17 @@ final class DecodedChange extends EncodedChange implements Change {
 
   /**
    * A stored row has no ordinal, but a record writes each key and grants each lock at most once.
+   * Release 0.1.0 used the ordinal for all changes of the log, so its readers still get that for
+   * its records.
    */
   @Override
   public String id() {
-    return partition
+    long origin = getOrigin();
+    return (origin == 0
+            ? partition + "." + index()
+            : Origins.getPartition(origin) + "." + Origins.getIndex(origin))
         + "."
-        + index()
-        + "."
-        + (SnapshotBound.writesRow(this)
+        + (SnapshotBound.writesRow(this) && !(keepsVersion1Id && isVersion1())
             ? (kind() == Kind.PUT ? "k" : "l")
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(copyKeyBytes())
             : String.valueOf(ordinal()));

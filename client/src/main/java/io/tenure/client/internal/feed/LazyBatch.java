@@ -51,9 +51,11 @@ final class LazyBatch implements FeedBatch {
       for (Advance advance : delivery.advances()) {
         for (int i = 0; i < advance.changeCount(); i++) {
           DecodedChange change =
-              new DecodedChange(reader, advance.partition(), delivery.snapshot());
+              new DecodedChange(
+                  reader, advance.partition(), delivery.snapshot(), start.keepsVersion1Ids());
           if (delivery.snapshot()
-              || (change.hasKnownKind() && advance.from().needsChange(change))) {
+              ? advance.from().needsRow(change)
+              : change.hasKnownKind() && advance.from().needsChange(change)) {
             decoded.add(change);
           }
         }
@@ -84,7 +86,7 @@ final class LazyBatch implements FeedBatch {
       DecodedChange next = decoded.get(changeCount);
       Position position =
           next.isSnapshot()
-              ? split.to().withBound(SnapshotBound.of(decoded.get(changeCount - 1)))
+              ? split.from().withBound(SnapshotBound.of(decoded.get(changeCount - 1)))
               : new Position(
                   next.index() - 1,
                   split.to().primaryEpoch(),

@@ -37,6 +37,10 @@ final class LazyCursor {
         : new LazyCursor(base, this, newAdvances);
   }
 
+  boolean keepsVersion1Ids() {
+    return base.keepsVersion1Ids();
+  }
+
   PositionCursor toCursor() {
     Deque<List<Advance>> oldestFirst = new ArrayDeque<>();
     for (LazyCursor link = this; link != null; link = link.previous) {

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
@@ -13,6 +14,8 @@ import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one partition subscribed on a replica, and checks that what arrives continues its position.
@@ -29,6 +32,8 @@ final class PartitionFollower {
   private static final int EARLIEST_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
   private static final int HISTORY_TIMEOUT_TICKS = FeedEngine.toTicks(30_000);
 
+  private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
+
   final int partition;
 
   private final FeedEngine engine;
@@ -38,6 +43,8 @@ final class PartitionFollower {
 
   private Phase phase = Phase.PREPARED;
   private boolean needsTarget;
+  private boolean reading;
+  private boolean snapshotIfExpired;
   private long targetIndex = Long.MAX_VALUE;
   private @Nullable NodeStream stream;
   private @Nullable ReplicaSearch search;
@@ -65,6 +72,7 @@ final class PartitionFollower {
    */
   void prepareStart(FeedOptions options) {
     needsTarget = options.isUntilCaughtUp();
+    snapshotIfExpired = options.isSnapshotIfExpired();
     if (!position.isResolved()
         && position.snapshotBound() == null
         && options.getStart() != FeedOptions.Start.LATEST) {
@@ -83,7 +91,9 @@ final class PartitionFollower {
     leaveStream();
     search = null;
     phase = next;
-    if (next == Phase.PREPARED) {
+    if (next == Phase.PREPARED && reading) {
+      startReading();
+    } else if (next == Phase.PREPARED) {
       engine.onFollowerPrepared();
     } else {
       sendRequest();
@@ -92,6 +102,7 @@ final class PartitionFollower {
 
   /** Requests the next snapshot page, or subscribes if there is none. */
   void startReading() {
+    reading = true;
     if (position.snapshotBound() == null) {
       sendRequest();
       checkProgress();
@@ -152,7 +163,9 @@ final class PartitionFollower {
   void handleNotice(FeedNotice notice, int nodeId) {
     switch (notice.kind()) {
       case CONFIRMED -> {
-        targetIndex = notice.value();
+        if (!reading) {
+          targetIndex = notice.value();
+        }
         if (!position.isResolved()) {
           position = position.advanceTo(notice.value(), notice.primaryEpoch());
         }
@@ -174,7 +187,8 @@ final class PartitionFollower {
         sendRequest();
       }
       case HISTORY_REPLACED ->
-          handleLostHistory(notice.value(), "a restore or recovery replaced that history");
+          handleLostHistory(
+              notice.value(), /* coveredIndex= */ 0, "a restore or recovery replaced that history");
     }
   }
 
@@ -234,6 +248,7 @@ final class PartitionFollower {
                 && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
       handleLostHistory(
           round.getRetainedAfterIndex(),
+          position.getCoveredIndex(),
           "no replica retains records before index " + (round.getRetainedAfterIndex() + 1));
     } else if (historyMissing && round.getHistoryMissingTicks() >= HISTORY_TIMEOUT_TICKS) {
       engine.stop(
@@ -247,15 +262,29 @@ final class PartitionFollower {
     }
   }
 
-  private void handleLostHistory(long retainedAfterIndex, String reason) {
+  private void handleLostHistory(long retainedAfterIndex, long coveredIndex, String reason) {
     if (phase == Phase.FINDING_EARLIEST) {
       position = position.advanceTo(retainedAfterIndex, 0);
       enterPhase(Phase.FINDING_EARLIEST);
+    } else if (snapshotIfExpired) {
+      LOG.warn(
+          "Partition {} continues with a snapshot: the cursor is at index {}, but {}",
+          partition,
+          position.index(),
+          reason);
+      if (pendingPage != null) {
+        pendingPage = null;
+        engine.getSnapshots().releasePage();
+      }
+      position =
+          Position.UNRESOLVED_LOG.withBound(
+              SnapshotBound.BEFORE_LOCKS.withCoveredIndex(coveredIndex));
+      enterPhase(Phase.CONFIRMING);
     } else {
       engine.stop(
           Errors.toException(
               ErrorCode.CURSOR_EXPIRED,
-              "partition %d: the cursor is at index %d, but %s; start from a snapshot"
+              "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get only the rows that changed since"
                   .formatted(partition, position.index(), reason)));
     }
   }

@@ -29,7 +29,22 @@ record Position(
   }
 
   Position withBound(@Nullable SnapshotBound newBound) {
-    return new Position(index, primaryEpoch, nextOrdinal, newBound);
+    return new Position(
+        index,
+        primaryEpoch,
+        nextOrdinal,
+        newBound == null || snapshotBound == null
+            ? newBound
+            : newBound.withCoveredIndex(snapshotBound.coveredIndex()));
+  }
+
+  /** Returns the highest index whose rows the reader has, or has never asked for. */
+  long getCoveredIndex() {
+    return snapshotBound == null ? index : snapshotBound.coveredIndex();
+  }
+
+  boolean needsRow(EncodedChange row) {
+    return row.index() > getCoveredIndex();
   }
 
   LogPosition getLastRecord() {

@@ -21,7 +21,15 @@ public final class PositionCursor implements FeedCursor {
   /** Indexed by partition, with null for a partition that this cursor does not cover. */
   private final @Nullable Position[] positions;
 
+  private final boolean keepsVersion1Ids;
+
   PositionCursor(UUID clusterId, FeedFilter filter, @Nullable Position[] positions) {
+    this(clusterId, filter, positions, /* keepsVersion1Ids= */ false);
+  }
+
+  PositionCursor(
+      UUID clusterId, FeedFilter filter, @Nullable Position[] positions, boolean keepsVersion1Ids) {
+    this.keepsVersion1Ids = keepsVersion1Ids;
     this.filter = filter;
     this.clusterId = clusterId;
     this.positions = positions;
@@ -35,6 +43,14 @@ public final class PositionCursor implements FeedCursor {
     return clusterId;
   }
 
+  /**
+   * Returns whether this cursor continues one of release 0.1.0, whose reader may have stored its
+   * ids.
+   */
+  boolean keepsVersion1Ids() {
+    return keepsVersion1Ids;
+  }
+
   FeedFilter getFilter() {
     return filter;
   }
@@ -45,11 +61,11 @@ public final class PositionCursor implements FeedCursor {
   }
 
   PositionCursor withPositions(@Nullable Position[] newPositions) {
-    return new PositionCursor(clusterId, filter, newPositions);
+    return new PositionCursor(clusterId, filter, newPositions, keepsVersion1Ids);
   }
 
   PositionCursor withFilter(FeedFilter newFilter) {
-    return new PositionCursor(clusterId, newFilter, positions);
+    return new PositionCursor(clusterId, newFilter, positions, keepsVersion1Ids);
   }
 
   int getPartitionCount() {
@@ -97,6 +113,7 @@ public final class PositionCursor implements FeedCursor {
     PositionCursor first = of(cursors.iterator().next());
     Position[] merged = new Position[first.positions.length];
     FeedFilter mergedFilter = first.filter;
+    boolean keepsVersion1Ids = false;
     for (FeedCursor cursor : cursors) {
       PositionCursor part = first.requireSameCluster(cursor);
       FeedFilter commonFilter = mergedFilter.intersectFilter(part.filter);
@@ -106,6 +123,7 @@ public final class PositionCursor implements FeedCursor {
                 .formatted(Filters.formatFilter(mergedFilter), Filters.formatFilter(part.filter)));
       }
       mergedFilter = commonFilter;
+      keepsVersion1Ids |= part.keepsVersion1Ids;
       for (int partition : part.partitions()) {
         if (merged[partition] != null) {
           throw new IllegalArgumentException("two cursors cover partition " + partition);
@@ -113,7 +131,7 @@ public final class PositionCursor implements FeedCursor {
         merged[partition] = part.getPosition(partition);
       }
     }
-    return new PositionCursor(first.clusterId, mergedFilter, merged);
+    return new PositionCursor(first.clusterId, mergedFilter, merged, keepsVersion1Ids);
   }
 
   /**

@@ -7,11 +7,23 @@ import java.util.Arrays;
 /**
  * The last row of a partition's snapshot that was delivered. Rows are ordered by unsigned bytes,
  * locks before keys.
+ *
+ * @param coveredIndex the snapshot replaces expired history, and omits the rows up to this index;
+ *     otherwise 0
  */
 @SuppressWarnings("ArrayRecordComponent")
-record SnapshotBound(boolean locksComplete, byte[] lastName) implements Comparable<SnapshotBound> {
+record SnapshotBound(boolean locksComplete, byte[] lastName, long coveredIndex)
+    implements Comparable<SnapshotBound> {
   static final SnapshotBound BEFORE_LOCKS = new SnapshotBound(false, new byte[0]);
   static final SnapshotBound BEFORE_KEYS = new SnapshotBound(true, new byte[0]);
+
+  SnapshotBound(boolean locksComplete, byte[] lastName) {
+    this(locksComplete, lastName, 0);
+  }
+
+  SnapshotBound withCoveredIndex(long index) {
+    return new SnapshotBound(locksComplete, lastName, index);
+  }
 
   /** Returns the bound at the row that a put or a grant wrote. */
   static SnapshotBound of(EncodedChange change) {

@@ -137,7 +137,7 @@ class PositionCursorTest {
       null
     };
     assertThat(FeedCursor.fromBytes(repairChecksum(writer.toByteArray())))
-        .isEqualTo(new PositionCursor(new UUID(1, 1), FeedFilter.ALL, expected));
+        .isEqualTo(new PositionCursor(new UUID(1, 1), FeedFilter.ALL, expected, true));
   }
 
   @Example

@@ -37,6 +37,7 @@ public final class ClusterState {
   private final Map<Integer, BitSet> partitionsByNodeId = new HashMap<>();
   private final List<FailoverRecord> failovers = new ArrayList<>();
   private final LeaderHistory leaderHistory = new LeaderHistory();
+  private final ConsumerRegistry consumers = new ConsumerRegistry(this);
 
   /** The state as of the last complete command. */
   private final ClusterMap map;
@@ -59,6 +60,7 @@ public final class ClusterState {
     state.mode.checkSupported();
     state.restoreManifestHash = snapshot.getRestoreManifestHash();
     MapUpdate update = StoredMap.decodeMap(snapshot, state.mode);
+    state.consumers.restoreFrom(snapshot);
     state.nodes.addAll(snapshot.getNodesList());
     state.failovers.addAll(snapshot.getFailoversList());
     state.leaderHistory.restoreRecords(snapshot.getLeadersList());
@@ -72,7 +74,8 @@ public final class ClusterState {
   StateSnapshot toSnapshot() {
     MapUpdate update = map.createUpdate(0);
 
-    return StateSnapshot.newBuilder()
+    return consumers
+        .addTo(StateSnapshot.newBuilder())
         .setBootstrap(settings)
         .addAllLeaders(leaderHistory.getRecords())
         .addAllNodes(nodes)
@@ -96,6 +99,10 @@ public final class ClusterState {
 
   public long getVersion() {
     return map.getVersion();
+  }
+
+  public ConsumerRegistry getConsumers() {
+    return consumers;
   }
 
   public LeaderHistory getLeaderHistory() {

@@ -47,6 +47,8 @@ public final class ClusterStateMachine {
             promotionRules.applyRestartPromotion(change.getRestartPromotion());
         case FORCED_RECOVERY -> promotionRules.applyForcedRecovery(change.getForcedRecovery());
         case RESTORE -> state.applyRestoreChange(change.getRestore());
+        case CONSUMER_SLOT -> state.getConsumers().registerSlot(change.getConsumerSlot());
+        case NEW_CONSUMERS_ALLOWED -> state.getConsumers().allowNewConsumers();
         case BOOTSTRAP -> {}
         case LOST_HISTORY -> haltOnLostHistory(change.getLostHistory(), state.getVersion());
         case KIND_NOT_SET ->

@@ -17,6 +17,7 @@ import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Slots;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.EventLoop;
@@ -82,6 +83,9 @@ final class AdminHandler {
       case LIST_CANDIDATES -> listCandidates(request.getListCandidates(), callback);
       case RECOVER -> forceRecovery(request.getRecover(), callback);
       case RESTORE -> changeRestoreId(request.getRestore(), callback);
+      case REGISTER_CONSUMER -> registerConsumer(request.getRegisterConsumer(), callback);
+      case ALLOW_NEW_CONSUMERS ->
+          submitChange(Change.newBuilder().setNewConsumersAllowed(true), () -> true, callback);
       case KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }
@@ -159,6 +163,28 @@ final class AdminHandler {
         Change.newBuilder().setRestore(change),
         () -> current && state.getMap().getMode().restoreId() == change.getNextId(),
         callback);
+  }
+
+  private void registerConsumer(int slot, Consumer<AdminReply> callback) {
+    if (slot < 0 || slot >= Slots.SLOT_COUNT) {
+      replyError(
+          callback,
+          ErrorCode.INVALID_ARGUMENT,
+          "slot is %d; the limit is 0 to %d".formatted(slot, Slots.SLOT_COUNT - 1));
+    } else if (!state.isPlaced()) {
+      replyError(callback, ErrorCode.UNAVAILABLE, "the cluster has no partitions yet");
+    } else {
+      submitChange(
+          Change.newBuilder().setConsumerSlot(slot),
+          () -> true,
+          reply ->
+              callback.accept(
+                  reply.hasError()
+                      ? reply
+                      : AdminReply.newBuilder()
+                          .setConsumerLoss(state.getConsumers().describeLoss(slot))
+                          .build()));
+    }
   }
 
   private void listCandidates(int partition, Consumer<AdminReply> callback) {

@@ -5,6 +5,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import java.util.ArrayList;
@@ -135,9 +136,11 @@ public final class LeaseTable {
   }
 
   /**
-   * Detaches the key from its lease, if any, and attaches it to {@code leaseId} unless that is 0.
+   * Detaches the key from its lease, if any, and attaches it to the one in {@code leaseField}, if
+   * any.
    */
-  public void setKeyLease(byte[] keyBytes, long leaseId) {
+  public void setKeyLease(byte[] keyBytes, long leaseField) {
+    long leaseId = Origins.toLeaseId(leaseField);
     if (leaseId == LeaseIds.NONE && attachmentsByKey.isEmpty()) {
       return;
     }

@@ -11,6 +11,7 @@ import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
@@ -69,7 +70,7 @@ final class KeyReader {
         state.hasUncommittedFencedWrite() && committed.rows.findUncommittedRow(key) != null;
     Row row = readsLatest ? state.getLatestRow(key) : committedRow;
     long readIndex = readsLatest ? state.getLastIndex() : committed.header.appliedIndex;
-    boolean canExpire = row.deadlineMicros() != 0 || row.leaseId() != LeaseIds.NONE;
+    boolean canExpire = row.deadlineMicros() != 0 || row.leaseId() > LeaseIds.NONE;
     if (canExpire && isExpired(row, state.readClock())) {
       expireDueState.accept(List.of(key));
       row = state.getLatestRow(key);
@@ -83,7 +84,7 @@ final class KeyReader {
                 row.valueLength(),
                 row.getVersion(),
                 readIndex,
-                row.leaseId(),
+                Origins.toLeaseId(row.leaseId()),
                 row.getRemainingTtlMillis(state.getTimeMicros()))
             : new Result.NotFound(readIndex);
     responder.sendObservedResult(call, readIndex, result);

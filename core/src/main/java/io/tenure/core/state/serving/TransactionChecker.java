@@ -9,6 +9,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
@@ -43,7 +44,8 @@ final class TransactionChecker {
     for (int i = 0; refusal == null && i < mutations.size(); i++) {
       refusal =
           switch (mutations.get(i)) {
-            case Mutation.Put put -> checkLease(put.leaseId(), mutations, principal);
+            case Mutation.Put put ->
+                checkLease(Origins.toLeaseId(put.leaseId()), mutations, principal);
             case Mutation.Delete _ -> null;
             case Mutation.Release release -> checkRelease(release, principal);
             case Mutation.Acquire acquire -> {

@@ -194,7 +194,7 @@ final class WriteAdmission {
   private static boolean growsLeaseTable(Operation part) {
     return part instanceof Mutation.Acquire
         || part instanceof Operation.GrantLease
-        || (part instanceof Mutation.Put put && put.leaseId() != LeaseIds.NONE);
+        || (part instanceof Mutation.Put put && put.leaseId() > LeaseIds.NONE);
   }
 
   private Result createOverBudget(String subject, long usedBytes) {

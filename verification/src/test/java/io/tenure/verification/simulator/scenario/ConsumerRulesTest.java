@@ -154,6 +154,11 @@ class ConsumerRulesTest extends FeedScenario {
         new Consumers(client).openInstanceAsync(NAME, fromLatest),
         TenureException.Code.CURSOR_EXPIRED);
     assertCode(running.pollAsync(POLL_TIMEOUT), TenureException.Code.CONDITION_FAILED);
+
+    FeedConsumer created =
+        cluster.awaitResult(
+            new Consumers(client).openInstanceAsync("shipping", fromLatest.maxBatchChanges(1)));
+    assertThat(pollKeys(created)).doesNotContain("order/0");
   }
 
   private String encodeVersion1Earliest() {

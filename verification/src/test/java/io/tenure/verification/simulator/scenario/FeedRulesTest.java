@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
@@ -155,5 +156,26 @@ class FeedRulesTest extends FeedScenario {
 
   private FeedLag measureLag(FeedCursor cursor) {
     return cluster.awaitResult(client.measureLagAsync(List.of(cursor))).getFirst();
+  }
+
+  @Test
+  void replacesExpiredHistoryByRowsAfterTheCursor() {
+    putOrders(3);
+    FeedCursor cursor = resolveStart(FeedOptions.fromLatest().prefix("order/"));
+    List.of("order/1", "order/3", "order/4")
+        .forEach(key -> cluster.awaitResult(client.putAsync(key, "paid")));
+    expireHistory();
+    FeedOptions options = FeedOptions.from(cursor).prefix("order/");
+    assertExpired(options);
+
+    assertThat(readChanges(options.snapshotIfExpired()))
+        .map(Change::key)
+        .containsExactly("order/1", "order/3", "order/4");
+    FeedReader reader = cluster.awaitResult(client.openFeedAsync(options.snapshotIfExpired()));
+    FeedBatch batch = cluster.awaitResult(reader.pollAsync(POLL_TIMEOUT)).orElseThrow();
+    FeedCursor saved = FeedCursor.parse(batch.cursorAfter(1).toString());
+    assertThat(readChanges(FeedOptions.from(saved).prefix("order/")))
+        .map(Change::key)
+        .containsExactly("order/3", "order/4");
   }
 }

@@ -90,7 +90,20 @@ final class FeedVariants {
         new BrokenVariant(
                 "Lost consumer starts anew",
                 "ConsumerRulesTest.refusesConsumerThatForcedRecoveryHasLost")
-            .replaceSource("client.consumer.ConsumerStore", "recoveryIndex == 0", "true"),
+            .replaceSource(
+                "client.consumer.ConsumerStore", "deletionIndex < loss.recoveryIndex()", "false"),
+        new BrokenVariant(
+                "Every unknown consumer counts as lost after a forced recovery",
+                "ConsumerRulesTest.refusesConsumerThatForcedRecoveryHasLost")
+            .replaceSource(
+                "core.manager.cluster.ConsumerRegistry",
+                "generationsBySlot.getOrDefault(slot, 0L)",
+                "0"),
+        new BrokenVariant(
+                "Snapshot for expired history repeats the rows before the cursor",
+                "FeedRulesTest.replacesExpiredHistoryByRowsAfterTheCursor")
+            .replaceSource(
+                "client.internal.feed.Position", "row.index() > getCoveredIndex()", "true"),
         new BrokenVariant(
                 "Consumer delivers before its start is saved",
                 "ConsumerRulesTest.savesUnresolvedStartOfFormatVersion1BeforeDelivering")
