@@ -9,6 +9,7 @@ import io.tenure.server.process.ServerProcess;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -37,6 +38,9 @@ final class ForegroundServer {
       server.getTermination().join();
       return ExitCodes.SUCCESS;
     } catch (CompletionException exception) {
+      // Reporting the failure blocks if standard error is not read.
+      CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .execute(() -> haltProcess(ExitCodes.UNAVAILABLE));
       if (exception.getCause() instanceof ConfigurationException cause) {
         throw cause;
       }
@@ -45,6 +49,8 @@ final class ForegroundServer {
       }
       LOG.error("Halting after an unrecoverable failure", exception.getCause());
       throw new CommandException(ExitCodes.UNAVAILABLE, String.valueOf(exception.getCause()));
+    } finally {
+      LogQueue.flushQueues();
     }
   }
 
@@ -55,7 +61,7 @@ final class ForegroundServer {
     } catch (IOException exception) {
       LOG.error("Halting, because the pipe from the parent process failed", exception);
     }
-    Runtime.getRuntime().halt(ExitCodes.UNAVAILABLE);
+    haltProcess(ExitCodes.UNAVAILABLE);
   }
 
   private static void stopOnSignal(ServerProcess server) {
@@ -71,6 +77,11 @@ final class ForegroundServer {
       LOG.error("Halting after an incomplete shutdown", exception.getCause());
       exitCode = ExitCodes.UNAVAILABLE;
     }
+    haltProcess(exitCode);
+  }
+
+  private static void haltProcess(int exitCode) {
+    LogQueue.flushQueues();
     Runtime.getRuntime().halt(exitCode);
   }
 }

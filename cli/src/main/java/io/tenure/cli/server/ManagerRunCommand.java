@@ -46,6 +46,7 @@ final class ManagerRunCommand implements Callable<Integer> {
     ManagerSettings settings = new ManagerSettings();
     SettingsBinder.bindValues(settingsOptions.readValues(), settings);
     ManagerConfig config = new ManagerConfig(dataDirectory, listenAddress, settings);
+    LogQueue.installQueues();
     Optional<HttpConfig> http = httpOptions.toConfig(listenAddress, securityOptions.toConfig());
     ManagerProcess process = ManagerProcess.start(config, securityOptions.toConfig());
     return ForegroundServer.runUntilTerminated(

@@ -106,6 +106,7 @@ final class NodeRunCommand implements Callable<Integer> {
             managers,
             settings);
     Optional<HttpConfig> http = httpOptions.toConfig(listenAddress, securityOptions.toConfig());
+    LogQueue.installQueues();
     HugePages.startCollapsingHeap();
     NativeLibraries.loadLibraries();
     NodeProcess process = NodeProcess.start(config, securityOptions.toConfig());
