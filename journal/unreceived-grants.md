@@ -27,3 +27,20 @@ That slack had hidden grants replaced after a restart, which are now recognized 
 That version still excused more than the history checker. A call that found the lock held explained a grant, and a missed turn explained any grant, at any token.
 The digests now also total the tokens, the grants from the queue and their releases. So a missed turn explains only a released grant from the queue, and the mean of the unreceived
 tokens must lie within the calls that explain them. That is exact for one such call in a bucket. Matching every grant needs the history, which takes too much memory in a long run.
+
+## A duplicate of an HTTP acquisition
+
+After a restart of all replicas, a retry gets a new token in place of one below the base index (R7). That is right for the Java client, which ignores the reply to an earlier attempt. An
+HTTP caller may have received the first reply and be working, so a delayed duplicate ended its grant without telling it, and one call made two grants. The primary cannot tell the two cases apart.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat the old token | A lost history may have issued higher ones |
+| Accept both tokens | The feed would show a fenced write after its grant's end |
+| Replace unless the holder has renewed | Still wrong for the first third of a period |
+| Never replace for a request with an idempotency key | Chosen. A caller that missed the reply gets `outcome_unknown` and the lease's id. The lock stays taken until it ends that lease, or for one period |
+
+The polls and the cancellation of such a wait carry keys too, since they also replace tokens. The answer is a conflict, which no client retries. The replay of a wait that 0.1.0 queued under a shared
+lease now gets the same kind of answer; as a failure, it was retried until the call timeout.
+
+The audit counts `stale_token` from an acquisition as a violation. That is right for its calls: the error is documented only for an acquisition under an existing lease, which it never sends.

@@ -14,7 +14,9 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.Sha256;
 import io.tenure.server.process.BootClock;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockRequest {
   private static final long MAX_POLL_MILLIS = 5_000;
+  private static final long MAX_STEP_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS);
 
   private final Exchange exchange;
   private final OperationClient client;
@@ -103,11 +107,9 @@ final class LockRequest {
       CompletableFuture<Result> poll =
           client.submitOperation(
               new Operation.AwaitGrant(acquire.name(), leaseId, timeoutMillis, queued.claimId()),
-              null);
+              createStepKey());
       CompletableFuture.anyOf(poll, exchange.getDisconnection()).join();
-      if (poll.isDone()
-          && !(poll.join() instanceof Result.Queued)
-          && !Errors.isTransient(poll.join())) {
+      if (poll.isDone() && isFinal(poll.join())) {
         timeout.complete(true);
         return hasOnlyWaitEnded(poll.join(), leaseId) ? createNotGranted() : poll.join();
       }
@@ -117,12 +119,31 @@ final class LockRequest {
     return leaveQueue(leaseId, queued.claimId());
   }
 
+  private static boolean isFinal(Result pollResult) {
+    return pollResult instanceof Result.Conflict
+        || !(pollResult instanceof Result.Queued || Errors.isTransient(pollResult));
+  }
+
+  /**
+   * Returns a new key for one step of a request that has a key. The primary then knows that a copy
+   * of the request may have delivered the grant, and does not replace its token after a restart.
+   */
+  private @Nullable IdempotencyKey createStepKey() {
+    return idempotencyKey == null
+        ? null
+        : IdempotencyKey.fromHash(
+            Sha256.hashText(UUID.randomUUID().toString()), System.nanoTime() + MAX_STEP_NANOS);
+  }
+
   /** Returns the grant if it came first, and otherwise a failure. */
   private Result leaveQueue(long leaseId, long claimId) {
     Result result =
-        runOperation(
-            new Operation.CancelWait(
-                acquire.name(), leaseId, /* keepGrant= */ true, claimId, acquire.secret()));
+        client
+            .submitOperation(
+                new Operation.CancelWait(
+                    acquire.name(), leaseId, /* keepGrant= */ true, claimId, acquire.secret()),
+                createStepKey())
+            .join();
     return result instanceof Result.Written
         ? createNotGranted()
         : checkOutcomeKnown(result, leaseId);

@@ -62,7 +62,7 @@ public final class OperationClient {
             engine.getCallTimeoutNanos(),
             (result, firstSendNanos) -> future.complete(result));
     call.ordered = false; // The gateway's callers must not wait for each other.
-    call.idempotencyKey = operation.isWrite() ? key : null;
+    call.idempotencyKey = operation.isWrite() || call.isLongPoll() ? key : null;
     engine.getLoop().execute(() -> engine.startCall(call));
     return future;
   }

@@ -10,6 +10,7 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes each result that tells a caller of its lease or grant, at the moment when it is sent.
@@ -53,8 +54,7 @@ final class HoldAnnouncer {
       if (queued.claimId() == 0
           && call.getRequest().operation() instanceof Mutation.Acquire acquire
           && acquire.leaseId() != LeaseIds.NONE) {
-        return new Result.Failure(
-            ErrorCode.OUTCOME_UNKNOWN,
+        return createUnknownOutcome(
             "lease %d was queued for lock %s before the upgrade, and may hold or wait for it"
                 .formatted(queued.leaseId(), getLockName(call)));
       }
@@ -93,11 +93,44 @@ final class HoldAnnouncer {
           "lock %s was granted before its partition restarted, and that grant has ended"
               .formatted(name));
     }
+    Result refusal = findReplacementRefusal(call, claim);
+    if (refusal != null) {
+      return refusal;
+    }
     long token = lifecycle.ensureNewToken(claim);
     if (state.hasEffects()) {
       state.appendExpiryRecord(0);
     }
     return new Result.LockGranted(token, grant.leaseId(), 0);
+  }
+
+  /** Returns the refusal of a write that would replace a grant although it must not, or null. */
+  @Nullable Result findReplacementRefusal(ClientCall call) {
+    return call.getRequest().operation() instanceof Operation.CancelWait cancel
+            && cancel.keepGrant()
+        ? findReplacementRefusal(
+            call, state.leases.findClaim(getLockName(call), cancel.leaseId(), cancel.claimId()))
+        : null;
+  }
+
+  /**
+   * A request with an idempotency key has several senders. Another one may have delivered the
+   * token, so a replacement could end a hold whose holder is never told (R20).
+   */
+  private @Nullable Result findReplacementRefusal(ClientCall call, @Nullable Claim claim) {
+    return call.getRequest().hasIdempotencyKey()
+            && claim != null
+            && claim.granted
+            && claim.index <= log.getBaseIndex()
+        ? createUnknownOutcome(
+            "lock %s was granted to lease %d before its partition restarted, so its token is not repeated; end that lease unless an earlier attempt returned the grant"
+                .formatted(claim.name, claim.lease.id))
+        : null;
+  }
+
+  /** Returns a conflict, because a client would retry a failure and get it again. */
+  private static Result createUnknownOutcome(String message) {
+    return new Result.Conflict(ErrorCode.OUTCOME_UNKNOWN, message, -1, 0, null);
   }
 
   private Result announceGrant(ClientCall call, Result.LockGranted grant) {

@@ -171,9 +171,10 @@ public final class PrimaryState {
       return;
     }
     expireDueState(readKeys);
+    Result refusal = fenceRefusal != null ? fenceRefusal : announcer.findReplacementRefusal(call);
     Result result =
-        fenceRefusal != null
-            ? fenceRefusal
+        refusal != null
+            ? refusal
             : evaluator.evaluateWrite(
                 call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
     if (state.hasEffects()

@@ -13,6 +13,7 @@ import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.simulation.Simulation;
@@ -81,7 +82,7 @@ final class HoldStateTest {
     node.commitRecords();
     node.runOperation(createAcquire(leaseId));
 
-    assertFailure(node.runCall(createRetry(call)), ErrorCode.OUTCOME_UNKNOWN);
+    assertFinalUnknownOutcome(node.runCall(createRetry(call)));
   }
 
   @ParameterizedTest(name = "leaseSecret={0}")
@@ -266,6 +267,42 @@ final class HoldStateTest {
     assertThat(((Result.LockGranted) node.runCall(createRetry(call))).token()).isEqualTo(token);
     node.runOperation(new Mutation.Release(LOCK, token, SECRET));
     assertFailure(node.runCall(createRetry(call)), ErrorCode.STALE_TOKEN);
+  }
+
+  @Test
+  void keepsTheTokenOfAHolderWhoseKeyedRequestIsDuplicatedAfterARestart() {
+    long token = ((Result.LockGranted) node.runCall(createKeyedCall(createAcquire(0)))).token();
+    restartNode(token);
+
+    assertFinalUnknownOutcome(node.runCall(createKeyedCall(createAcquire(0))));
+    assertThat(findToken()).contains(token);
+  }
+
+  @ParameterizedTest(name = "byCancellation={0}")
+  @ValueSource(booleans = {true, false})
+  void keepsTheTokenOfAHolderWhoseKeyedWaitIsDuplicatedAfterARestart(boolean byCancellation) {
+    Result.LockGranted first = acquireLock();
+    Result.Queued wait = enqueueWaiter();
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    long token = ((Result.LockGranted) node.runOperation(createPoll(wait))).token();
+    restartNode(token);
+
+    assertFinalUnknownOutcome(
+        node.runCall(
+            createKeyedCall(byCancellation ? createCancel(wait, true) : createPoll(wait))));
+    assertThat(findToken()).contains(token);
+  }
+
+  private static FakeCall createKeyedCall(Operation operation) {
+    return new FakeCall(7, 1, Request.MIN_KEYED_SEQUENCE, 1, operation);
+  }
+
+  /** A client retries a {@link Result.Failure} with this code, but never a conflict. */
+  private static void assertFinalUnknownOutcome(Result result) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            Result.Conflict.class,
+            conflict -> assertThat(conflict.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
   }
 
   private void restartNode(long baseIndex) {

@@ -9,9 +9,19 @@ import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Result;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +67,25 @@ class AcquireDuringRestartTest extends ScriptedPartition {
     restartPartition(requests);
 
     assertHoldsLock(acquisition);
+  }
+
+  @Test
+  void keepsTheGrantOfADuplicatedRequest() {
+    OperationClient operations = OperationClient.of(callerHost.getApi());
+    IdempotencyKey key = new IdempotencyKey(7, Request.MIN_KEYED_SEQUENCE, Long.MAX_VALUE / 2);
+    Operation acquire =
+        new Mutation.Acquire(
+            "lock".getBytes(StandardCharsets.UTF_8), 0, 600_000, "", false, new ReleaseSecret(1));
+    Result.LockGranted grant =
+        (Result.LockGranted) cluster.awaitResult(operations.submitOperation(acquire, key));
+    restartPartition(startDroppingFrames(true));
+
+    CompletableFuture<Result> duplicate = operations.submitOperation(acquire, key);
+    cluster.runFor(COMPLETION_TIMEOUT);
+
+    assertThat(duplicate)
+        .isCompletedWithValueMatching(result -> Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN));
+    assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(grant.token());
   }
 
   private CompletableFuture<Lock> loseReplyUntilExpiry(LockOptions options) {

@@ -17,6 +17,10 @@ final class HoldVariants {
   private static List<BrokenVariant> listHoldVariants() {
     return List.of(
         new BrokenVariant(
+                "A duplicate with an idempotency key replaces the token",
+                "AcquireDuringRestartTest.keepsTheGrantOfADuplicatedRequest")
+            .replaceSource(ANNOUNCER, "call.getRequest().hasIdempotencyKey()", "false"),
+        new BrokenVariant(
                 "A grant that ended across a restart is a transient failure",
                 "AcquireDuringRestartTest.failsWithoutDelayIfTheGrantHasEnded")
             .replaceSource(ANNOUNCER, "ErrorCode.STALE_TOKEN", "ErrorCode.OUTCOME_UNKNOWN"),
