@@ -19,6 +19,7 @@ public final class FrameTypes {
   public static final int ROUTE_NOTICE = 17;
   public static final int RELAY_HINT = 18;
   public static final int RELAYED_GET = 19;
+  public static final int CREDIT = 20;
 
   // Feed reader and node.
   public static final int FEED_OPEN = 30;

@@ -37,6 +37,7 @@ import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -142,6 +143,7 @@ class WireFormatTest {
     addFrame(
         new RelayedGet(new Request(7, 6, 5, 1, 3, 4, 300, new Operation.Get(KEY))),
         RelayedGet::decode);
+    addFrame(new Credit(70_000), Credit::decode);
     addFrame(new ClockProbe(1, 2), ClockProbe::decode);
     addFrame(new AdminMessage(1, VALUE), AdminMessage::decode);
   }
