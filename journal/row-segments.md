@@ -21,7 +21,7 @@ operation, and each node ran a cycle of 1.1 to 3.8 s every 8 to 20 s. With two c
 - **The index is primitive and has up to 256 shards,** so no resize moves millions of slots. It counts against the capacity and shrinks.
 - **One eviction call retains at most 2,048 used rows.** Otherwise a cache in which every row was read would be copied whole in one loop iteration.
 - **A table that nobody read since its last write-back has its segments evicted first.** That covers secondaries without knowing roles. An overwrite counts as a use,
-  so a secondary still has the hot rows when it takes over. W-TinyLFU was not built; see [the simulated policies](state-store-engines.md).
+  so a secondary still has the hot rows when it takes over. [An admission policy](cache-admission.md) came later.
 
 The price is that a replaced small row occupies its old segment until that is evicted.
 

@@ -64,4 +64,4 @@ to a waiter that is due, failed 2 seeds.
 
 - Cached values are on the heap, so G1 copies them. Off-heap slabs were not tried.
 - A scan waits for the batches that the writer has queued.
-- A put that replaces an uncached TTL key leaves the old index entry until its deadline.
+

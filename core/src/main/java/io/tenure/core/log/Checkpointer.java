@@ -5,8 +5,9 @@ import io.tenure.core.NodeSettings;
 import java.util.List;
 
 /**
- * Flushes the state from time to time, which bounds replay and lets retention delete the log that
- * the state covers.
+ * Makes the state durable in checkpoints, which bounds replay and lets retention delete the log
+ * that the state covers. Each checkpoint writes one partition after another, spread over the time
+ * until the next one is due. See journal/spread-write-back.md.
  */
 public final class Checkpointer {
   private final NodeSettings settings;
@@ -18,25 +19,32 @@ public final class Checkpointer {
   public Checkpointer(NodeContext node, ReplicaLogs logs) {
     this.settings = node.settings();
     this.logs = logs;
-    this.lastStartNanos = node.loop().getNanos();
   }
 
+  /** Runs on every tick. */
   public void startCheckpointIfDue(long nowNanos) {
-    long newBytes = logs.getAppliedBytes() - checkpointedBytes;
-    if (running || newBytes == 0) {
-      return;
+    if (!running && logs.getAppliedBytes() != checkpointedBytes) {
+      startCheckpoint(nowNanos);
     }
-    if (newBytes < settings.checkpointBytes
-        && nowNanos - lastStartNanos < settings.checkpointInterval.toNanos()
-        && !logs.getStore().needsCheckpoint()) {
-      return;
+    if (running) {
+      logs.getStates()
+          .advanceCheckpoint(logs.getStore().needsCheckpoint() ? 1 : computeDueFraction(nowNanos));
     }
+  }
+
+  private double computeDueFraction(long nowNanos) {
+    return Math.max(
+        (double) (logs.getAppliedBytes() - checkpointedBytes) / (double) settings.checkpointBytes,
+        (double) (nowNanos - lastStartNanos) / (double) settings.checkpointInterval.toNanos());
+  }
+
+  private void startCheckpoint(long nowNanos) {
     running = true;
     lastStartNanos = nowNanos;
     checkpointedBytes = logs.getAppliedBytes();
     List<Runnable> releases = logs.listLogs().stream().map(ReplicaLog::prepareCheckpoint).toList();
     logs.getStates()
-        .checkpoint(
+        .startCheckpoint(
             () -> {
               running = false;
               releases.forEach(Runnable::run);

@@ -19,8 +19,14 @@ public interface StateService {
   /** Sets how primaries check the grants of other partitions. Called before any replica serves. */
   void setGrantChecker(GrantChecker checker);
 
-  /** Makes every record applied so far durable. Concurrent calls share a flush. */
-  void checkpoint(Runnable onDurable);
+  /**
+   * Starts to make every record applied so far durable, at the pace that {@link #advanceCheckpoint}
+   * sets. Concurrent checkpoints share a flush.
+   */
+  void startCheckpoint(Runnable onDurable);
+
+  /** Has the partitions of the latest checkpoint written up to {@code fraction}, from 0 to 1. */
+  void advanceCheckpoint(double fraction);
 
   /**
    * Returns whether applied changes wait for the store in such numbers that no more writes should

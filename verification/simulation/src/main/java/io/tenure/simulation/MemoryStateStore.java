@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,16 @@ public final class MemoryStateStore implements StateStore {
   private int sharingViewCount;
 
   private int openViewCount;
+  private BooleanSupplier blocksReads = () -> false;
+
+  /** Sets whether each call of {@link #tryGetValue} has no answer. */
+  public void setBlocksReads(BooleanSupplier blocksReads) {
+    this.blocksReads = blocksReads;
+  }
 
   @Override
   public synchronized byte @Nullable [] tryGetValue(byte[] key) {
-    return rows.get(key);
+    return blocksReads.getAsBoolean() ? WOULD_BLOCK : rows.get(key);
   }
 
   @Override

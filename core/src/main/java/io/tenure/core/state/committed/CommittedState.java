@@ -43,6 +43,7 @@ public final class CommittedState {
   boolean dirty;
 
   private final StateResources resources;
+  private boolean serving;
   private long storedSweptMicros;
   private long reportedLeaseBytes;
   private long reportedRequestBytes;
@@ -51,8 +52,18 @@ public final class CommittedState {
     this.resources = resources;
     this.keyspace = keyspace;
     this.leases = new LeaseTable(resources.cache.hashSeed, /* persistent= */ true);
-    this.rows = new RowTable(keyspace, resources.cache);
+    this.rows = new RowTable(keyspace, resources.cache, resources.store);
     this.loads = new LoadQueue(rows, resources.loader);
+  }
+
+  /** Notes whether this is a serving primary's state, whose stored rows are about to be read. */
+  public void setServing(boolean serving) {
+    this.serving = serving;
+    if (serving) {
+      resources.store.prefetchRows(
+          keyspace.getSectionStart(Keyspace.KEYS),
+          keyspace.getSectionStart(Keyspace.SECTION_COUNT));
+    }
   }
 
   /**
@@ -119,7 +130,9 @@ public final class CommittedState {
     batch.putRow(keyspace.getHeaderKey(), encodeHeaderRow());
     leases.drainChanges(keyspace, batch);
     requests.drainChanges(keyspace, batch);
-    rows.drainChanges(batch);
+    boolean cold = !serving;
+    batch.addChange(target -> target.setCold(cold));
+    rows.drainChanges(batch, header.deadlineLimitMicros > storedSweptMicros);
     if (header.sweptMicros > storedSweptMicros) {
       byte[] fromKey = keyspace.createOrderedKey(Keyspace.DEADLINES, storedSweptMicros);
       byte[] toKey = keyspace.createOrderedKey(Keyspace.DEADLINES, header.sweptMicros);

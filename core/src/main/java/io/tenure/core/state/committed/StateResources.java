@@ -24,6 +24,7 @@ public final class StateResources {
   public final Counters counters;
   public final RowCache cache;
   public final RowPrefetcher prefetcher = new RowPrefetcher();
+  final StateStore store;
   final RowLoader loader;
   public final StoreWriter writer;
   public final RefusalTable refusals;
@@ -52,6 +53,7 @@ public final class StateResources {
   public @Nullable GrantChecker grantChecker;
 
   public StateResources(NodeContext context, StateStore store) {
+    this.store = store;
     loop = context.loop();
     counters = context.counters();
     cache = new RowCache(context.settings().rowCacheBytes, context.loop().getRandom().nextLong());

@@ -1,9 +1,9 @@
 package io.tenure.core.state.committed;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.core.state.rows.RowCache;
-import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
 import java.util.ArrayDeque;
@@ -23,12 +23,12 @@ public final class StoreWriter {
   /** A partition's changes form one batch, so this bounds the size of a batch. */
   private static final int MAX_PARTITION_DIRTY_BYTES = 8 << 20;
 
-  /** A checkpoint writes about 32 MB/s. At full speed it would delay requests. */
-  private static final int CHECKPOINT_NANOS_PER_BYTE = 30;
+  /** A checkpoint advances in this many steps, so that small partitions share a batch. */
+  private static final int CHECKPOINT_STEP_COUNT = 128;
 
-  private record Checkpoint(long lastDirtySequence, Runnable onDurable) {}
+  /** It covers the states whose dirty sequences are in this range. */
+  private record Checkpoint(long firstDirtySequence, long lastDirtySequence, Runnable onDurable) {}
 
-  private final EventLoop loop;
   private final StateStore store;
   private final RowCache cache;
   private final Worker writer;
@@ -49,10 +49,12 @@ public final class StoreWriter {
   private int submittedBatchCount;
   private boolean flushing;
   private boolean flushUrgent;
-  private boolean checkpointPaused;
+
+  /** The states that became dirty up to this sequence are to be written now. */
+  private long dueDirtySequence;
 
   StoreWriter(NodeContext context, StateStore store, RowCache cache) {
-    this.loop = context.loop();
+
     this.store = store;
     this.cache = cache;
     this.writer = context.workers().createWorker("state-writer");
@@ -101,7 +103,12 @@ public final class StoreWriter {
   /** Opens a view in which {@code state} is exactly at its current applied position. */
   public void openView(CommittedState state, Consumer<StateStore.View> callback) {
     writeState(state);
-    writer.submit(store::openView, callback);
+    Keyspace keyspace = state.keyspace;
+    writer.submit(
+        () ->
+            store.openView(
+                keyspace.getSectionStart(0), keyspace.getSectionStart(Keyspace.SECTION_COUNT)),
+        callback);
   }
 
   /** Submits {@code change} as a batch of its own. */
@@ -112,10 +119,26 @@ public final class StoreWriter {
     submitBatch(batch);
   }
 
-  /** Writes and flushes every change applied so far. */
+  /** See {@link io.tenure.core.state.StateService#startCheckpoint}. */
   public void startCheckpoint(Runnable onDurable) {
-    checkpoints.add(new Checkpoint(lastDirtySequence, onDurable));
+    long firstSequence =
+        dirtyStates.isEmpty() ? lastDirtySequence : dirtyStates.firstEntry().getValue() - 1;
+    checkpoints.add(new Checkpoint(firstSequence, lastDirtySequence, onDurable));
     writeOldestStates();
+  }
+
+  /** See {@link io.tenure.core.state.StateService#advanceCheckpoint}. */
+  public void advanceCheckpoint(double fraction) {
+    Checkpoint checkpoint = checkpoints.peekLast();
+    if (checkpoint != null) {
+      long stepCount = (long) (Math.min(fraction, 1) * CHECKPOINT_STEP_COUNT);
+      long sequenceCount = checkpoint.lastDirtySequence() - checkpoint.firstDirtySequence();
+      dueDirtySequence =
+          Math.max(
+              dueDirtySequence,
+              checkpoint.firstDirtySequence() + sequenceCount * stepCount / CHECKPOINT_STEP_COUNT);
+      writeOldestStates();
+    }
   }
 
   /** Flushes the batches submitted so far. */
@@ -146,36 +169,23 @@ public final class StoreWriter {
 
   private void writeOldestStates() {
     while (submittedBatchCount < MAX_BACKGROUND_BATCHES
-        && (dirtyBytes > targetDirtyBytes || (isCheckpointWaiting() && !checkpointPaused))) {
+        && (dirtyBytes > targetDirtyBytes || hasDirtyStateUpTo(dueDirtySequence))) {
+      long lastSequence = dirtyBytes > targetDirtyBytes ? lastDirtySequence : dueDirtySequence;
       StoreBatch batch = new StoreBatch();
-      while (!dirtyStates.isEmpty() && batch.getByteCount() < TARGET_BATCH_BYTES) {
+      while (batch.getByteCount() < TARGET_BATCH_BYTES && hasDirtyStateUpTo(lastSequence)) {
         drainState(dirtyStates.firstEntry().getKey(), batch);
       }
       submitBatch(batch);
-      pauseCheckpoint(batch.getByteCount() * CHECKPOINT_NANOS_PER_BYTE);
     }
-    while (!checkpoints.isEmpty() && !isCheckpointWaiting()) {
+    while (!checkpoints.isEmpty()
+        && !hasDirtyStateUpTo(checkpoints.element().lastDirtySequence())) {
       flushCallbacks.add(checkpoints.remove().onDurable());
     }
     startFlush();
   }
 
-  private void pauseCheckpoint(long delayNanos) {
-    if (isCheckpointWaiting() && !checkpointPaused) {
-      checkpointPaused = true;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            checkpointPaused = false;
-            writeOldestStates();
-          });
-    }
-  }
-
-  private boolean isCheckpointWaiting() {
-    return !checkpoints.isEmpty()
-        && !dirtyStates.isEmpty()
-        && dirtyStates.firstEntry().getValue() <= checkpoints.element().lastDirtySequence();
+  private boolean hasDirtyStateUpTo(long sequence) {
+    return !dirtyStates.isEmpty() && dirtyStates.firstEntry().getValue() <= sequence;
   }
 
   private void drainState(CommittedState state, StoreBatch batch) {

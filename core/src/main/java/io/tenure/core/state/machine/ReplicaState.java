@@ -72,18 +72,21 @@ final class ReplicaState implements PartitionState {
   @Override
   public void startServing(PrimaryLog log) {
     checkNotServing();
+    committed.setServing(true);
     primary = new PrimaryState(resources, committed, log);
   }
 
   @Override
   public void handleCall(ClientCall call) {
     Objects.requireNonNull(primary, "call to a replica that is not serving").handleCall(call);
+    resources.cache.evictRows();
   }
 
   @Override
   public List<ClientCall> stopServing() {
     PrimaryState stopped = primary;
     primary = null;
+    committed.setServing(false);
     return stopped == null ? List.of() : stopped.stopServing();
   }
 

@@ -79,8 +79,19 @@ public final class StateMachines implements StateService {
   }
 
   @Override
-  public void checkpoint(Runnable onDurable) {
+  public void startCheckpoint(Runnable onDurable) {
     resources.writer.startCheckpoint(onDurable);
+  }
+
+  @Override
+  public void advanceCheckpoint(double fraction) {
+    resources.writer.advanceCheckpoint(fraction);
+  }
+
+  /** Makes every record applied so far durable, as fast as the store allows. */
+  public void checkpoint(Runnable onDurable) {
+    startCheckpoint(onDurable);
+    advanceCheckpoint(1);
   }
 
   @Override

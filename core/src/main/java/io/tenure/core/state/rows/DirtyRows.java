@@ -3,7 +3,10 @@ package io.tenure.core.state.rows;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.core.state.rows.RowSegment.State;
+import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.StateStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class DirtyRows {
   private final Keyspace keyspace;
   private final RowCache cache;
+  private final StateStore store;
 
   private List<RowSegment> segments = new ArrayList<>();
   private @Nullable RowSegment openSegment;
   private long byteCount;
 
-  DirtyRows(Keyspace keyspace, RowCache cache) {
+  DirtyRows(Keyspace keyspace, RowCache cache, StateStore store) {
+    this.store = store;
     this.keyspace = keyspace;
     this.cache = cache;
   }
@@ -52,13 +57,17 @@ final class DirtyRows {
     }
   }
 
-  /** Adds the rows to {@code batch}. They become evictable when it is written. */
-  void drainRows(StoreBatch batch, boolean evictFirst) {
+  /**
+   * Adds the rows to {@code batch}. They become evictable when it is written.
+   *
+   * @param isRead whether the table's rows are being read
+   * @param hasDeadlines whether the stored deadline index may have entries that no sweep has passed
+   */
+  void drainRows(StoreBatch batch, boolean isRead, boolean hasDeadlines) {
     List<RowSegment> drained = segments;
     drained.forEach(segment -> segment.state = State.WRITING);
-    batch.addChange(target -> writeRows(drained, target));
-    batch.addCallback(
-        () -> drained.forEach(segment -> cache.addWrittenSegment(segment, evictFirst)));
+    batch.addChange(target -> writeRows(drained, hasDeadlines, target));
+    batch.addCallback(() -> drained.forEach(segment -> cache.addWrittenSegment(segment, isRead)));
     batch.addBytes(byteCount);
     segments = new ArrayList<>();
     openSegment = null;
@@ -66,7 +75,7 @@ final class DirtyRows {
   }
 
   /** Runs on the writer. */
-  private void writeRows(List<RowSegment> drained, StateStore.Batch batch) {
+  private void writeRows(List<RowSegment> drained, boolean hasDeadlines, StateStore.Batch batch) {
     SortedRows presentRows = new SortedRows();
     for (RowSegment segment : drained) {
       for (int offset = 0; offset < segment.endOffset; offset = segment.getNextOffset(offset)) {
@@ -75,12 +84,15 @@ final class DirtyRows {
         }
         Row row = segment.viewRow(offset);
         byte[] key = segment.copyKey(offset);
+        long storedDeadlineMicros = segment.getStoredDeadlineMicros(offset);
+        if (storedDeadlineMicros == RowSegment.UNKNOWN_DEADLINE) {
+          storedDeadlineMicros = hasDeadlines ? readStoredDeadline(key) : 0;
+        }
         if (row.isPresent()) {
           presentRows.addRow(key, row);
         } else {
           batch.delete(keyspace.createKey(Keyspace.KEYS, key));
         }
-        long storedDeadlineMicros = segment.getStoredDeadlineMicros(offset);
         if (storedDeadlineMicros != 0) {
           batch.delete(keyspace.createOrderedKey(Keyspace.DEADLINES, storedDeadlineMicros, key));
         }
@@ -91,5 +103,19 @@ final class DirtyRows {
       }
     }
     presentRows.writeRows(keyspace, batch);
+  }
+
+  /** Returns the TTL deadline of the stored row of {@code key}, or 0. Runs on the writer. */
+  private long readStoredDeadline(byte[] key) {
+    byte[] storeKey = keyspace.createKey(Keyspace.KEYS, key);
+    try {
+      byte[] stored =
+          store.mayHaveDeadline(storeKey) ? store.getValues(List.of(storeKey)).getFirst() : null;
+      return stored == null ? 0 : Row.decode(stored).deadlineMicros();
+    } catch (DataDamagedException _) {
+      return 0; // This batch replaces the row, and a sweep removes its index entry.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * Holds the committed rows of all of a node's {@link RowTable}s in {@link RowSegment}s, and bounds
  * their memory. See journal/row-segments.md.
  *
- * <p>A table owns its segments until the store has their rows. Only then do they join the eviction
- * queue, so eviction never waits for the writer. It takes the oldest segment, and copies the rows
- * that have been used to the newest one.
+ * <p>A table owns its segments until the store has their rows. Only then do they join a queue, so
+ * eviction never waits for the writer. The policy is W-TinyLFU over whole segments: new rows pass
+ * through a small window, and are copied to the main queue only if their keys are used often. The
+ * main queue is a clock. Rows that nobody reads, as on a secondary, leave first unless they are
+ * hot.
  *
  * <p>An address is a segment's id and a row's offset. It is valid until the next change or
  * eviction.
@@ -32,6 +34,49 @@ public final class RowCache {
   /** After this many, a call evicts used rows too, so that it stays short if all are used. */
   private static final int MAX_RETAINED_ROWS_PER_EVICTION = 2048;
 
+  /** The window has this fraction of the capacity. */
+  private static final int WINDOW_DIVISOR = 10;
+
+  /** The recent uses of its key with which a row enters a full main queue. */
+  private static final int MIN_ADMITTED_USES = 2;
+
+  /** The overwrites with which a row that nobody reads may stay, for the case of a failover. */
+  private static final int MIN_UNREAD_USES = 2;
+
+  /** Segments in order of eviction. */
+  private final class SegmentQueue {
+    final ArrayDeque<RowSegment> segments = new ArrayDeque<>();
+    long byteCount;
+
+    /** The segment that receives further rows. */
+    private @Nullable RowSegment openSegment;
+
+    /** Returns a segment of this queue with space for {@code rowBytes}. */
+    RowSegment getSegment(int rowBytes) {
+      RowSegment segment = needsDedicatedSegment(rowBytes) ? null : openSegment;
+      if (segment == null || !segment.hasSpace(rowBytes)) {
+        segment = createSegment(rowBytes, segmentBytes, State.CLEAN);
+        addSegment(segment);
+        openSegment = segment.dedicated ? openSegment : segment;
+      }
+      return segment;
+    }
+
+    void addSegment(RowSegment segment) {
+      segments.add(segment);
+      segment.queuedBytes = segment.getByteCount();
+      byteCount += segment.queuedBytes;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Segments have identity.
+    RowSegment removeOldestSegment() {
+      RowSegment segment = segments.remove();
+      byteCount -= segment.queuedBytes;
+      openSegment = segment == openSegment ? null : openSegment;
+      return segment;
+    }
+  }
+
   public final long hashSeed;
 
   final RowIndex index;
@@ -41,10 +86,12 @@ public final class RowCache {
   private final List<@Nullable RowSegment> segmentsById = new ArrayList<>();
   private final ArrayDeque<Integer> freeSegmentIds = new ArrayDeque<>();
   private final ArrayDeque<byte[]> spareArrays = new ArrayDeque<>();
-  private final ArrayDeque<RowSegment> evictionQueue = new ArrayDeque<>();
+  private final SegmentQueue unread = new SegmentQueue();
+  private final SegmentQueue window = new SegmentQueue();
+  private final SegmentQueue main = new SegmentQueue();
 
-  /** The segment of the queue that receives loaded and retained rows. */
-  private @Nullable RowSegment openSegment;
+  /** It gets its size when the cache is full. */
+  private FrequencySketch sketch = new FrequencySketch(1);
 
   private long allocatedBytes;
   private int retainedRowCount;
@@ -108,63 +155,74 @@ public final class RowCache {
 
   /** Returns an evictable segment with space for {@code rowBytes}. */
   RowSegment getCleanSegment(int rowBytes) {
-    RowSegment segment = needsDedicatedSegment(rowBytes) ? null : openSegment;
-    if (segment == null || !segment.hasSpace(rowBytes)) {
-      segment = createSegment(rowBytes, segmentBytes, State.CLEAN);
-      evictionQueue.add(segment);
-      openSegment = segment.dedicated ? openSegment : segment;
-    }
-    return segment;
+    return window.getSegment(rowBytes);
   }
 
-  /** Makes {@code segment} evictable, before all others if {@code evictFirst}. */
-  void addWrittenSegment(RowSegment segment, boolean evictFirst) {
+  /** Makes {@code segment} evictable, before all rows that are read unless {@code isRead}. */
+  void addWrittenSegment(RowSegment segment, boolean isRead) {
     segment.state = State.CLEAN;
-    if (evictFirst) {
-      evictionQueue.addFirst(segment);
-    } else {
-      evictionQueue.addLast(segment);
-    }
+    (isRead ? window : unread).addSegment(segment);
   }
 
   /** Evicts down to the capacity, or until only unwritten rows and pinned keys remain. */
   public void evictRows() {
     retainedRowCount = 0;
-    while (getUsedBytes() > capacityBytes && !evictionQueue.isEmpty()) {
-      evictSegment(evictionQueue.remove());
+    while (getUsedBytes() > capacityBytes) {
+      boolean windowIsDue =
+          window.byteCount > capacityBytes / WINDOW_DIVISOR || main.byteCount == 0;
+      SegmentQueue queue = unread.byteCount > 0 ? unread : windowIsDue ? window : main;
+      if (queue.byteCount == 0) {
+        return;
+      }
+      evictSegment(queue);
     }
   }
 
   public long getUsedBytes() {
-    return allocatedBytes + index.getByteCount();
+    return allocatedBytes + index.getByteCount() + sketch.getByteCount();
   }
 
-  @SuppressWarnings("ReferenceEquality") // Segments have identity.
-  private void evictSegment(RowSegment segment) {
-    if (segment == openSegment) {
-      openSegment = null;
+  private void evictSegment(SegmentQueue queue) {
+    int rowCount = Math.max(1, index.getRowCount());
+    if (rowCount > 2L * sketch.getWordCount() || rowCount < sketch.getWordCount() / 2) {
+      sketch = new FrequencySketch(rowCount);
     }
+    RowSegment segment = queue.removeOldestSegment();
     for (int offset = 0; offset < segment.endOffset; offset = segment.getNextOffset(offset)) {
       int hash = segment.getHash(offset);
       long address = createAddress(segment, offset);
       if (!index.containsAddress(hash, address)) {
         continue; // The key has a newer row, or that one was evicted.
       }
-      if (segment.getUseCount(offset) == 0 || retainedRowCount >= MAX_RETAINED_ROWS_PER_EVICTION) {
+      if (!shouldRetain(queue, segment, offset)
+          || retainedRowCount >= MAX_RETAINED_ROWS_PER_EVICTION) {
         index.removeAddress(hash, address);
         continue;
       }
       retainedRowCount++;
-      segment.addUses(offset, -1);
       if (segment.dedicated) {
-        evictionQueue.add(segment);
+        main.addSegment(segment);
         return;
       }
-      RowSegment target = getCleanSegment(segment.getRowBytes(offset));
+      RowSegment target = main.getSegment(segment.getRowBytes(offset));
       index.replaceAddress(
           hash, address, createAddress(target, target.appendCopy(segment, offset)));
     }
     freeSegment(segment);
+  }
+
+  /** Decides on a row that leaves {@code queue}, and spends the uses that it counts. */
+  @SuppressWarnings("ReferenceEquality") // Queues have identity.
+  private boolean shouldRetain(SegmentQueue queue, RowSegment segment, int offset) {
+    int useCount = segment.getUseCount(offset);
+    if ((queue == unread && useCount < MIN_UNREAD_USES) || (queue == main && useCount == 0)) {
+      return false;
+    }
+
+    segment.addUses(offset, -Math.min(useCount, 1));
+    // The load or write that put a row in the window is a use too.
+    int recentUses = sketch.addUses(segment.getHash(offset), queue == main ? 1 : 1 + useCount);
+    return queue == main || recentUses >= MIN_ADMITTED_USES;
   }
 
   private void freeSegment(RowSegment segment) {

@@ -26,6 +26,7 @@ final class RowIndex {
   private final long[][] shards;
   private final int[] rowCounts;
   private long slotCount;
+  private int totalRowCount;
 
   RowIndex(long cacheBytes, KeyMatcher matcher) {
     this.matcher = matcher;
@@ -35,6 +36,10 @@ final class RowIndex {
     Arrays.setAll(shards, _ -> new long[MIN_SLOT_COUNT]);
     rowCounts = new int[shardCount];
     slotCount = (long) shardCount * MIN_SLOT_COUNT;
+  }
+
+  int getRowCount() {
+    return totalRowCount;
   }
 
   long getByteCount() {
@@ -80,6 +85,7 @@ final class RowIndex {
   void addAddress(int hash, long address) {
     int shardIndex = getShardIndex(hash);
     int length = shards[shardIndex].length;
+    totalRowCount++;
     if (++rowCounts[shardIndex] > length - length / 4) {
       resizeShard(shardIndex, 2 * length);
     }
@@ -106,6 +112,7 @@ final class RowIndex {
       }
     }
     slots[emptyIndex] = 0;
+    totalRowCount--;
     if (--rowCounts[shardIndex] < slots.length / 8 && slots.length > MIN_SLOT_COUNT) {
       resizeShard(shardIndex, slots.length / 2);
     }

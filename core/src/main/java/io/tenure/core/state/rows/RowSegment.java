@@ -22,6 +22,9 @@ final class RowSegment {
 
   static final int ALIGNMENT_BITS = 3;
 
+  /** The stored deadline of a row whose key was not cached when it was overwritten. */
+  static final long UNKNOWN_DEADLINE = -1;
+
   /** The heap size of a segment, its array's header and the references to it. */
   private static final int OVERHEAD_BYTES = 88;
 
@@ -57,6 +60,9 @@ final class RowSegment {
   State state;
   byte[] array;
   int endOffset;
+
+  /** The size with which this segment joined its eviction queue. */
+  int queuedBytes;
 
   RowSegment(int id, byte[] array, boolean dedicated, State state) {
     this.id = id;
@@ -186,7 +192,10 @@ final class RowSegment {
     return getLong(offset + DEADLINE);
   }
 
-  /** Returns the TTL deadline of the stored row that a dirty row replaces, or 0 if unknown. */
+  /**
+   * Returns the TTL deadline of the stored row that a dirty row replaces, or {@link
+   * #UNKNOWN_DEADLINE}.
+   */
   long getStoredDeadlineMicros(int offset) {
     return getLong(offset + STORED_DEADLINE);
   }

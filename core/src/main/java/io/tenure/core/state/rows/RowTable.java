@@ -7,6 +7,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.runtime.Invariants;
+import io.tenure.runtime.StateStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,19 +20,21 @@ public final class RowTable {
   final Keyspace keyspace;
   final RowCache cache;
 
+  private final StateStore store;
   private final int id;
   private final EntryMap<PinnedKey> pinnedKeys;
   private final DirtyRows dirtyRows;
 
-  /** False on a secondary, whose written rows are therefore evicted first. */
+  /** False on a secondary, whose written rows therefore displace no others. */
   private boolean readSinceWriteBack;
 
-  public RowTable(Keyspace keyspace, RowCache cache) {
+  public RowTable(Keyspace keyspace, RowCache cache, StateStore store) {
+    this.store = store;
     this.keyspace = keyspace;
     this.cache = cache;
     this.id = cache.allocateTableId();
     this.pinnedKeys = new EntryMap<>(cache.hashSeed);
-    this.dirtyRows = new DirtyRows(keyspace, cache);
+    this.dirtyRows = new DirtyRows(keyspace, cache, store);
   }
 
   /** Returns the committed row of a loaded key. Later changes do not affect the result. */
@@ -88,24 +91,53 @@ public final class RowTable {
     return dirtyRows.getByteCount();
   }
 
-  /** Adds the dirty rows to {@code batch}. They stay cached until it is written. */
-  public void drainChanges(StoreBatch batch) {
-    dirtyRows.drainRows(batch, /* evictFirst= */ !readSinceWriteBack);
+  /**
+   * Adds the dirty rows to {@code batch}. They stay cached until it is written.
+   *
+   * @param hasDeadlines whether the stored deadline index may have entries that no sweep has passed
+   */
+  public void drainChanges(StoreBatch batch, boolean hasDeadlines) {
+    dirtyRows.drainRows(batch, readSinceWriteBack, hasDeadlines);
     readSinceWriteBack = false;
   }
 
   /**
-   * Returns the address of a key that is cached and that no task names, and counts that as a use.
-   * Otherwise returns {@link RowIndex#NO_ADDRESS}.
+   * Returns the address of a key that no task names and that is cached, which counts as a use, or
+   * that the store returns without blocking. Otherwise returns {@link RowIndex#NO_ADDRESS}.
    */
   long findReadyAddress(Key key) {
     readSinceWriteBack = true;
     int hash = computeHash(key);
+    PinnedKey pinned = findPinnedKey(key, hash);
     long address = cache.index.findAddress(hash, id, key.bytes);
     if (address != NO_ADDRESS) {
       cache.getSegment(address).addUses(RowCache.getOffset(address), 1);
+    } else if (pinned == null || !pinned.isAwaited()) {
+      address = tryLoadRow(key, hash);
     }
-    return isQueued(findPinnedKey(key, hash)) ? NO_ADDRESS : address;
+    return isQueued(pinned) ? NO_ADDRESS : address;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long tryLoadRow(Key key, int hash) {
+    byte[] stored = store.tryGetValue(keyspace.createKey(Keyspace.KEYS, key.bytes));
+    return stored == StateStore.WOULD_BLOCK
+        ? NO_ADDRESS
+        : addStoredRow(key, hash, decodeRow(stored));
+  }
+
+  private static Row decodeRow(byte @Nullable [] stored) {
+    return stored == null ? Row.createAbsent(0) : Row.decode(stored);
+  }
+
+  private long addStoredRow(Key key, int hash, Row row) {
+    RowSegment segment =
+        cache.getCleanSegment(RowSegment.computeRowBytes(key.bytes.length, row.valueLength()));
+    long address =
+        RowCache.createAddress(
+            segment, segment.appendRow(id, hash, key.bytes, row, /* storedDeadlineMicros= */ 0));
+    cache.index.addAddress(hash, address);
+    return address;
   }
 
   boolean hasQueuedTask(Key key) {
@@ -151,13 +183,9 @@ public final class RowTable {
   /** Caches what the store returned, unless a record was applied to the key during the load. */
   void completeLoad(PinnedKey pinned, byte @Nullable [] stored) {
     if (pinned.committed == null) {
-      Row row = stored == null ? Row.createAbsent(0) : Row.decode(stored);
-      byte[] key = pinned.key.bytes;
-      RowSegment segment =
-          cache.getCleanSegment(RowSegment.computeRowBytes(key.length, row.valueLength()));
-      int offset = segment.appendRow(id, pinned.hash, key, row, /* storedDeadlineMicros= */ 0);
-      cache.index.addAddress(pinned.hash, RowCache.createAddress(segment, offset));
-      setPinnedRow(pinned, segment.dedicated ? segment.readRow(offset) : row);
+      Row row = decodeRow(stored);
+      long address = addStoredRow(pinned.key, pinned.hash, row);
+      setPinnedRow(pinned, cache.getSegment(address).dedicated ? readRow(address) : row);
     }
     pinned.loading = false;
     releaseKey(pinned);
@@ -176,7 +204,11 @@ public final class RowTable {
     long previousAddress = cache.index.findAddress(hash, id, key.bytes);
     if (previousAddress == NO_ADDRESS) {
       long address =
-          appendDirtyRow(key, hash, row, pinnedRow == null ? 0 : pinnedRow.deadlineMicros());
+          appendDirtyRow(
+              key,
+              hash,
+              row,
+              pinnedRow == null ? RowSegment.UNKNOWN_DEADLINE : pinnedRow.deadlineMicros());
       cache.index.addAddress(hash, address);
       return address;
     }

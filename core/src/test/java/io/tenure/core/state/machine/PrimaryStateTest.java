@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PrimaryStateTest {
   private static final byte[] KEY = toBytes("key");
@@ -64,6 +66,35 @@ final class PrimaryStateTest {
     assertThat(node.awaitResult(overwrite)).isEqualTo(new Result.Written(3, 0));
     assertThat(create.result).isEqualTo(new Result.Written(2, 0));
     assertThat(unrelated.result).isEqualTo(new Result.Written(1, 0));
+  }
+
+  @Test
+  void answersCacheMissAtOnceIfTheStoreDoesNotBlock() {
+    node.runOperation(new Mutation.Put(KEY, toBytes("value")));
+    node.awaitCompletion(node.machines::checkpoint);
+    node.crashAndRestart(StateFixture.CLUSTER_ID);
+    node.startServing(node.state.getAppliedTimeMicros());
+    node.store.setBlocksReads(() -> false);
+
+    assertThat(((Result.Found) node.startCall(new Operation.Get(KEY)).result).value())
+        .isEqualTo(toBytes("value"));
+    assertThat(node.startCall(new Operation.Get(LOCK)).result).isInstanceOf(Result.NotFound.class);
+  }
+
+  @ParameterizedTest(name = "lastTtlMillis={0}")
+  @ValueSource(longs = {0, 86_400_000})
+  void leavesNoIndexEntryOfAnOverwrittenUncachedKey(long lastTtlMillis) {
+    int keyCount = 3000;
+    for (long ttlMillis : List.of(86_400_000L, 86_400_000L, lastTtlMillis)) {
+      for (int i = 0; i < keyCount; i++) {
+        node.runOperation(new Mutation.Put(toBytes("k" + i), EMPTY, ttlMillis, 0));
+      }
+      node.awaitCompletion(node.machines::checkpoint);
+      node.runWithCommits(Duration.ofSeconds(1));
+    }
+
+    // The format, header and request rows are the other three.
+    assertThat(node.store.getRowCount()).isEqualTo((lastTtlMillis == 0 ? 1 : 2) * keyCount + 3);
   }
 
   @Test

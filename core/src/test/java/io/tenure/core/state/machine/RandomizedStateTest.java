@@ -72,6 +72,7 @@ final class RandomizedStateTest {
     random = simulation.getRandom();
     for (long rowCacheBytes : List.of(1024L, 3000L, 1L << 20)) {
       nodes.add(new StateFixture(simulation, "node-" + nodes.size(), rowCacheBytes));
+      nodes.getLast().store.setBlocksReads(random::nextBoolean);
     }
     promoteReplica(0);
     for (int step = 0; step < STEP_COUNT; step++) {

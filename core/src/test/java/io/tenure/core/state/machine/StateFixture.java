@@ -3,9 +3,11 @@ package io.tenure.core.state.machine;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
+import io.tenure.core.admission.Caller;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
@@ -42,13 +44,15 @@ final class StateFixture {
   FakePrimaryLog log;
 
   private final SimulatedMachine machine;
-  private final NodeSettings settings = new NodeSettings();
+  final NodeSettings settings = new NodeSettings();
+  NodeContext context;
   private SimulatedProcess process;
   private long lastSequence;
 
   StateFixture(Simulation simulation, String host, long rowCacheBytes) {
     this.simulation = simulation;
     machine = simulation.addMachine(host);
+    store.setBlocksReads(() -> true);
     settings.rowCacheBytes = rowCacheBytes;
     startProcess(CLUSTER_ID);
   }
@@ -81,6 +85,28 @@ final class StateFixture {
     process.pause();
     simulation.runFor(duration);
     process.resume();
+  }
+
+  /** Restarts the node as a serving primary whose callers can make it retain {@code byteCount}. */
+  void limitRetainedMemory(long byteCount) {
+    settings.callerMemoryBytes = byteCount / 2 * 3;
+    crashAndRestart(CLUSTER_ID);
+    startServing(0);
+  }
+
+  Caller createCaller(long callerId) {
+    return context.admission().memory().createCaller("", callerId);
+  }
+
+  long getRetainedBytes() {
+    return context.admission().memory().getRetained().getUsedBytes();
+  }
+
+  long countEffects(EffectKind kind) {
+    return committedRecords.stream()
+        .flatMap(record -> listEffects(record).stream())
+        .filter(effect -> effect.kind() == kind)
+        .count();
   }
 
   void startServing(long startMicros) {
@@ -174,16 +200,10 @@ final class StateFixture {
   private void startProcess(UUID clusterId) {
     process = machine.startProcess("node");
     try {
-      machines =
-          StateMachines.open(
-              new NodeContext(
-                  clusterId,
-                  settings,
-                  process.getEventLoop(),
-                  process.getNetwork(),
-                  process,
-                  counters),
-              store);
+      context =
+          new NodeContext(
+              clusterId, settings, process.getEventLoop(), process.getNetwork(), process, counters);
+      machines = StateMachines.open(context, store);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

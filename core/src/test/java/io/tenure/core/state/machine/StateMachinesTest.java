@@ -17,6 +17,7 @@ import io.tenure.runtime.StateStore;
 import io.tenure.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +85,26 @@ final class StateMachinesTest {
 
     assertThat(learner.machines.getRecoveredPartitions()).hasSize(4096).isSorted().endsWith(4095);
     assertThat(learner.computeDigest()).isEqualTo(node.computeDigest());
+  }
+
+  @Test
+  void writesPartitionsInProportionToTheCheckpointsProgress() {
+    node.runOperation(new Mutation.Put(toBytes("key"), new byte[100]));
+    for (int partition = 0; partition < 8; partition++) {
+      learner.machines.getPartitionState(partition).applyRecord(node.committedRecords.getFirst());
+    }
+    List<Integer> durableQuarters = new ArrayList<>();
+    int[] quarter = {0};
+
+    learner.machines.startCheckpoint(() -> durableQuarters.add(quarter[0]));
+    for (; quarter[0] <= 4; quarter[0]++) {
+      learner.machines.advanceCheckpoint(quarter[0] / 4.0);
+      simulation.runFor(Duration.ofSeconds(1));
+      // Each partition has a header, a request and a key row.
+      assertThat(learner.store.getRowCount()).isEqualTo(1 + 3 * 2 * quarter[0]);
+    }
+
+    assertThat(durableQuarters).containsExactly(4);
   }
 
   @Test

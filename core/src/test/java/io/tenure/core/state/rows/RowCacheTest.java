@@ -7,7 +7,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.protocol.LeaseIds;
-import io.tenure.runtime.StateStore;
+import io.tenure.simulation.MemoryStateStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,10 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RowCacheTest {
   private static final int CAPACITY_BYTES = 1 << 20;
 
-  private final Map<Key, byte[]> storedValues = new HashMap<>();
+  private final MemoryStateStore store = new MemoryStateStore();
   private RowCache cache = new RowCache(CAPACITY_BYTES, 0);
   private RowTable table = createTable(0);
   private long lastIndex;
+
+  @BeforeEach
+  void blockReads() {
+    store.setBlocksReads(() -> true);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 5000})
@@ -120,6 +126,17 @@ class RowCacheTest {
   }
 
   @Test
+  void rowsThatAreReadOnceDoNotDisplaceFrequentOnes() {
+    for (int i = 5000; i < 50_000; i++) {
+      readRow(table, createKey(i < 30_000 ? i % 5000 : -i));
+      readRow(table, createKey(i));
+      cache.evictRows();
+    }
+
+    assertThat(countCachedRows(table, 5000)).isGreaterThan(4000);
+  }
+
+  @Test
   void writesOfUnreadTableDoNotDisplaceLoadedRows() {
     IntStream.range(0, 1000).forEach(i -> readRow(table, createKey(i)));
     RowTable secondary = createTable(1);
@@ -183,7 +200,7 @@ class RowCacheTest {
   }
 
   private RowTable createTable(int partition) {
-    return new RowTable(new Keyspace(partition, (byte) 0), cache);
+    return new RowTable(new Keyspace(partition, (byte) 0), cache, store);
   }
 
   private static Key createKey(int number) {
@@ -209,7 +226,7 @@ class RowCacheTest {
   }
 
   private byte[] findStoredValue(RowTable rows, Key key) {
-    return storedValues.get(new Key(rows.keyspace.createKey(Keyspace.KEYS, key.bytes)));
+    return store.getValues(List.of(rows.keyspace.createKey(Keyspace.KEYS, key.bytes))).getFirst();
   }
 
   private static long countCachedRows(RowTable rows, int keyCount) {
@@ -220,29 +237,13 @@ class RowCacheTest {
 
   private static StoreBatch drainChanges(RowTable rows) {
     StoreBatch batch = new StoreBatch();
-    rows.drainChanges(batch);
+    rows.drainChanges(batch, /* hasDeadlines= */ false);
     return batch;
   }
 
   private void writeBatch(StoreBatch batch) {
-    batch.applyChanges(
-        new StateStore.Batch() {
-          @Override
-          public void put(byte[] key, byte[] value, int valueOffset, int valueLength) {
-            storedValues.put(
-                new Key(key), Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength));
-          }
-
-          @Override
-          public void delete(byte[] key) {
-            storedValues.remove(new Key(key));
-          }
-
-          @Override
-          public void deleteRange(byte[] fromKey, byte[] toKey) {
-            throw new UnsupportedOperationException();
-          }
-        });
+    store.writeBatch(batch::applyChanges);
+    store.flush();
     batch.runCallbacks();
   }
 
