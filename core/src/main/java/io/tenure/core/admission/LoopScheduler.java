@@ -9,15 +9,20 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Divides the event loop among work that can wait. Each iteration first handles its input, so peers
- * and renewals never queue here. Then each {@link WorkClass} with work gets one slice, in
- * proportion to its weight, in which its jobs take steps in turn.
+ * never queue here. Then each {@link WorkClass} with work gets one slice, in proportion to its
+ * weight, in which its jobs take steps in turn.
  */
 public final class LoopScheduler {
-  /** The slice of {@link WorkClass#CALLS}, unless the rest of an iteration takes longer. */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Slices grow with the time between them, so that reading input cannot displace the work. */
-  private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+  /**
+   * The calls' slice is at least the time since the last round over this, so that reading and
+   * refusing a flood cannot displace evaluation.
+   */
+  private static final int GAP_DIVISOR = 4;
+
+  /** A longer time between two rounds is a pause of the process, and earns no longer slice. */
+  private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The least cost of a step, which also ends a slice under a simulated clock. */
   private static final long MIN_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(4);
@@ -53,10 +58,14 @@ public final class LoopScheduler {
   }
 
   private void runRound() {
-    long sliceNanos =
-        Math.clamp(2 * (loop.getNanos() - lastRoundEndNanos), SLICE_NANOS, MAX_SLICE_NANOS);
+    long gapNanos = Math.min(loop.getNanos() - lastRoundEndNanos, MAX_GAP_NANOS);
+    long callNanos = Math.max(SLICE_NANOS, gapNanos / GAP_DIVISOR);
     for (Lane lane : lanes) {
-      lane.runSlice(sliceNanos * lane.workClass.weight / WorkClass.CALLS.weight);
+      // The time between rounds is spent on calls too: on their input, replication and responses.
+      lane.runSlice(
+          lane.workClass == WorkClass.CALLS
+              ? callNanos
+              : (callNanos + gapNanos) * lane.workClass.weight / WorkClass.CALLS.weight);
     }
     roundScheduled = false;
     for (Lane lane : lanes) {
@@ -107,7 +116,7 @@ public final class LoopScheduler {
     }
 
     void runSlice(long sliceNanos) {
-      creditNanos = Math.clamp(creditNanos, -MAX_SLICE_NANOS, 0) + sliceNanos;
+      creditNanos = Math.clamp(creditNanos, -MAX_GAP_NANOS, 0) + sliceNanos;
       if (readyJobs.isEmpty()) {
         return;
       }

@@ -6,6 +6,9 @@ package io.tenure.core.admission;
  * thread.
  */
 public final class MemoryBudget {
+  /** The limit that the refusals of {@link Caller#buffers} name. */
+  public static final String BUFFER_LIMIT_NAME = "buffer_memory";
+
   private static final int BUFFER_DIVISOR = 3;
 
   /** No principal has this name, because names are printable. */
@@ -16,7 +19,7 @@ public final class MemoryBudget {
   private final Caller ownCaller;
 
   public MemoryBudget(long capacityBytes) {
-    buffers = new MemoryPool("buffer_memory", capacityBytes / BUFFER_DIVISOR);
+    buffers = new MemoryPool(BUFFER_LIMIT_NAME, capacityBytes / BUFFER_DIVISOR);
     retained = new MemoryPool("retained_memory", capacityBytes - capacityBytes / BUFFER_DIVISOR);
     ownCaller = createCaller(OWN_PRINCIPAL, 0);
   }

@@ -63,6 +63,13 @@ public final class MemoryPool {
     return usedBytes >= pressureBytes;
   }
 
+  /** Returns the fraction of their max-min shares that callers may hold. */
+  public double getShareFactor() {
+    double freeFraction =
+        Math.clamp((double) (limitBytes - usedBytes) / (limitBytes - pressureBytes), 0, 1);
+    return freeFraction * freeFraction;
+  }
+
   boolean hasReserve() {
     return usedBytes < capacityBytes;
   }
@@ -113,9 +120,7 @@ public final class MemoryPool {
               principal.accounts.stream().mapToLong(account -> account.usedBytes).toArray(),
               principalLevelBytes);
     }
-    double freeFraction =
-        Math.clamp((double) (limitBytes - usedBytes) / (limitBytes - pressureBytes), 0, 1);
-    return (long) (principal.callerLevelBytes * freeFraction * freeFraction);
+    return (long) (principal.callerLevelBytes * getShareFactor());
   }
 
   Result.Failure createRefusal(MemoryAccount account, String subject) {

@@ -1,7 +1,7 @@
 package io.tenure.protocol.channel;
 
-import io.tenure.protocol.access.AuthenticatedConnection;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.handshake.VirtualConnection;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.CloseReason;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A virtual connection of a {@link Multiplexer}. Its queued bytes are its own frames that wait for
  * the shared connection, so one channel's backlog makes no other one unwritable.
  */
-public final class Channel implements AuthenticatedConnection {
+public final class Channel implements VirtualConnection {
   /** A backlog beyond this closes the channel. Handlers stop sending far below it. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
 

@@ -12,9 +12,12 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.ProcessLimits;
 import io.tenure.runtime.ScheduledTask;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class Acceptor {
   private static final int MAX_HELLO_BYTES = 4096;
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The roles of servers are not limited, because the cluster's size bounds them. */
+  private static final Set<Role> CALLER_ROLES =
+      EnumSet.of(Role.CLIENT, Role.FEED, Role.GATEWAY, Role.FORWARDING);
 
   /** Serves the connections of one role. */
   public interface Service {
@@ -41,13 +48,35 @@ public final class Acceptor {
 
   private final EventLoop loop;
   private final Map<Role, Service> services = new EnumMap<>(Role.class);
+  private final ConnectionTable handshakes;
+  private final ConnectionTable sockets;
+  private final ConnectionTable channels;
   private UUID clusterId;
   private Member identity = Member.NONE;
 
   /** Creates an acceptor. A process that has no cluster yet passes {@link Hello#ANY_CLUSTER}. */
   public Acceptor(EventLoop loop, UUID clusterId) {
+    this(loop, clusterId, ProcessLimits.MAX_DESCRIPTORS, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Creates an acceptor whose callers get half of {@code maxDescriptors}, and unfinished handshakes
+   * an eighth.
+   *
+   * @param maxSessionCount what memory allows of callers' sockets, and again of channels
+   */
+  public Acceptor(EventLoop loop, UUID clusterId, int maxDescriptors, int maxSessionCount) {
     this.loop = loop;
     this.clusterId = clusterId;
+    String memoryLimit = "which grows with caller_memory_bytes";
+    handshakes =
+        new ConnectionTable(
+            loop, Math.min(maxDescriptors / 8, maxSessionCount), "counting those without a hello");
+    channels = new ConnectionTable(loop, maxSessionCount, memoryLimit);
+    sockets =
+        maxDescriptors / 2 < maxSessionCount
+            ? new ConnectionTable(loop, maxDescriptors / 2, "half of its limit of open files")
+            : new ConnectionTable(loop, maxSessionCount, memoryLimit);
   }
 
   public void setClusterId(UUID clusterId) {
@@ -67,24 +96,8 @@ public final class Acceptor {
   public ConnectionHandler startHandshake(Connection connection) {
     connection.setMaxInboundFrameBytes(MAX_HELLO_BYTES);
     ScheduledTask timeout = loop.schedule(HELLO_TIMEOUT_NANOS, connection::close);
-    ConnectionHandler handler =
-        new ConnectionHandler() {
-          @Override
-          public void onFrame(int type, ByteReader body) {
-            timeout.cancel();
-            Refusal refusal = acceptHello(connection, type, body);
-            if (refusal != null) {
-              connection.send(refusal);
-              connection.close();
-            }
-          }
-
-          @Override
-          public void onClose(CloseReason reason, String detail) {
-            timeout.cancel();
-          }
-        };
-    return new RefusingHandler(connection, handler);
+    handshakes.makeRoom(connection); // It succeeds, because none of those has sent a frame.
+    return new Handshake(connection, timeout).entry;
   }
 
   private @Nullable Refusal acceptHello(Connection connection, int type, ByteReader body) {
@@ -136,16 +149,53 @@ public final class Acceptor {
           "target node id is %d; this server is node %d"
               .formatted(hello.targetNodeId(), identity.nodeId()));
     }
+    ConnectionTable table =
+        connection instanceof VirtualConnection
+            ? channels
+            : CALLER_ROLES.contains(hello.role()) ? sockets : null;
     Refusal refusal = service.findRefusal();
+    if (refusal == null && table != null) {
+      refusal = table.makeRoom(connection);
+    }
     if (refusal != null) {
       return refusal;
     }
     connection.setMaxInboundFrameBytes(Connection.MAX_FRAME_BYTES);
     connection.send(
         new Welcome(clusterId, identity, loop.getNanos(), agreed.maxVersion(), agreed.features()));
-    connection.setHandler(
-        new RefusingHandler(connection, service.acceptConnection(connection, hello)));
+    ConnectionHandler handler =
+        new RefusingHandler(connection, service.acceptConnection(connection, hello));
+    connection.setHandler(table == null ? handler : table.addConnection(connection, handler));
     return null;
+  }
+
+  /** Waits for the hello of one connection. */
+  private final class Handshake implements ConnectionHandler {
+    private final Connection connection;
+    private final ScheduledTask timeout;
+    final ConnectionTable.Entry entry;
+
+    Handshake(Connection connection, ScheduledTask timeout) {
+      this.connection = connection;
+      this.timeout = timeout;
+      this.entry = handshakes.addConnection(connection, new RefusingHandler(connection, this));
+    }
+
+    @Override
+    public void onFrame(int type, ByteReader body) {
+      timeout.cancel();
+      entry.remove();
+      Refusal refusal = acceptHello(connection, type, body);
+      if (refusal != null) {
+        connection.send(refusal);
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onClose(CloseReason reason, String detail) {
+      timeout.cancel();
+    }
   }
 
   /** Tells the sender of a malformed frame why its connection closes. */
