@@ -14,6 +14,17 @@ public interface Connection {
   /** {@link #isWritable} is false while more than this many bytes are queued. */
   int WRITABLE_LIMIT_BYTES = 1 << 20;
 
+  /** The steps of an outbound connection. */
+  enum Phase {
+    /** Waits for this process's other handshakes, so that its delay says nothing about the peer. */
+    QUEUED,
+
+    /** The transport connects or encrypts, and reports a failure by its own timeouts. */
+    CONNECTING,
+
+    ESTABLISHED
+  }
+
   /**
    * Encodes {@code message} now and writes it by the end of the iteration. Does nothing once
    * closed.
@@ -22,6 +33,11 @@ public interface Connection {
 
   /** Returns false once the connection is known to be closed, so that nothing sent can arrive. */
   boolean isOpen();
+
+  /** Returns how far an open connection has got. */
+  default Phase getPhase() {
+    return Phase.ESTABLISHED;
+  }
 
   /** Returns the bytes sent that the operating system has not accepted yet. */
   long getQueuedBytes();

@@ -2,6 +2,8 @@ package io.tenure.client.internal.call;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.Link;
+import io.tenure.client.internal.link.LinkListener;
 import io.tenure.client.internal.link.NodeClock;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
@@ -20,7 +22,6 @@ import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
-import io.tenure.runtime.Network;
 import io.tenure.runtime.ScheduledTask;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,7 +45,6 @@ public final class ClientEngine {
   private final EventLoop loop;
   private final ClientOptions options;
   private final long callTimeoutNanos;
-  private final List<Address> endpoints;
   private final ClientCounters counters = new ClientCounters();
   private final BatchQueue batches;
   private final NodeLinks links;
@@ -53,6 +53,7 @@ public final class ClientEngine {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Bootstrap bootstrap;
   private @Nullable CallDispatcher dispatcher;
+  private @Nullable ResponseHandler responses;
   private volatile boolean closing;
   private int closeDelayCount;
   private boolean stopped;
@@ -63,16 +64,21 @@ public final class ClientEngine {
     this.options = options;
     this.batches = new BatchQueue(loop, this::startCallInTurn);
     this.callTimeoutNanos = options.getCallTimeout().toNanos();
-    this.endpoints = options.getEndpoints().stream().map(Address::parse).toList();
-    this.links = new NodeLinks(runtime, options, counters, new LinkListener());
+    this.links = new NodeLinks(runtime, options, counters, new LinkEvents());
   }
 
   public EventLoop getLoop() {
     return loop;
   }
 
-  public Network getNetwork() {
-    return runtime.network();
+  public NodeLinks getLinks() {
+    return links;
+  }
+
+  /** Returns the link to a node, directly or through a gateway, or null without its address. */
+  public @Nullable NodeLink findLink(int nodeId) {
+    Address address = getRoutes().findAddress(nodeId);
+    return address == null || stopped ? null : links.getLink(nodeId, address);
   }
 
   public ClientOptions getOptions() {
@@ -90,7 +96,8 @@ public final class ClientEngine {
   /** Polls for a newer map. Repeated calls share one poll. */
   public void refreshMap() {
     if (!stopped) {
-      getDispatcher().refreshMap();
+      getDispatcher().getWatcher().refreshMap(loop.getNanos());
+      getDispatcher().getMonitor().scheduleTick();
     }
   }
 
@@ -99,7 +106,8 @@ public final class ClientEngine {
    */
   public void watchPartition(int partition) {
     if (!stopped) {
-      getDispatcher().watchPartition(partition);
+      getDispatcher().getWatcher().watchPartition(partition, loop.getNanos());
+      getDispatcher().getMonitor().scheduleTick();
     }
   }
 
@@ -232,7 +240,7 @@ public final class ClientEngine {
           bootstrap =
               new Bootstrap(
                   loop,
-                  endpoints.stream().map(links::getLink).toList(),
+                  links.getEndpoints().stream().<Link>map(links::getEndpointLink).toList(),
                   options.getConnectTimeout(),
                   failure -> {
                     links.closeLinks();
@@ -298,7 +306,7 @@ public final class ClientEngine {
     return Objects.requireNonNull(dispatcher, "the client has no map yet");
   }
 
-  private final class LinkListener implements NodeLink.Listener {
+  private final class LinkEvents implements LinkListener {
     @Override
     public Request createAttempt(Call call, NodeClock clock, long nowNanos) {
       return getDispatcher().createAttempt(call, clock, nowNanos);
@@ -306,11 +314,11 @@ public final class ClientEngine {
 
     @Override
     public void onResponse(NodeLink link, Response response) {
-      getDispatcher().handleResponse(link, response);
+      Objects.requireNonNull(responses).handleResponse(link, response);
     }
 
     @Override
-    public void onMapUpdate(NodeLink link, MapUpdate update) {
+    public void onMapUpdate(Link link, MapUpdate update) {
       counters.mapFetches.incrementAndGet();
       if (dispatcher != null) {
         dispatcher.handleMapUpdate(update);
@@ -320,9 +328,10 @@ public final class ClientEngine {
       routes.applyUpdate(update);
       Objects.requireNonNull(bootstrap).stop();
       bootstrap = null;
-      Address nodeAddress = routes.findAddress(link.getNodeId());
-      links.retainLink(link, nodeAddress != null ? nodeAddress : link.getAddress());
-      dispatcher = new CallDispatcher(loop, routes, links, endpoints, counters);
+      int nodeId = Objects.requireNonNull(link.getWelcome()).sender().nodeId();
+      links.completeBootstrap(link, routes.findAddress(nodeId));
+      dispatcher = new CallDispatcher(loop, routes, links, counters);
+      responses = new ResponseHandler(loop, dispatcher, links, counters);
       connected.complete(null);
     }
 
@@ -337,12 +346,17 @@ public final class ClientEngine {
     }
 
     @Override
-    public void onDisconnect(NodeLink link) {
-      if (dispatcher != null) {
-        dispatcher.handleDisconnect(link);
+    public void onDisconnect(Link link) {
+      if (dispatcher != null && link instanceof NodeLink nodeLink) {
+        dispatcher.handleDisconnect(nodeLink);
       } else if (bootstrap != null) {
         bootstrap.handleDisconnect();
       }
+    }
+
+    @Override
+    public void onTicksNeeded() {
+      getDispatcher().getMonitor().scheduleTick();
     }
   }
 }

@@ -7,7 +7,6 @@ import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WriteOrder;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Links each partition's incomplete ordered writes (R22). The primary enforces their order; the
@@ -15,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * journal/write-order.md.
  */
 final class WriteChains {
-  private final int partitionCount;
+  private static final int MIN_RESEND_BATCH_SIZE = 4;
+  private static final int MAX_RESEND_BATCH_SIZE = 1 << 16;
 
-  /** By partition, the last write of the chain. Allocated on first use. */
-  private @Nullable Call[] lastWrites = new Call[0];
+  /** By partition, the last write of the chain. */
+  private final Map<Integer, Call> lastWrites = new HashMap<>();
 
   /**
    * By partition, the highest sequence that ended in {@code OUTCOME_UNKNOWN}, until a later write
@@ -27,16 +27,8 @@ final class WriteChains {
    */
   private final Map<Integer, Long> unknownSequences = new HashMap<>();
 
-  WriteChains(int partitionCount) {
-    this.partitionCount = partitionCount;
-  }
-
   void addWrite(Call call) {
-    if (lastWrites.length == 0) {
-      lastWrites = new Call[partitionCount];
-    }
-    Call predecessor = lastWrites[call.partition];
-    lastWrites[call.partition] = call;
+    Call predecessor = lastWrites.put(call.partition, call);
     call.predecessor = predecessor;
     if (predecessor != null) {
       predecessor.successor = call;
@@ -56,8 +48,16 @@ final class WriteChains {
     }
     if (call.successor != null) {
       call.successor.predecessor = call.predecessor;
+      if (call.successor.state == Call.State.BLOCKED) {
+        call.successor.resendBatchSize =
+            Errors.isTransient(result)
+                ? 0
+                : Math.min(2 * call.resendBatchSize, MAX_RESEND_BATCH_SIZE);
+      }
+    } else if (call.predecessor != null) {
+      lastWrites.put(call.partition, call.predecessor);
     } else {
-      lastWrites[call.partition] = call.predecessor;
+      lastWrites.remove(call.partition);
     }
     call.predecessor = null;
     call.successor = null;
@@ -77,6 +77,26 @@ final class WriteChains {
    */
   static boolean canDispatch(Call call) {
     return call.predecessor == null || isExpectedToSucceed(call.predecessor);
+  }
+
+  /**
+   * Returns whether the blocked {@code call} may be sent now. After a refusal a chain is sent again
+   * in batches that double, because another refusal makes the node refuse all that follow.
+   */
+  static boolean tryJoinResendBatch(Call call) {
+    Call predecessor = call.predecessor;
+    if (predecessor == null) {
+      call.resendIndex = 0;
+      call.resendBatchSize = Math.max(call.resendBatchSize, MIN_RESEND_BATCH_SIZE);
+      return true;
+    }
+    int batchSize = Math.max(predecessor.resendBatchSize, MIN_RESEND_BATCH_SIZE);
+    if (!isExpectedToSucceed(predecessor) || predecessor.resendIndex + 1 >= batchSize) {
+      return false;
+    }
+    call.resendIndex = predecessor.resendIndex + 1;
+    call.resendBatchSize = batchSize;
+    return true;
   }
 
   /**

@@ -8,9 +8,8 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.ConsumerRegister;
 import io.tenure.protocol.feed.ConsumerRegistered;
-import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
-import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
@@ -60,16 +59,14 @@ public final class ConsumerRegistration implements ConnectionHandler {
       return;
     }
     List<Integer> nodeIds = FeedEngine.getReplicaNodeIds(client, partition);
-    Address address =
-        nodeIds.isEmpty()
-            ? null
-            : client.getRoutes().findAddress(nodeIds.get(attemptCount++ % nodeIds.size()));
+    int nodeId =
+        nodeIds.isEmpty() ? PartitionConfig.NO_NODE : nodeIds.get(attemptCount++ % nodeIds.size());
+    Address address = client.getRoutes().findAddress(nodeId);
     if (address == null) {
       retryLater("partition %d has no known replica".formatted(partition));
       return;
     }
-    connection = client.getNetwork().connect(address, this);
-    connection.send(new Hello(client.getClusterId(), Role.FEED, Member.NONE));
+    connection = client.getLinks().openStream(nodeId, address, Role.FEED, this);
     connection.send(new ConsumerRegister(name));
     timeout =
         client

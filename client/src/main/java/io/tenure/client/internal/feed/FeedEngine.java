@@ -9,8 +9,6 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
-import io.tenure.protocol.handshake.Hello;
-import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
@@ -275,9 +273,8 @@ public final class FeedEngine {
     if (address == null || stopped) {
       return null;
     }
-    Connection connection = client.getNetwork().connect(address, handler);
+    Connection connection = client.getLinks().openStream(nodeId, address, Role.FEED, handler);
     connection.setReading(reading);
-    connection.send(new Hello(client.getClusterId(), Role.FEED, Member.NONE));
     connection.send(new FeedOpen(readerId, filter));
     return connection;
   }

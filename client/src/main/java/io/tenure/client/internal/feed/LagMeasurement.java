@@ -143,6 +143,7 @@ public final class LagMeasurement {
         ? CompletableFuture.completedFuture(true)
         : LagQuery.queryNode(
             client,
+            nodeId,
             address,
             requests,
             reply ->

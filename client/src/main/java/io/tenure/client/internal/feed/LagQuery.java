@@ -5,8 +5,6 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
-import io.tenure.protocol.handshake.Hello;
-import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
@@ -32,23 +30,24 @@ final class LagQuery implements ConnectionHandler {
 
   private LagQuery(
       ClientEngine client,
+      int nodeId,
       Address address,
       List<LagRequest> requests,
       Consumer<LagReply> replyListener) {
     this.client = client;
     this.unsentRequests = requests.iterator();
     this.replyListener = replyListener;
-    this.connection = client.getNetwork().connect(address, this);
+    this.connection = client.getLinks().openStream(nodeId, address, Role.FEED, this);
   }
 
   /** Passes each reply to {@code replyListener}. The result completes also if the node fails. */
   static CompletableFuture<?> queryNode(
       ClientEngine client,
+      int nodeId,
       Address address,
       List<LagRequest> requests,
       Consumer<LagReply> replyListener) {
-    LagQuery query = new LagQuery(client, address, requests, replyListener);
-    query.connection.send(new Hello(client.getClusterId(), Role.FEED, Member.NONE));
+    LagQuery query = new LagQuery(client, nodeId, address, requests, replyListener);
     query.sendRequests();
     query.checkProgress();
     return query.completion;

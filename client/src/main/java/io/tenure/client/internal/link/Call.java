@@ -1,7 +1,10 @@
 package io.tenure.client.internal.link;
 
 import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.CallOrigin;
+import io.tenure.protocol.request.Credit;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.util.function.Consumer;
@@ -26,7 +29,7 @@ public final class Call {
   }
 
   public enum State {
-    /** Waits for {@link #retryNanos} or for a new primary. */
+    /** Waits for its {@link #backoff} or for a new primary. */
     PARKED,
     /** Waits until {@link #predecessor} has been sent again or is complete. */
     BLOCKED,
@@ -58,7 +61,7 @@ public final class Call {
   /** Replaces the client's own request id. */
   public @Nullable IdempotencyKey idempotencyKey;
 
-  /** Whether the call has spent a watch credit of the {@link RecoveryBudget}. */
+  /** Whether the call has spent a retry token on a watch of its partition. */
   public boolean watchAllowed;
 
   /**
@@ -95,15 +98,28 @@ public final class Call {
   public long primaryEpoch;
   public long startNanos;
   public long deadlineNanos = Long.MAX_VALUE;
-  public long retryNanos;
   public long dispatchNanos;
   public long sendNanos;
   public long firstSendNanos;
   public int attemptCount;
   public int refusedAttemptCount;
 
-  /** The attempts that were refused for their predecessor. They do not raise the backoff. */
-  public int orderRefusalCount;
+  /** Null until the first refusal. */
+  public @Nullable Backoff backoff;
+
+  /** How many blocked writes are sent again together, and this one's index among them. */
+  public int resendBatchSize;
+
+  public int resendIndex;
+
+  /** What an unanswered attempt takes of its link's window. */
+  final int windowBytes;
+
+  /** The value of {@link NodeLinks#getReceivedBytes} at the last attempt. */
+  long receivedBytesAtSend;
+
+  /** Which queue of the {@link Backlog} the call is in. */
+  boolean queuedAsLarge;
 
   public Result.@Nullable Failure lastRefusal;
 
@@ -116,6 +132,42 @@ public final class Call {
     this.priority = priority;
     this.timeoutNanos = timeoutNanos;
     this.listener = listener;
+    this.windowBytes =
+        priority == Priority.URGENT || isLongPoll()
+            ? 0
+            : Credit.CALL_OVERHEAD_BYTES + countPayloadBytes(operation);
+  }
+
+  private static int countPayloadBytes(Operation operation) {
+    if (operation instanceof Mutation.Put put) {
+      return put.key().length + put.value().length;
+    }
+    int byteCount = 0;
+    if (operation instanceof Operation.Transaction transaction) {
+      for (Mutation mutation : transaction.mutations()) {
+        byteCount += countPayloadBytes(mutation);
+      }
+    }
+    return byteCount;
+  }
+
+  /** Ends the wait for the link's backlog or response, and enters {@code newState}. */
+  public void leaveLink(State newState) {
+    if (state == State.SENT && link != null) {
+      link.releaseWindow(windowBytes);
+    }
+    link = null;
+    state = newState;
+  }
+
+  public boolean isRefusedForCapacity() {
+    return lastRefusal != null
+        && (lastRefusal.code() == ErrorCode.OVERLOADED
+            || lastRefusal.code() == ErrorCode.DISK_FULL);
+  }
+
+  boolean isRenewal() {
+    return operation instanceof Operation.RenewLease;
   }
 
   /** Returns whether an attempt has taken effect or still can, for all the client knows. */
@@ -125,7 +177,7 @@ public final class Call {
 
   /** Returns whether the call may be sent ahead of its link's backlog. */
   boolean canBypassBacklog() {
-    return priority == Priority.URGENT
+    return (priority == Priority.URGENT || isLongPoll())
         && (predecessor == null || predecessor.state != State.QUEUED);
   }
 

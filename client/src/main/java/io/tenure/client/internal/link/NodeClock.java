@@ -44,14 +44,14 @@ public final class NodeClock {
   private boolean hasNextRangeSample;
   private long lastRequestNanos;
 
-  NodeClock(long nodeNanos, long requestNanos, long nowNanos) {
+  public NodeClock(long nodeNanos, long requestNanos, long nowNanos) {
     lastRequestNanos = requestNanos;
     addSample(nodeNanos, requestNanos, nowNanos);
     rangeSample.copyFrom(latestSample);
   }
 
   /** Replaces the lower bound even by a lower one, because the node may have been frozen. */
-  void addSample(long nodeNanos, long requestNanos, long nowNanos) {
+  public void addSample(long nodeNanos, long requestNanos, long nowNanos) {
     latestSample.nodeNanos = nodeNanos;
     latestSample.requestNanos = requestNanos;
     latestSample.receiveNanos = nowNanos;

@@ -1,17 +1,12 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.client.internal.support.Backoff;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
-import io.tenure.protocol.handshake.Refusal;
-import io.tenure.protocol.handshake.Welcome;
-import io.tenure.protocol.map.MapRequest;
-import io.tenure.protocol.map.MapUpdate;
-import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
-import io.tenure.protocol.request.ClockProbe;
+import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.RelayedGet;
@@ -19,14 +14,9 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
-import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
-import io.tenure.runtime.ConnectionHandler;
-import io.tenure.runtime.EventLoop;
-import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -34,10 +24,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lazily opened connection to one address, with its handshake, clock, backlog and reconnect
- * backoff.
+ * The link to one node, on a socket or on a channel through a gateway, with the node's clock, its
+ * window and the calls that wait for either.
  */
-public final class NodeLink implements ConnectionHandler {
+public final class NodeLink extends Link {
   /** Keeps a write's origin far above the partition's discard floor (R10). */
   private static final long MAX_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -47,219 +37,161 @@ public final class NodeLink implements ConnectionHandler {
   /** A clock sample from a slower handshake may be too old for the attempts' deadlines. */
   private static final long MAX_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final long MAX_UNANSWERED_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** New calls are refused while the oldest has waited this long for the window. */
+  public static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long NEVER = Long.MAX_VALUE;
 
-  // Silence is counted in ticks, so that a pause of this process is not blamed on the node.
-  private static final int PROBE_TICKS = 3;
-  private static final int SUSPICION_TICKS = 5;
-  private static final int DISCONNECT_TICKS = 20;
-
-  /** Receives the events of links. */
-  public interface Listener {
-    /** Encodes the next attempt of {@code call}, which left the backlog. */
-    Request createAttempt(Call call, NodeClock clock, long nowNanos);
-
-    void onResponse(NodeLink link, Response response);
-
-    void onMapUpdate(NodeLink link, MapUpdate update);
-
-    void onRouteNotice(RouteNotice notice);
-
-    void onRelayHint(RelayHint hint);
-
-    /** Reports that the link has dropped its connection and its backlog. */
-    void onDisconnect(NodeLink link);
-  }
-
-  private final NodeLinks pool;
-  private final EventLoop loop;
-  private final ArrayDeque<Call> backlog = new ArrayDeque<>(0);
-  private final Map<Integer, RouteWatch> watchesByPartition = new HashMap<>();
-  private final RequestPacer pacer;
-  private final GrowingTimeout disconnectTimeout = new GrowingTimeout();
-  private Address address;
-  private @Nullable Connection connection;
+  private final int nodeId;
+  private final boolean urgent;
+  private final boolean forwarded;
+  private final Backlog backlog = new Backlog(this);
+  private Map<Integer, RouteWatch> watchesByPartition = Map.of();
+  private @Nullable GatewayConnector connector;
   private @Nullable NodeClock clock;
-  private int nodeId = PartitionConfig.NO_NODE;
   private boolean ready;
   private boolean awaitingSample;
-  private boolean mapRequested;
-  private boolean probePending;
   private boolean downSinceLastFrame;
-  private boolean replacesFailedConnection;
-  private long probeNanos;
-  private long lastUseNanos;
+  private long readyNanos;
   private long firstUnansweredNanos = NEVER;
-  private long reconnectNanos;
-  private long reconnectTurnNanos;
-  private long lastTick;
-  private int silentTicks;
-  private int failureCount;
-  private boolean unreachable;
-  private ErrorCode failureCode = ErrorCode.UNAVAILABLE;
-  private String failureDetail = "";
+  private long windowBytes = Credit.INITIAL_WINDOW_BYTES;
+  private long bytesInFlight;
+  private int retainCount;
 
-  NodeLink(NodeLinks pool, EventLoop loop, Address address) {
-    this.pool = pool;
-    this.loop = loop;
-    this.pacer = new RequestPacer(loop, this::onWritable);
-    this.address = address;
+  /** The second link to the node, for renewals. Null until its first need. */
+  @Nullable NodeLink urgentLink;
+
+  /** The link through another node or gateway, while this one is suspected. */
+  @Nullable NodeLink forwardedLink;
+
+  NodeLink(NodeLinks pool, int nodeId, Address address, boolean urgent, boolean forwarded) {
+    super(pool, address);
+    this.nodeId = nodeId;
+    this.urgent = urgent;
+    this.forwarded = forwarded;
   }
 
-  public Address getAddress() {
-    return address;
-  }
-
-  void setAddress(Address address) {
-    this.address = address;
-  }
-
-  /** Returns the id from the last handshake. */
   public int getNodeId() {
     return nodeId;
   }
 
-  public boolean isOpen() {
-    return connection != null;
+  boolean isUrgent() {
+    return urgent;
   }
 
-  /** Returns whether the node has failed or been silent since it last answered. */
-  public boolean isSuspected() {
-    return failureCount > 0 || silentTicks >= SUSPICION_TICKS;
+  boolean isForwarded() {
+    return forwarded;
   }
 
-  /** Returns whether the last failure was a connection that could not be established. */
-  public boolean isUnreachable() {
-    return unreachable;
+  long getBytesInFlight() {
+    return bytesInFlight;
   }
 
-  public boolean isMapRequested() {
-    return mapRequested;
+  @Nullable GatewayConnector getConnector() {
+    return connector;
   }
 
+  @Override
   public int getFailureCount() {
-    return failureCount;
+    return isGatewayDown() ? getGateway().getFailureCount() : super.getFailureCount();
+  }
+
+  @Override
+  public ErrorCode getFailureCode() {
+    return isGatewayDown() ? getGateway().getFailureCode() : super.getFailureCode();
+  }
+
+  @Override
+  public String describeFailure() {
+    return isGatewayDown() ? "gateway " + getGateway().describeFailure() : super.describeFailure();
   }
 
   /**
-   * Returns the code of the last failure: {@code UNAVAILABLE}, unless the node refused the
-   * handshake with another.
+   * Returns whether the link's gateway is silent or not connected, which hides the node's state.
    */
-  public ErrorCode getFailureCode() {
-    return failureCode;
+  public boolean isGatewayDown() {
+    return connector != null && !connector.getCurrent().isHealthy();
   }
 
-  public String describeFailure() {
-    return address + ": " + (failureCount > 0 ? failureDetail : "no response");
+  private Link getGateway() {
+    return Objects.requireNonNull(connector).getCurrent();
   }
 
-  public RequestPacer getPacer() {
-    return pacer;
+  /** Returns whether the node answers, but has not kept up with calls like {@code call}. */
+  public boolean isOverloaded(Call call, long nowNanos) {
+    return !backlog.isEmpty()
+        && Math.max(backlog.getOldestDispatchNanos(call), readyNanos) < nowNanos - MAX_BACKLOG_NANOS
+        && canSendCalls()
+        && !isSilent();
   }
 
-  long getLastUseNanos() {
-    return lastUseNanos;
-  }
-
-  /** Sends an attempt of {@code call} now, or when the connection can take it. */
+  /** Sends an attempt of {@code call} now, or when the connection and the window can take it. */
   public void sendCall(Call call, long nowNanos) {
-    lastUseNanos = nowNanos;
     call.link = this;
-    if (ready && needsFreshSample(call, nowNanos)) {
+    boolean open = openConnection(nowNanos, call.priority == Call.Priority.URGENT);
+    if (open && ready && needsFreshSample(call, nowNanos)) {
       awaitingSample = true;
       sendProbe(nowNanos);
     }
-    boolean held = canSendCalls() && pacer.tryHoldCall(call, backlog.size(), nowNanos);
-    if (!held && !backlog.isEmpty()) {
-      onWritable(); // The held calls share this call's packet.
-    }
-    if (canSendCalls()
-        && !held
-        && (call.canBypassBacklog() || (backlog.isEmpty() && isWritable()))) {
+    if (canSendCalls() && (call.canBypassBacklog() || (backlog.isEmpty() && hasRoom(call)))) {
       writeAttempt(call, nowNanos);
     } else {
-      call.state = Call.State.QUEUED;
-      backlog.add(call);
-      if (call.priority == Call.Priority.URGENT) {
-        openConnection(nowNanos);
-      } else {
-        openConnectionInTurn(nowNanos);
-      }
+      backlog.addCall(call);
+      onWritable();
     }
+  }
+
+  /** Frees the window that an attempt used. The backlog follows at the next response or tick. */
+  void releaseWindow(int byteCount) {
+    bytesInFlight -= byteCount;
+    pool.addBytesInFlight(-byteCount);
   }
 
   /** Adds a sample from the response to an attempt that was sent at {@code requestNanos}. */
   public void addClockSample(long nodeNanos, long requestNanos, long nowNanos) {
     Objects.requireNonNull(clock).addSample(nodeNanos, requestNanos, nowNanos);
-  }
-
-  /**
-   * Starts a long poll for a map above {@code knownVersion}, unless one is pending or the reconnect
-   * backoff forbids it.
-   */
-  public void requestMap(long knownVersion, long nowNanos) {
-    lastUseNanos = nowNanos;
-    if (mapRequested || (connection == null && !canConnect(nowNanos))) {
-      return;
+    if (connector != null) {
+      connector.recordResponse(nowNanos);
     }
-    openConnection(nowNanos);
-    mapRequested = true;
-    sendFrame(new MapRequest(knownVersion));
   }
 
   /** Sends {@code watch}, unless it is pending or the link cannot connect yet. */
   public void watchRoute(RouteWatch watch, long nowNanos) {
-    lastUseNanos = nowNanos;
-    openConnectionInTurn(nowNanos);
-    if (connection != null && !watch.equals(watchesByPartition.put(watch.partition(), watch))) {
+    if (openConnection(nowNanos, false) && !isWatching(watch)) {
+      if (watchesByPartition.isEmpty()) {
+        watchesByPartition = new HashMap<>();
+      }
+      watchesByPartition.put(watch.partition(), watch);
       sendFrame(watch);
     }
   }
 
-  void clearReconnectTurn() {
-    reconnectTurnNanos = 0;
+  public boolean isWatching(RouteWatch watch) {
+    return watch.equals(watchesByPartition.get(watch.partition()));
   }
 
-  private void sendProbe(long nowNanos) {
-    if (connection != null && clock != null && !probePending) {
-      probePending = true;
-      probeNanos = nowNanos;
-      sendFrame(new ClockProbe(nowNanos, 0));
+  /**
+   * Sends a frame of a stream, whose answers go to the {@link PushListener}. Returns false if the
+   * link cannot connect yet.
+   */
+  public boolean sendStreamFrame(Message message) {
+    boolean open = openConnection(loop.getNanos(), false);
+    if (open) {
+      sendFrame(message);
     }
+    return open;
   }
 
-  /** Checks a link on which something waits. Only the first call for each {@code tick} counts. */
-  public void checkLiveness(long tick, long nowNanos) {
-    if (tick == lastTick) {
-      return;
-    }
-    lastTick = tick;
-    lastUseNanos = nowNanos;
-    backlog.removeIf(call -> !isQueuedHere(call));
-    if (connection == null) {
-      openConnectionInTurn(nowNanos);
-      return;
-    }
-    if (silentTicks + 1 >= PROBE_TICKS && clock != null && !probePending) {
-      if (!pool.getBudget().probes.tryAcquire(nowNanos)) {
-        return; // Without a probe, further silence is no evidence of a failure.
-      }
-      sendProbe(nowNanos);
-    }
-    // The limit doubles, because a slow link is silent while it carries a large frame.
-    if (disconnectTimeout.checkExpiry(++silentTicks, DISCONNECT_TICKS)) {
-      failConnection(ErrorCode.UNAVAILABLE, "no response", false);
+  /** Keeps the link open and checked for a stream, until {@link #release}. */
+  public void retain() {
+    if (retainCount++ == 0) {
+      pool.addRetainedLink(this);
     }
   }
 
-  /** Opens the connection now, or once fewer handshakes are in progress. */
-  void openConnectionInTurn(long nowNanos) {
-    if (connection == null
-        && canConnect(nowNanos)
-        && (failureCount <= 1 || pool.getBudget().tryReconnect(nowNanos))
-        && pool.tryStartHandshake(this, nowNanos)) {
-      openConnection(nowNanos);
+  public void release() {
+    if (--retainCount == 0) {
+      pool.removeRetainedLink(this);
     }
   }
 
@@ -273,95 +205,153 @@ public final class NodeLink implements ConnectionHandler {
    * delay of each retransmission, so it may stay silent for as long again after the node's return.
    */
   public void closeIfBackedOff(long nowNanos) {
-    if (ready && downSinceLastFrame && firstUnansweredNanos <= nowNanos - MAX_UNANSWERED_NANOS) {
-      replacesFailedConnection = true;
-      closeConnection();
+    if (downSinceLastFrame
+        && ready
+        && firstUnansweredNanos <= nowNanos - DelayEstimator.MAX_TIMEOUT_NANOS) {
+      replaceConnection();
     }
   }
 
-  void closeConnection() {
-    if (connection != null) {
-      connection.close();
-      if (clock == null) {
-        pool.endHandshake();
-      }
+  /** Opens the link if a call waits for it, because its gateway has become ready. */
+  void openIfAwaited(long nowNanos) {
+    if (!backlog.isEmpty()) {
+      openConnection(nowNanos, true);
     }
-    connection = null;
-    clock = null;
-    ready = false;
-    awaitingSample = false;
-    mapRequested = false;
-    watchesByPartition.clear();
-    probePending = false;
-    silentTicks = 0;
-    backlog.clear();
-    pool.getListener().onDisconnect(this);
+  }
+
+  @Override
+  void countSilentTick(long tick, long nowNanos, ProbePriority priority) {
+    if (!backlog.isEmpty()) {
+      backlog.removeDepartedCalls();
+      onWritable();
+    }
+    if (connector != null) {
+      pool.checkGateway(connector, tick, nowNanos, priority);
+    }
+    if (!isGatewayDown()) {
+      super.countSilentTick(tick, nowNanos, priority);
+    }
+  }
+
+  @Override
+  @Nullable Connection createConnection(long nowNanos) {
+    Hello hello = pool.createHello(Role.CLIENT, nodeId);
+    connector = pool.selectConnector(this);
+    if (connector == null) {
+      return pool.openSocket(getAddress(), hello, this);
+    }
+    Connection channel = connector.openChannel(this, nowNanos);
+    if (channel != null) {
+      channel.send(hello);
+    }
+    return channel;
+  }
+
+  @Override
+  boolean hasOwnSocket() {
+    return connector == null;
   }
 
   @Override
   public void onFrame(int type, ByteReader body) {
-    silentTicks = 0;
     firstUnansweredNanos = NEVER;
     downSinceLastFrame = false;
-    if (type == FrameTypes.REFUSAL) {
-      Refusal refusal = Refusal.decode(body);
-      failConnection(refusal.code(), refusal.message(), false);
-    } else if (clock == null) {
-      if (type != FrameTypes.WELCOME) {
-        throw new MalformedDataException(
-            "first frame has type %d; expected type %d".formatted(type, FrameTypes.WELCOME));
+    super.onFrame(type, body);
+  }
+
+  @Override
+  void handleFrame(int type, ByteReader body) {
+    switch (type) {
+      case FrameTypes.RESPONSE -> {
+        recordResponse();
+        pool.addReceivedBytes(body.getRemaining());
+        pool.getListener().onResponse(this, Response.decode(body));
+        onWritable();
       }
-      handleWelcome(Welcome.decode(body));
-    } else {
-      failureCount = 0;
-      switch (type) {
-        case FrameTypes.RESPONSE -> {
-          disconnectTimeout.reset();
-          pool.getListener().onResponse(this, Response.decode(body));
+      case FrameTypes.CREDIT -> {
+        windowBytes = Credit.decode(body).windowBytes();
+        onWritable();
+      }
+      case FrameTypes.ROUTE_NOTICE -> {
+        RouteNotice notice = RouteNotice.decode(body);
+        if (watchesByPartition.containsKey(notice.config().partition())) {
+          watchesByPartition.remove(notice.config().partition());
+          pool.getListener().onRouteNotice(notice);
         }
-        case FrameTypes.MAP_UPDATE -> {
-          mapRequested = false;
-          pool.getListener().onMapUpdate(this, MapUpdate.decode(body));
+      }
+      case FrameTypes.RELAY_HINT -> pool.getListener().onRelayHint(RelayHint.decode(body));
+      default -> {
+        PushListener listener = pool.getPushListener();
+        if (listener == null) {
+          throw new MalformedDataException("unexpected frame type " + type);
         }
-        case FrameTypes.ROUTE_NOTICE -> {
-          RouteNotice notice = RouteNotice.decode(body);
-          if (watchesByPartition.remove(notice.config().partition()) != null) {
-            pool.getListener().onRouteNotice(notice);
-          }
-        }
-        case FrameTypes.RELAY_HINT -> pool.getListener().onRelayHint(RelayHint.decode(body));
-        case FrameTypes.CLOCK_PROBE -> {
-          probePending = false;
-          pool.getBudget().recordRoundTrip(loop.getNanos() - probeNanos);
-          clock.addSample(ClockProbe.decode(body).nodeNanos(), probeNanos, loop.getNanos());
-          startSending();
-        }
-        default -> throw new MalformedDataException("unexpected frame type " + type);
+        recordResponse();
+        listener.onPushFrame(this, type, body);
       }
     }
   }
 
   @Override
-  public void onClose(CloseReason reason, String detail) {
-    failConnection(
-        Errors.toErrorCode(reason),
-        reason == CloseReason.REFUSED ? "connection refused" : detail,
-        reason != CloseReason.RESET);
+  void handleClock(long peerNanos, long requestNanos, long nowNanos, boolean handshake) {
+    if (handshake) {
+      clock = new NodeClock(peerNanos, requestNanos, nowNanos);
+      if (nowNanos - requestNanos > MAX_HANDSHAKE_NANOS) {
+        sendProbe(loop.getNanos());
+        return;
+      }
+    } else {
+      Objects.requireNonNull(clock).addSample(peerNanos, requestNanos, nowNanos);
+    }
+    if (!canSendCalls()) {
+      startSending();
+    }
+  }
+
+  @Override
+  void handleDisconnect() {
+    clock = null;
+    ready = false;
+    awaitingSample = false;
+    windowBytes = Credit.INITIAL_WINDOW_BYTES;
+    watchesByPartition = Map.of();
+    backlog.clear();
+    if (connector != null) {
+      connector.removeUser(this);
+    }
+    PushListener listener = pool.getPushListener();
+    if (retainCount > 0 && listener != null) {
+      listener.onDisconnect(this);
+    }
   }
 
   @Override
   public void onWritable() {
-    long nowNanos = loop.getNanos();
-    while (canSendCalls() && !backlog.isEmpty() && isWritable()) {
-      Call call = backlog.remove();
-      if (isQueuedHere(call)) {
-        writeAttempt(call, nowNanos);
+    while (!backlog.isEmpty() && canSendCalls()) {
+      Call call = backlog.peekCall();
+      if (call == null || !hasRoom(call)) {
+        return;
       }
+      backlog.removeCall(call);
+      writeAttempt(call, loop.getNanos());
     }
+  }
+
+  @Override
+  void sendFrame(Message message) {
+    if (firstUnansweredNanos == NEVER) {
+      firstUnansweredNanos = lastUseNanos;
+    }
+    super.sendFrame(message);
   }
 
   private boolean canSendCalls() {
     return ready && !awaitingSample;
+  }
+
+  /** One call may exceed the window. */
+  private boolean hasRoom(Call call) {
+    return (bytesInFlight == 0 || bytesInFlight + call.windowBytes <= windowBytes)
+        && getConnection().isWritable();
   }
 
   /** A get has no deadline or origin, and the primary confirms it if its sample is too old. */
@@ -371,54 +361,14 @@ public final class NodeLink implements ConnectionHandler {
             > Math.min(MAX_SAMPLE_AGE_NANOS, MAX_SAMPLE_AGE_IN_TIMEOUTS * call.timeoutNanos);
   }
 
-  private boolean canConnect(long nowNanos) {
-    return nowNanos >= Math.max(reconnectNanos, reconnectTurnNanos);
-  }
-
-  private void openConnection(long nowNanos) {
-    if (connection == null && canConnect(nowNanos)) {
-      probeNanos = nowNanos;
-      connection = pool.openConnection(this);
-      connection.prioritizeInput(); // Responses go ahead of the feed streams on the same loop.
-    }
-  }
-
-  private void handleWelcome(Welcome welcome) {
-    if (!pool.pinClusterId(welcome.clusterId())) {
-      failConnection(
-          ErrorCode.WRONG_CLUSTER,
-          "node belongs to cluster %s; expected %s"
-              .formatted(welcome.clusterId(), pool.getClusterId()),
-          false);
-      return;
-    }
-    long nowNanos = loop.getNanos();
-    nodeId = welcome.sender().nodeId();
-    clock = new NodeClock(welcome.clockNanos(), probeNanos, nowNanos);
-    if (failureCount > 1) {
-      pool.clearReconnectTurns();
-    }
-    pool.getBudget().recordRoundTrip(nowNanos - probeNanos);
-    pool.endHandshake();
-    pool.countConnection(address, replacesFailedConnection);
-    replacesFailedConnection = false;
-    if (nowNanos - probeNanos > MAX_HANDSHAKE_NANOS) {
-      sendProbe(nowNanos);
-    } else {
-      startSending();
-    }
-  }
-
   private void startSending() {
-    if (canSendCalls()) {
-      return;
-    }
     ready = true;
     awaitingSample = false;
+    readyNanos = loop.getNanos();
     onWritable();
-    for (Call call : backlog) {
-      if (call.canBypassBacklog() && isQueuedHere(call)) {
-        writeAttempt(call, loop.getNanos());
+    for (Call call : backlog.listBypassingCalls()) {
+      if (call.canBypassBacklog() && backlog.isQueued(call)) {
+        writeAttempt(call, readyNanos);
       }
     }
   }
@@ -428,39 +378,13 @@ public final class NodeLink implements ConnectionHandler {
       call.state = Call.State.PARKED; // The next tick reports the timeout.
       return;
     }
+    lastUseNanos = nowNanos;
     call.sendNanos = nowNanos;
-    pacer.recordSend(nowNanos);
-
+    call.receivedBytesAtSend = pool.getReceivedBytes();
+    bytesInFlight += call.windowBytes;
+    pool.addBytesInFlight(call.windowBytes);
     Request request =
         pool.getListener().createAttempt(call, Objects.requireNonNull(clock), nowNanos);
     sendFrame(call.relayed ? new RelayedGet(request) : request);
-  }
-
-  private void sendFrame(Message message) {
-    if (firstUnansweredNanos == NEVER) {
-      firstUnansweredNanos = loop.getNanos();
-    }
-    Objects.requireNonNull(connection).send(message);
-  }
-
-  private void failConnection(ErrorCode code, String detail, boolean unreachable) {
-    this.unreachable = unreachable;
-    failureCode = code;
-    failureDetail = detail;
-    failureCount++;
-    if (failureCount > 1) {
-      reconnectTurnNanos = pool.getBudget().reserveReconnectTurn(loop.getNanos());
-    }
-    replacesFailedConnection |= clock != null;
-    reconnectNanos = loop.getNanos() + Backoff.getDelayNanos(failureCount, loop.getRandom());
-    closeConnection();
-  }
-
-  private boolean isWritable() {
-    return connection != null && connection.isWritable();
-  }
-
-  private boolean isQueuedHere(Call call) {
-    return call.link == this && call.state == Call.State.QUEUED;
   }
 }

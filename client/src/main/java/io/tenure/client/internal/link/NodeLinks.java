@@ -4,147 +4,318 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.ScheduledTask;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One client's links, one per address. Pins the cluster id and closes idle connections. */
+/**
+ * One client's links, and the choice of a call's path to its node: a socket, or a channel through a
+ * gateway. Pins the cluster id and closes idle connections.
+ */
 public final class NodeLinks {
+  /** With more than this ahead of it in either direction, a renewal takes a second connection. */
+  private static final long BULK_BYTES = 64 << 10;
+
+  private final ClientRuntime runtime;
   private final EventLoop loop;
-  private final Network network;
   private final ClientCounters counters;
-  private final NodeLink.Listener listener;
+  private final LinkListener listener;
   private final long idleTimeoutNanos;
-  private final Map<Address, NodeLink> linksByAddress = new LinkedHashMap<>();
-  private final RecoveryBudget budget = new RecoveryBudget();
-  private final Set<NodeLink> linksAwaitingHandshake = new LinkedHashSet<>();
+  private final List<Address> endpoints;
+  private final DelayEstimator delayEstimator = new DelayEstimator();
+  private final RetryTokens tokens = new RetryTokens();
+  private final Map<Address, EndpointLink> endpointLinks = new LinkedHashMap<>();
+  private final Set<NodeLink> retainedLinks = new LinkedHashSet<>();
+  private @Nullable NodeLink[] linksByNodeId = new NodeLink[0];
+
+  /** Null for a direct client. */
+  private @Nullable GatewayConnector gateway;
+
+  /** The second connection to the gateway. Null until its first need. */
+  private @Nullable GatewayConnector urgentGateway;
+
+  /** The node or other gateway through which suspected nodes are tried. Null until then. */
+  private @Nullable GatewayConnector forwarder;
+
+  private @Nullable PushListener pushListener;
   private volatile UUID clusterId = Hello.ANY_CLUSTER;
   private @Nullable ScheduledTask idleTimer;
+  private long bytesInFlight;
+  private long receivedBytes;
   private long restoreId;
+  private boolean closed;
 
   public NodeLinks(
       ClientRuntime runtime,
       ClientOptions options,
       ClientCounters counters,
-      NodeLink.Listener listener) {
+      LinkListener listener) {
+    this.runtime = runtime;
     this.loop = runtime.loop();
-    this.network = runtime.network();
     this.counters = counters;
     this.listener = listener;
     this.idleTimeoutNanos = options.getIdleTimeout().toNanos();
+    this.endpoints = options.getEndpoints().stream().map(Address::parse).toList();
   }
 
-  public NodeLink getLink(Address address) {
-    NodeLink link = linksByAddress.get(address);
-    if (link == null) {
-      link = new NodeLink(this, loop, address);
-      linksByAddress.put(address, link);
-    }
-    return link;
+  public List<Address> getEndpoints() {
+    return endpoints;
   }
 
-  /**
-   * Drops every link but {@code link}, which becomes the link of {@code address}. An endpoint's
-   * address may differ from the one in the map.
-   */
-  public void retainLink(NodeLink link, Address address) {
-    linksByAddress.remove(link.getAddress());
-    closeLinks();
-    link.setAddress(address);
-    linksByAddress.put(address, link);
-    scheduleIdleCheck(idleTimeoutNanos);
+  public DelayEstimator getDelayEstimator() {
+    return delayEstimator;
   }
 
-  public void closeLinks() {
-    List.copyOf(linksByAddress.values()).forEach(NodeLink::closeConnection);
-    linksByAddress.clear();
-    linksAwaitingHandshake.clear();
-    if (idleTimer != null) {
-      idleTimer.cancel();
-      idleTimer = null;
-    }
-  }
-
-  NodeLink.Listener getListener() {
-    return listener;
-  }
-
-  public RecoveryBudget getBudget() {
-    return budget;
-  }
-
-  /**
-   * Ends the links' waits for their turns, because nodes that failed together often return
-   * together.
-   */
-  void clearReconnectTurns() {
-    budget.clearReconnectTurns();
-    linksByAddress.values().forEach(NodeLink::clearReconnectTurn);
-  }
-
-  /**
-   * Returns whether {@code link} may connect now. Otherwise it is opened after another handshake.
-   */
-  boolean tryStartHandshake(NodeLink link, long nowNanos) {
-    if (budget.handshakes.tryAcquire(nowNanos)) {
-      return true;
-    }
-    linksAwaitingHandshake.add(link);
-    return false;
-  }
-
-  void endHandshake() {
-    budget.handshakes.release();
-    if (!linksAwaitingHandshake.isEmpty()) {
-      loop.defer(this::openWaitingLinks);
-    }
-  }
-
-  private void openWaitingLinks() {
-    while (budget.handshakes.isAvailable() && !linksAwaitingHandshake.isEmpty()) {
-      NodeLink link = linksAwaitingHandshake.iterator().next();
-      linksAwaitingHandshake.remove(link);
-      link.openConnectionInTurn(loop.getNanos());
-    }
-  }
-
-  public List<NodeLink> listHealthyLinks() {
-    return linksByAddress.values().stream()
-        .filter(link -> link.isOpen() && !link.isSuspected())
-        .toList();
-  }
-
-  public void setRestoreId(long restoreId) {
-    this.restoreId = restoreId;
+  public RetryTokens getTokens() {
+    return tokens;
   }
 
   public UUID getClusterId() {
     return clusterId;
   }
 
-  /** Returns whether {@code nodeClusterId} is the id from the first handshake. */
-  boolean pinClusterId(UUID nodeClusterId) {
-    if (clusterId.equals(Hello.ANY_CLUSTER)) {
-      clusterId = nodeClusterId;
-    }
-    return clusterId.equals(nodeClusterId);
+  public void setRestoreId(long restoreId) {
+    this.restoreId = restoreId;
   }
 
-  Connection openConnection(NodeLink link) {
+  public void setPushListener(PushListener pushListener) {
+    this.pushListener = pushListener;
+  }
+
+  public EndpointLink getEndpointLink(Address address) {
+    return endpointLinks.computeIfAbsent(
+        address, unused -> new EndpointLink(this, address, Role.CLIENT, null));
+  }
+
+  /** Returns the link to the current gateway, or null for a direct client. */
+  public @Nullable Link findGatewayLink() {
+    return gateway == null ? null : gateway.getCurrent();
+  }
+
+  /** Returns the node's link. One to an earlier address of the node is closed. */
+  public NodeLink getLink(int nodeId, Address address) {
+    if (nodeId >= linksByNodeId.length) {
+      linksByNodeId = Arrays.copyOf(linksByNodeId, Math.max(nodeId + 1, 2 * linksByNodeId.length));
+    }
+    NodeLink link = linksByNodeId[nodeId];
+    if (link != null && link.getAddress().equals(address)) {
+      return link;
+    }
+    NodeLink newLink = new NodeLink(this, nodeId, address, false, false);
+    linksByNodeId[nodeId] = newLink;
+    if (link != null) {
+      // Deferred, because the disconnection dispatches calls.
+      loop.defer(() -> streamWithAlternatives(link).toList().forEach(Link::closeConnection));
+    }
+    return newLink;
+  }
+
+  /** Returns the node's link, or null if it has never been used. */
+  public @Nullable NodeLink findLink(int nodeId) {
+    return nodeId >= 0 && nodeId < linksByNodeId.length ? linksByNodeId[nodeId] : null;
+  }
+
+  /** Notes that the map shows the node as down. */
+  public void markDown(int nodeId) {
+    streamWithAlternatives(findLink(nodeId)).forEach(NodeLink::markDown);
+  }
+
+  /** Returns the link on which {@code call} reaches the node. */
+  public NodeLink selectLink(int nodeId, Address address, Call call, long nowNanos) {
+    NodeLink link = getLink(nodeId, address);
+    if (call.isRenewal()
+        && (gateway != null || link.urgentLink != null || link.getBytesInFlight() > BULK_BYTES)) {
+      link = getUrgentLink(link);
+    }
+    NodeLink forwardedLink = link.forwardedLink;
+    if (forwardedLink != null && link.isSuspected() && forwardedLink.isHealthy()) {
+      link.openConnection(nowNanos, false); // Its first frame ends the forwarding.
+      return forwardedLink;
+    }
+    link.closeIfBackedOff(nowNanos);
+    return link;
+  }
+
+  /**
+   * Opens the second connection if {@code call} is a renewal whose response may wait behind bulk
+   * data. Its link's disconnection, or a true result, asks for another attempt.
+   */
+  public boolean tryOvertakeBulkData(Call call) {
+    NodeLink link = call.link;
+    if (link == null
+        || !call.isRenewal()
+        || call.state != Call.State.SENT
+        || link.isForwarded()
+        || receivedBytes - call.receivedBytesAtSend <= BULK_BYTES) {
+      return false;
+    }
+    if (gateway != null) {
+      getUrgentGateway(gateway);
+    } else if (!link.isUrgent()) {
+      getUrgentLink(link);
+    }
+    return !link.isUrgent();
+  }
+
+  /**
+   * Tries to reach the node of a suspected link through another node or gateway, and returns
+   * whether that works now.
+   */
+  public boolean tryForwarding(NodeLink link, long tick, long nowNanos) {
+    if (link.isForwarded() || link.isGatewayDown() || !prepareForwarder(nowNanos)) {
+      return false;
+    }
+    NodeLink forwardedLink = link.forwardedLink;
+    if (forwardedLink == null) {
+      forwardedLink =
+          new NodeLink(this, link.getNodeId(), link.getAddress(), link.isUrgent(), true);
+      link.forwardedLink = forwardedLink;
+      forwardedLink.openConnection(nowNanos, false);
+    }
+    forwardedLink.checkLiveness(tick, nowNanos, ProbePriority.NORMAL);
+    if (forwardedLink.isHealthy()
+        && gateway != null
+        && nowNanos - gateway.getLastResponseNanos() >= delayEstimator.getTimeoutNanos()) {
+      gateway.markBypassed();
+    }
+    return forwardedLink.isHealthy();
+  }
+
+  /** Opens a connection of {@code role} to the node, which a gateway splices. */
+  public Connection openStream(int nodeId, Address address, Role role, ConnectionHandler handler) {
+    Hello hello = new Hello(clusterId, role, Member.NONE).withTargetNodeId(nodeId);
+    if (gateway != null) {
+      listener.onTicksNeeded();
+      return gateway.openSplicedStream(hello, handler);
+    }
+    Connection connection = getNetwork().connect(address, handler);
+    connection.send(hello);
+    return connection;
+  }
+
+  /** Returns whether streams depend on links, so that those need checks also without calls. */
+  public boolean needsTicks() {
+    return !retainedLinks.isEmpty() || (gateway != null && gateway.hasSplicedStreams());
+  }
+
+  /** Checks the links that streams depend on. */
+  public void checkStreamLinks(long tick, long nowNanos) {
+    if (gateway != null && needsTicks()) {
+      checkGateway(gateway, tick, nowNanos, ProbePriority.HIGH);
+    }
+    if (retainedLinks.isEmpty()) {
+      return;
+    }
+    for (NodeLink link : List.copyOf(retainedLinks)) {
+      link.checkLiveness(tick, nowNanos, ProbePriority.NORMAL);
+      if (link.isSuspected() && pushListener != null) {
+        pushListener.onSuspicion(link);
+      }
+    }
+  }
+
+  /** Checks a link that was polled for a map. */
+  public void checkPolledLink(Link link, long tick, long nowNanos) {
+    if (gateway != null) {
+      checkGateway(gateway, tick, nowNanos, ProbePriority.HIGH);
+    } else {
+      link.checkLiveness(tick, nowNanos, ProbePriority.HIGH);
+    }
+  }
+
+  /**
+   * Ends the bootstrap. The client continues on the connection of {@code source}, which sent the
+   * first map. {@code nodeAddress} is the map's address of that peer, or null if it is no node.
+   */
+  public void completeBootstrap(Link source, @Nullable Address nodeAddress) {
+    Welcome welcome = Objects.requireNonNull(source.getWelcome());
+    if (welcome.endpointKind() == EndpointKind.GATEWAY) {
+      List<Address> addresses = new ArrayList<>(endpoints);
+      addresses.remove(source.getAddress());
+      // A failed gateway's clients spread over the others.
+      for (int index = addresses.size() - 1; index > 0; index--) {
+        Collections.swap(addresses, index, loop.getRandom().nextInt(index + 1));
+      }
+      addresses.add(0, source.getAddress());
+      gateway = new GatewayConnector(this, addresses, Role.CLIENT);
+      gateway.preferGateway(endpoints.get(0));
+      gateway.getCurrent().adoptConnection(source);
+    } else if (nodeAddress != null) {
+      getLink(welcome.sender().nodeId(), nodeAddress).adoptConnection(source);
+    }
+    List.copyOf(endpointLinks.values()).forEach(Link::closeConnection);
+    endpointLinks.clear();
+  }
+
+  public void closeLinks() {
+    closed = true;
+    retainedLinks.clear();
+    streamConnectors().forEach(GatewayConnector::close);
+    listLinks().forEach(Link::closeConnection);
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+  }
+
+  public List<NodeLink> listHealthyLinks() {
+    return Arrays.stream(linksByNodeId).filter(link -> link != null && link.isHealthy()).toList();
+  }
+
+  /**
+   * Checks the gateway for a link that waits with {@code priority}. Behind bulk data a probe would
+   * be late, so the second connection is probed instead.
+   */
+  void checkGateway(GatewayConnector connector, long tick, long nowNanos, ProbePriority priority) {
+    ProbePriority gatewayPriority = connector == forwarder ? priority : ProbePriority.HIGH;
+    if (connector == gateway && bytesInFlight > BULK_BYTES) {
+      GatewayConnector second = getUrgentGateway(connector);
+      second.checkLiveness(tick, nowNanos, ProbePriority.HIGH);
+      if (!second.getCurrent().isSuspected()
+          && second.getCurrent().getAddress().equals(connector.getCurrent().getAddress())) {
+        gatewayPriority = ProbePriority.NORMAL;
+      }
+    }
+    connector.checkLiveness(tick, nowNanos, gatewayPriority);
+  }
+
+  /** Returns the connector for the next channel of {@code link}, or null for a socket. */
+  @Nullable GatewayConnector selectConnector(NodeLink link) {
+    if (link.isForwarded()) {
+      return forwarder;
+    }
+    return link.isUrgent() && urgentGateway != null ? urgentGateway : gateway;
+  }
+
+  Hello createHello(Role role, int targetNodeId) {
+    return new Hello(clusterId, role, Member.NONE)
+        .withRestoreId(restoreId)
+        .withTargetNodeId(targetNodeId);
+  }
+
+  Connection openSocket(Address address, Hello hello, Link link) {
     counters.connectionAttempts.incrementAndGet();
-    Connection connection = network.connect(link.getAddress(), link);
-    connection.send(new Hello(clusterId, Role.CLIENT, Member.NONE).withRestoreId(restoreId));
+    Connection connection = getNetwork().connect(address, link);
+    connection.send(hello);
+    connection.prioritizeInput(); // Responses go ahead of the feed streams on the same loop.
     scheduleIdleCheck(idleTimeoutNanos);
     return connection;
   }
@@ -156,8 +327,135 @@ public final class NodeLinks {
     }
   }
 
+  /** Returns whether {@code peerClusterId} is the id from the first handshake. */
+  boolean pinClusterId(UUID peerClusterId) {
+    if (clusterId.equals(Hello.ANY_CLUSTER)) {
+      clusterId = peerClusterId;
+    }
+    return clusterId.equals(peerClusterId);
+  }
+
+  void addBytesInFlight(int byteCount) {
+    bytesInFlight += byteCount;
+  }
+
+  void addRetainedLink(NodeLink link) {
+    retainedLinks.add(link);
+    listener.onTicksNeeded();
+  }
+
+  void removeRetainedLink(NodeLink link) {
+    retainedLinks.remove(link);
+  }
+
+  void addReceivedBytes(int byteCount) {
+    receivedBytes += byteCount;
+  }
+
+  /** Returns the total size of all responses. */
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  Network getNetwork() {
+    return runtime.network();
+  }
+
+  LinkListener getListener() {
+    return listener;
+  }
+
+  public @Nullable PushListener getPushListener() {
+    return pushListener;
+  }
+
+  private NodeLink getUrgentLink(NodeLink link) {
+    if (link.urgentLink == null) {
+      link.urgentLink = new NodeLink(this, link.getNodeId(), link.getAddress(), true, false);
+    }
+    NodeLink urgentLink = link.urgentLink;
+    if (gateway != null && bytesInFlight > BULK_BYTES) {
+      getUrgentGateway(gateway);
+    }
+    return urgentLink;
+  }
+
+  /** The renewals' channels move to the second connection when it is created. */
+  private GatewayConnector getUrgentGateway(GatewayConnector first) {
+    if (urgentGateway == null) {
+      urgentGateway = new GatewayConnector(this, first.listAddresses(), Role.CLIENT);
+      urgentGateway.preferGateway(endpoints.get(0));
+      loop.defer(
+          () ->
+              streamNodeLinks()
+                  .filter(link -> link.isUrgent() && link.getConnector() == first)
+                  .toList()
+                  .forEach(Link::closeConnection));
+    }
+    return urgentGateway;
+  }
+
+  /** A direct client forwards through the nodes that answer it, so not if none does. */
+  private boolean prepareForwarder(long nowNanos) {
+    if (forwarder != null && !forwarder.getCurrent().isSuspected()) {
+      return true;
+    }
+    List<Address> addresses =
+        gateway != null
+            ? gateway.listAddresses().stream().skip(1).toList()
+            : listHealthyLinks().stream().map(Link::getSocketAddress).toList();
+    if (forwarder != null && forwarder.listAddresses().stream().anyMatch(addresses::contains)) {
+      return true;
+    }
+    if (addresses.isEmpty() || !tokens.tryAcquireForRetry(nowNanos)) {
+      return false;
+    }
+    GatewayConnector previous = forwarder;
+    List<Address> rotated = new ArrayList<>(addresses);
+    Collections.rotate(rotated, loop.getRandom().nextInt(rotated.size()));
+    forwarder =
+        new GatewayConnector(
+            this,
+            rotated.subList(0, Math.min(2, rotated.size())),
+            gateway != null ? Role.CLIENT : Role.FORWARDING);
+    if (previous != null) {
+      loop.defer(previous::close);
+    }
+    return true;
+  }
+
+  private Stream<NodeLink> streamNodeLinks() {
+    return Arrays.stream(linksByNodeId).flatMap(NodeLinks::streamWithAlternatives);
+  }
+
+  private static Stream<NodeLink> streamWithAlternatives(@Nullable NodeLink link) {
+    return link == null
+        ? Stream.empty()
+        : Stream.concat(
+            Stream.of(link),
+            Stream.concat(
+                streamWithAlternatives(link.urgentLink),
+                streamWithAlternatives(link.forwardedLink)));
+  }
+
+  /** Returns the channels before the connections that carry them. */
+  private List<Link> listLinks() {
+    List<Link> links = new ArrayList<>(streamNodeLinks().toList());
+    links.addAll(endpointLinks.values());
+    streamConnectors().forEach(connector -> links.addAll(connector.getGateways()));
+    return links;
+  }
+
+  private Stream<GatewayConnector> streamConnectors() {
+    return Stream.of(gateway, urgentGateway, forwarder).filter(Objects::nonNull);
+  }
+
   private void scheduleIdleCheck(long delayNanos) {
-    if (idleTimer == null) {
+    if (idleTimer == null && !closed) {
       idleTimer = loop.schedule(delayNanos, this::closeIdleConnections);
     }
   }
@@ -165,8 +463,8 @@ public final class NodeLinks {
   private void closeIdleConnections() {
     idleTimer = null;
     long nowNanos = loop.getNanos();
-    for (NodeLink link : List.copyOf(linksByAddress.values())) {
-      if (link.isOpen() && nowNanos - link.getLastUseNanos() >= idleTimeoutNanos) {
+    for (Link link : listLinks()) {
+      if (link.isOpen() && link.isIdleSince(nowNanos - idleTimeoutNanos)) {
         link.closeConnection();
       } else if (link.isOpen()) {
         scheduleIdleCheck(idleTimeoutNanos / 2);

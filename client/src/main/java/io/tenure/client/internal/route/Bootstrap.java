@@ -1,42 +1,37 @@
 package io.tenure.client.internal.route;
 
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.link.NodeLink;
+import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Asks the endpoints for the first map. It adds one endpoint at a time, so that a healthy cluster
- * sends the map once.
+ * Asks the endpoints for the first map. It adds one endpoint at a time, in their order, so that a
+ * healthy cluster sends the map once.
  */
 public final class Bootstrap {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final EventLoop loop;
-  private final List<NodeLink> endpoints;
+  private final List<Link> endpoints;
   private final long deadlineNanos;
   private final Consumer<TenureException> onFailure;
   private int startedCount;
   private boolean stopped;
 
   public Bootstrap(
-      EventLoop loop,
-      List<NodeLink> endpoints,
-      Duration timeout,
-      Consumer<TenureException> onFailure) {
+      EventLoop loop, List<Link> endpoints, Duration timeout, Consumer<TenureException> onFailure) {
     this.loop = loop;
     this.endpoints = new ArrayList<>(endpoints);
     this.deadlineNanos = loop.getNanos() + timeout.toNanos();
     this.onFailure = onFailure;
-    Collections.rotate(this.endpoints, loop.getRandom().nextInt(endpoints.size()));
   }
 
   public void runStep() {
@@ -47,7 +42,10 @@ public final class Bootstrap {
     if (remainingNanos <= 0) {
       reportFailure();
     } else {
-      requestMaps();
+      // A connection that waits in this process says nothing about its endpoint.
+      if (endpoints.stream().noneMatch(Link::isQueued)) {
+        requestMaps();
+      }
       loop.schedule(Math.min(STEP_NANOS, remainingNanos), this::runStep);
     }
   }
@@ -78,7 +76,7 @@ public final class Bootstrap {
     stopped = true;
     ErrorCode code =
         endpoints.stream()
-            .map(NodeLink::getFailureCode)
+            .map(Link::getFailureCode)
             .filter(candidate -> candidate != ErrorCode.UNAVAILABLE)
             .findFirst()
             .orElse(ErrorCode.UNAVAILABLE);
@@ -86,7 +84,7 @@ public final class Bootstrap {
         Errors.toException(
             code,
             endpoints.stream()
-                .map(NodeLink::describeFailure)
+                .map(Link::describeFailure)
                 .sorted()
                 .collect(Collectors.joining("; ", "cannot connect to any endpoint (", ")"))));
   }

@@ -1,7 +1,11 @@
 package io.tenure.client.internal.route;
 
+import io.tenure.client.internal.link.DelayEstimator;
+import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
+import io.tenure.client.internal.link.ProbePriority;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
@@ -21,44 +25,30 @@ import org.jspecify.annotations.Nullable;
  * every version overload the cluster. Nothing is requested while calls succeed.
  */
 public final class MapWatcher {
-  private static final long MIN_REFRESH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** Spreads the clients' fetches of one delta. */
   private static final long MAX_REFRESH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long SUSPECTED_FALLBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** How long a poll is not repeated while its delta may be queued in a congested network. */
-  private static final long CONGESTED_POLL_NANOS = TimeUnit.SECONDS.toNanos(8);
-
-  /**
-   * The ticks between checks of a secondary that holds a watch. Every client may watch a hot
-   * partition, so frequent probes would overload the replicas that its writes wait for.
-   */
-  private static final int WATCH_CHECK_TICKS = 16;
 
   private final EventLoop loop;
   private final RouteTable routes;
   private final NodeLinks links;
-  private final List<Address> endpoints;
 
   /** The links polled since the last tick. */
-  private final Set<NodeLink> polledLinks = new LinkedHashSet<>();
+  private final Set<Link> polledLinks = new LinkedHashSet<>();
 
   /** The links that got a watch since the last tick. */
   private final Set<NodeLink> watchedLinks = new LinkedHashSet<>();
 
   private final Set<Address> triedFallbacks = new HashSet<>();
-  private @Nullable NodeLink fallbackLink;
+  private @Nullable Link fallbackLink;
   private long fallbackChangeNanos;
   private boolean fallbackPolled;
   private boolean refreshScheduled;
-  private long refreshBaseVersion;
-  private long refreshNanos;
+  private @Nullable Link refreshLink;
 
-  public MapWatcher(EventLoop loop, RouteTable routes, NodeLinks links, List<Address> endpoints) {
+  public MapWatcher(EventLoop loop, RouteTable routes, NodeLinks links) {
     this.loop = loop;
     this.routes = routes;
     this.links = links;
-    this.endpoints = endpoints;
   }
 
   /**
@@ -66,16 +56,12 @@ public final class MapWatcher {
    * node if they are suspected too.
    */
   public void watchPartition(int partition, long nowNanos) {
-    // A redirect has no address, so the notice of its epoch is needed for a new node.
-    boolean addressKnown = routes.findAddress(routes.getPrimary(partition)) != null;
-    RouteWatch watch =
-        new RouteWatch(
-            partition, Math.max(0, routes.getPrimaryEpoch(partition) - (addressKnown ? 0 : 1)));
+    RouteWatch watch = createWatch(partition);
     boolean watched = false;
     for (int nodeId : routes.getSecondaries(partition)) {
       Address address = routes.findAddress(nodeId);
       if (address != null) {
-        NodeLink link = links.getLink(address);
+        NodeLink link = links.getLink(nodeId, address);
         link.watchRoute(watch, nowNanos);
         watchedLinks.add(link);
         watched |= !link.isSuspected();
@@ -86,29 +72,55 @@ public final class MapWatcher {
     }
   }
 
+  /** Returns whether a secondary has the partition's watch already. */
+  public boolean isWatching(int partition) {
+    RouteWatch watch = createWatch(partition);
+    for (int nodeId : routes.getSecondaries(partition)) {
+      NodeLink link = links.findLink(nodeId);
+      if (link != null && link.isWatching(watch)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private RouteWatch createWatch(int partition) {
+    // A redirect has no address, so the notice of its epoch is needed for a new node.
+    boolean addressKnown = routes.findAddress(routes.getPrimary(partition)) != null;
+    return new RouteWatch(
+        partition, Math.max(0, routes.getPrimaryEpoch(partition) - (addressKnown ? 0 : 1)));
+  }
+
   /**
-   * Polls one node or endpoint, once. It moves on soon if that one is suspected, and otherwise
-   * slowly, because the node may be cut off from the managers.
+   * Polls the gateway, or one node or endpoint, once. For a token it moves on: soon if that one is
+   * suspected, and otherwise slowly, because the node may be cut off from the managers.
    */
   public void watchAnyNode(long nowNanos) {
-    if (fallbackLink == null || nowNanos - fallbackChangeNanos >= getFallbackNanos(fallbackLink)) {
-      fallbackLink = links.getLink(selectFallback());
-      fallbackChangeNanos = nowNanos;
-      fallbackPolled = false;
+    Link link = links.findGatewayLink();
+    if (link == null) {
+      link =
+          fallbackLink == null
+                  || (nowNanos - fallbackChangeNanos >= getFallbackNanos(fallbackLink)
+                      && links.getTokens().tryAcquire(nowNanos))
+              ? selectFallback(nowNanos)
+              : fallbackLink;
+    } else if (link != fallbackLink
+        || nowNanos - fallbackChangeNanos >= DelayEstimator.MAX_TIMEOUT_NANOS) {
+      setFallback(link, nowNanos);
     }
     if (!fallbackPolled) {
-      fallbackLink.requestMap(routes.getVersion(), nowNanos);
-      fallbackPolled = fallbackLink.isMapRequested();
+      link.requestMap(routes.getVersion(), nowNanos);
+      fallbackPolled = link.isMapRequested();
     }
-    if (fallbackLink.isMapRequested()) {
-      polledLinks.add(fallbackLink);
+    if (link.isMapRequested()) {
+      polledLinks.add(link);
     }
   }
 
-  /** Returns a random address, and none a second time until all have been tried. */
-  private Address selectFallback() {
+  /** Selects a random address, and none a second time until all have been tried. */
+  private Link selectFallback(long nowNanos) {
     List<Address> candidates =
-        Stream.concat(endpoints.stream(), routes.getAddresses().stream())
+        Stream.concat(links.getEndpoints().stream(), routes.getAddresses().stream())
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
     if (triedFallbacks.containsAll(candidates)) {
@@ -120,14 +132,23 @@ public final class MapWatcher {
     candidates.removeAll(triedFallbacks);
     Address address = candidates.get(loop.getRandom().nextInt(candidates.size()));
     triedFallbacks.add(address);
-    return address;
+    int nodeId = routes.findNodeId(address);
+    Link link =
+        nodeId == PartitionConfig.NO_NODE
+            ? links.getEndpointLink(address)
+            : links.getLink(nodeId, address);
+    setFallback(link, nowNanos);
+    return link;
   }
 
-  private long getFallbackNanos(NodeLink link) {
-    if (link.isMapRequested() && !links.getBudget().watches.isAvailable()) {
-      return CONGESTED_POLL_NANOS;
-    }
-    return link.isSuspected() ? SUSPECTED_FALLBACK_NANOS : FALLBACK_NANOS;
+  private void setFallback(Link link, long nowNanos) {
+    fallbackLink = link;
+    fallbackChangeNanos = nowNanos;
+    fallbackPolled = false;
+  }
+
+  private static long getFallbackNanos(Link link) {
+    return link.isSuspected() ? DelayEstimator.TICK_NANOS : DelayEstimator.MAX_TIMEOUT_NANOS;
   }
 
   /** Like {@link #watchAnyNode}, but also polls a node that has answered. */
@@ -141,7 +162,7 @@ public final class MapWatcher {
     if (!refreshScheduled) {
       refreshScheduled = true;
       loop.schedule(
-          loop.getRandom().nextLong(MIN_REFRESH_DELAY_NANOS, MAX_REFRESH_DELAY_NANOS),
+          loop.getRandom().nextLong(MAX_REFRESH_DELAY_NANOS / 8, MAX_REFRESH_DELAY_NANOS),
           this::fetchDelta);
     }
   }
@@ -149,28 +170,32 @@ public final class MapWatcher {
   private void fetchDelta() {
     refreshScheduled = false;
     long nowNanos = loop.getNanos();
-    if (routes.getVersion() == refreshBaseVersion
-        && nowNanos - refreshNanos < CONGESTED_POLL_NANOS
-        && !links.getBudget().watches.isAvailable()) {
+    // An unanswered poll's delta may be queued in a congested network.
+    if (refreshLink != null
+        && refreshLink.isMapRequested()
+        && !links.getTokens().tryAcquire(nowNanos)) {
       return;
     }
-    List<NodeLink> candidates = links.listHealthyLinks();
+    Link gateway = links.findGatewayLink();
+    List<? extends Link> candidates =
+        gateway == null
+            ? links.listHealthyLinks()
+            : gateway.isHealthy() ? List.of(gateway) : List.of();
     if (!candidates.isEmpty()) {
-      refreshBaseVersion = routes.getVersion();
-      refreshNanos = nowNanos;
-      candidates
-          .get(loop.getRandom().nextInt(candidates.size()))
-          .requestMap(refreshBaseVersion, nowNanos);
+      refreshLink = candidates.get(loop.getRandom().nextInt(candidates.size()));
+      refreshLink.requestMap(routes.getVersion(), nowNanos);
     }
   }
 
   public void checkPolledLinks(long tick, long nowNanos) {
-    if (tick % WATCH_CHECK_TICKS == 0) {
-      polledLinks.addAll(watchedLinks);
+    if (polledLinks.isEmpty() && watchedLinks.isEmpty()) {
+      return;
     }
-    watchedLinks.clear();
-    List<NodeLink> checkedLinks = List.copyOf(polledLinks);
+    List<Link> polled = List.copyOf(polledLinks);
+    List<NodeLink> watched = List.copyOf(watchedLinks);
     polledLinks.clear();
-    checkedLinks.forEach(link -> link.checkLiveness(tick, nowNanos));
+    watchedLinks.clear();
+    polled.forEach(link -> links.checkPolledLink(link, tick, nowNanos));
+    watched.forEach(link -> link.checkLiveness(tick, nowNanos, ProbePriority.LOW));
   }
 }

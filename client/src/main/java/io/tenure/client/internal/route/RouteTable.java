@@ -78,6 +78,11 @@ public final class RouteTable {
     return nodeId >= 0 && nodeId < addresses.length ? addresses[nodeId] : null;
   }
 
+  /** Returns the node at {@code address}, or {@link PartitionConfig#NO_NODE}. */
+  int findNodeId(Address address) {
+    return Arrays.asList(addresses).lastIndexOf(address);
+  }
+
   List<Address> getAddresses() {
     return Arrays.stream(addresses).filter(Objects::nonNull).toList();
   }

@@ -16,6 +16,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -292,6 +293,7 @@ class HoldTest {
   @Test
   void sendsAReleaseBehindQueuedWritesToItsPartition() {
     Lock lock = acquireLock(LockOptions.defaults());
+    cluster.nodes.get(0).connections.get(0).send(new Credit(32 << 20));
     List<CompletableFuture<Long>> puts =
         IntStream.range(0, 20).mapToObj(i -> client.putAsync(name, new byte[1 << 20])).toList();
     cluster.await(lock.releaseAsync());

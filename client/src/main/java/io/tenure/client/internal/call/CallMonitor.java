@@ -1,0 +1,174 @@
+package io.tenure.client.internal.call;
+
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.DelayEstimator;
+import io.tenure.client.internal.link.NodeLink;
+import io.tenure.client.internal.link.NodeLinks;
+import io.tenure.client.internal.link.ProbePriority;
+import io.tenure.client.internal.route.MapWatcher;
+import io.tenure.runtime.EventLoop;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Checks the incomplete calls at each tick, so that a call needs no timer: for timeouts, silent
+ * links, stalls and due retries. There is no tick while no call or stream waits.
+ */
+final class CallMonitor {
+  private static final long TICK_NANOS = DelayEstimator.TICK_NANOS;
+
+  /** A call reacts to a stall by this fraction of its timeout, whatever the delay estimate is. */
+  private static final int TIMEOUT_DIVISOR = 4;
+
+  private final EventLoop loop;
+  private final CallDispatcher dispatcher;
+  private final CallTable calls;
+  private final NodeLinks links;
+  private final MapWatcher watcher;
+  private final Runnable tickTask = this::runTick;
+  private long tick;
+  private boolean tickScheduled;
+  private boolean stopped;
+
+  CallMonitor(
+      EventLoop loop,
+      CallDispatcher dispatcher,
+      CallTable calls,
+      NodeLinks links,
+      MapWatcher watcher) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+    this.calls = calls;
+    this.links = links;
+    this.watcher = watcher;
+  }
+
+  void scheduleTick() {
+    if (!tickScheduled) {
+      tickScheduled = true;
+      loop.schedule(TICK_NANOS, tickTask);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Skips {@code watchedPartitions} and adds to them, because under overload every call is stalled.
+   */
+  void watchIfStalled(Call call, BitSet watchedPartitions, long nowNanos) {
+    if (watchedPartitions.get(call.partition) || !isStalled(call, nowNanos)) {
+      return;
+    }
+    // Calls come oldest first, but a long poll never counts as a long stall.
+    if (watchPartition(call, nowNanos) && !call.isLongPoll()) {
+      watchedPartitions.set(call.partition);
+    }
+    if (nowNanos - call.startNanos >= DelayEstimator.MAX_TIMEOUT_NANOS && !call.isLongPoll()) {
+      watcher.watchAnyNode(nowNanos);
+    }
+  }
+
+  /** Watches the partition of {@code call}, and returns false if no token allows that. */
+  boolean watchPartition(Call call, long nowNanos) {
+    call.watchAllowed =
+        call.watchAllowed
+            || call.priority == Call.Priority.URGENT
+            || (links.getTokens().isAvailable(nowNanos)
+                && (watcher.isWatching(call.partition) || links.getTokens().tryAcquire(nowNanos)));
+    if (call.watchAllowed) {
+      watcher.watchPartition(call.partition, nowNanos);
+    }
+    return call.watchAllowed;
+  }
+
+  private boolean isStalled(Call call, long nowNanos) {
+    NodeLink link = call.link;
+    if (link == null) {
+      return call.state != Call.State.BLOCKED && !call.isRefusedForCapacity();
+    }
+    if (link.isGatewayDown() || link.isQueued()) {
+      return false;
+    }
+    return link.isSuspected()
+        || (!call.isLongPoll()
+            && hasWaited(call, links.getDelayEstimator().getTimeoutNanos(), nowNanos));
+  }
+
+  private static boolean hasWaited(Call call, long delayNanos, long nowNanos) {
+    return nowNanos - call.dispatchNanos
+        >= Math.min(delayNanos, call.timeoutNanos / TIMEOUT_DIVISOR);
+  }
+
+  private void runTick() {
+    if (stopped) {
+      return;
+    }
+    tickScheduled = false;
+    tick++;
+    long nowNanos = loop.getNanos();
+    // A sent attempt gets one more tick, in which the node's refusal can make the failure definite.
+    calls
+        .findCalls(
+            call ->
+                nowNanos
+                    >= call.deadlineNanos
+                        + (call.state == Call.State.SENT && call.write ? TICK_NANOS : 0))
+        .forEach(dispatcher::reportTimeout);
+    checkLinks(nowNanos);
+    BitSet watchedPartitions = new BitSet(0);
+    for (Call call :
+        calls.findCalls(candidate -> checkCall(candidate, watchedPartitions, nowNanos))) {
+      if (call.state != Call.State.COMPLETE && call.dispatchNanos != nowNanos) {
+        dispatcher.dispatchCall(call, nowNanos);
+      }
+    }
+    watcher.checkPolledLinks(tick, nowNanos);
+    if (!calls.isEmpty() || links.needsTicks()) {
+      scheduleTick();
+    }
+  }
+
+  private void checkLinks(long nowNanos) {
+    Map<NodeLink, ProbePriority> priorities = new LinkedHashMap<>();
+    for (Call call = calls.getFirstCall(); call != null; call = call.next) {
+      if (call.link == null) {
+        continue;
+      }
+      if (call.isLongPoll() || call.relayed || call.priority == Call.Priority.URGENT) {
+        priorities.put(call.link, ProbePriority.HIGH);
+      } else {
+        priorities.putIfAbsent(call.link, ProbePriority.NORMAL);
+      }
+    }
+    priorities.forEach((link, priority) -> link.checkLiveness(tick, nowNanos, priority));
+    links.checkStreamLinks(tick, nowNanos);
+  }
+
+  /** Watches for a new primary if {@code call} is stalled, and returns whether to send it again. */
+  private boolean checkCall(Call call, BitSet watchedPartitions, long nowNanos) {
+    NodeLink link = call.link;
+    boolean longStall = hasWaited(call, DelayEstimator.MAX_TIMEOUT_NANOS, nowNanos);
+    if (link != null && call.relayed) {
+      return link.isSuspected() || longStall;
+    }
+    watchIfStalled(call, watchedPartitions, nowNanos);
+    if (call.state == Call.State.PARKED) {
+      return call.priority == Call.Priority.URGENT
+          || call.backoff == null
+          || call.backoff.tryRetry(nowNanos, links.getTokens());
+    }
+    if (link == null || !isStalled(call, nowNanos)) {
+      return false;
+    }
+    if (link.isSuspected()) {
+      // The cluster would have replaced by now a primary that nobody reaches.
+      return (nowNanos - call.startNanos
+              >= Math.min(DelayEstimator.MAX_TIMEOUT_NANOS, call.timeoutNanos / TIMEOUT_DIVISOR))
+          && links.tryForwarding(link, tick, nowNanos);
+    }
+    return links.tryOvertakeBulkData(call);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tenure.client.internal.link;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that wait for one link's connection or window. Small and large calls have a queue each
+ * and get equal shares of bytes, so a bulk load does not delay the client's other calls. A write
+ * joins the queue of its predecessor (R22).
+ *
+ * <p>A call that leaves the link stays in its queue until it comes first, or until {@link
+ * #removeDepartedCalls}.
+ */
+final class Backlog {
+  private static final int MAX_SMALL_CALL_BYTES = 16 << 10;
+
+  private final NodeLink link;
+  private final ArrayDeque<Call> smallCalls = new ArrayDeque<>(0);
+  private final ArrayDeque<Call> largeCalls = new ArrayDeque<>(0);
+
+  /** What small calls may send before the next large one. */
+  private int deficitBytes;
+
+  Backlog(NodeLink link) {
+    this.link = link;
+  }
+
+  boolean isEmpty() {
+    return smallCalls.isEmpty() && largeCalls.isEmpty();
+  }
+
+  void addCall(Call call) {
+    Call predecessor = call.predecessor;
+    call.state = Call.State.QUEUED;
+    call.queuedAsLarge =
+        predecessor != null && isQueued(predecessor)
+            ? predecessor.queuedAsLarge
+            : call.windowBytes > MAX_SMALL_CALL_BYTES;
+    (call.queuedAsLarge ? largeCalls : smallCalls).add(call);
+  }
+
+  /** Returns the call whose turn it is, or null. */
+  @Nullable Call peekCall() {
+    Call small = peekCall(smallCalls);
+    Call large = peekCall(largeCalls);
+    return large == null || (small != null && deficitBytes > 0) ? small : large;
+  }
+
+  /** Removes the result of {@link #peekCall}. */
+  void removeCall(Call call) {
+    (call.queuedAsLarge ? largeCalls : smallCalls).remove();
+    deficitBytes =
+        call.queuedAsLarge ? call.windowBytes : Math.max(0, deficitBytes - call.windowBytes);
+  }
+
+  /** Returns when the oldest call of the queue that {@code call} would join was dispatched. */
+  long getOldestDispatchNanos(Call call) {
+    Call oldest = peekCall(call.windowBytes > MAX_SMALL_CALL_BYTES ? largeCalls : smallCalls);
+    return oldest == null ? Long.MAX_VALUE : oldest.dispatchNanos;
+  }
+
+  /** Returns the queued calls that need not wait for their turn. */
+  List<Call> listBypassingCalls() {
+    return Stream.concat(smallCalls.stream(), largeCalls.stream())
+        .filter(call -> isQueued(call) && call.windowBytes == 0)
+        .toList();
+  }
+
+  void removeDepartedCalls() {
+    smallCalls.removeIf(call -> !isQueued(call));
+    largeCalls.removeIf(call -> !isQueued(call));
+  }
+
+  void clear() {
+    smallCalls.clear();
+    largeCalls.clear();
+  }
+
+  private @Nullable Call peekCall(ArrayDeque<Call> queue) {
+    while (!queue.isEmpty()
+        && !(isQueued(queue.element()) && queue.element().queuedAsLarge == (queue == largeCalls))) {
+      queue.remove();
+    }
+    return queue.peek();
+  }
+
+  boolean isQueued(Call call) {
+    return call.link == link && call.state == Call.State.QUEUED;
+  }
+}

@@ -1,0 +1,346 @@
+package io.tenure.client.internal.link;
+
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.handshake.Refusal;
+import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.map.MapRequest;
+import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.request.ClockProbe;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.GrowingTimeout;
+import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Message;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lazily opened connection with its handshake, its reconnect backoff and its failure detection.
+ * Silence is counted in ticks, so that a pause of this process is not blamed on the peer.
+ */
+public abstract class Link implements ConnectionHandler {
+  private static final int NO_PROBE = Integer.MAX_VALUE;
+
+  final NodeLinks pool;
+  final EventLoop loop;
+  private final Address address;
+  private Address socketAddress;
+  private final Backoff backoff = new Backoff();
+  private final GrowingTimeout disconnectTimeout = new GrowingTimeout();
+  private @Nullable Connection connection;
+  private @Nullable Welcome welcome;
+  private boolean mapRequested;
+  private boolean probePending;
+  private boolean replacesFailedConnection;
+  private long probeNanos;
+  private long welcomeNanos;
+  private long lastTick;
+  private int silentTicks;
+
+  /** The value of {@link #silentTicks} when the unanswered probe was sent. */
+  private int probeTicks = NO_PROBE;
+
+  /** Each doubles the silence before the next probe, until a call gets a response. */
+  private int answeredProbeCount;
+
+  private boolean suspected;
+  private boolean unreachable;
+  private ErrorCode failureCode = ErrorCode.UNAVAILABLE;
+  private String failureDetail = "";
+  long lastUseNanos;
+
+  Link(NodeLinks pool, Address address) {
+    this.pool = pool;
+    this.loop = pool.getLoop();
+    this.address = address;
+    this.socketAddress = address;
+  }
+
+  /** Opens a connection and sends its {@code Hello}, or returns null if that must wait. */
+  abstract @Nullable Connection createConnection(long nowNanos);
+
+  /** Handles the peer's clock from a handshake or probe that was sent at {@code requestNanos}. */
+  abstract void handleClock(long peerNanos, long requestNanos, long nowNanos, boolean handshake);
+
+  /** Handles a frame after the handshake, other than a probe or a map. */
+  abstract void handleFrame(int type, ByteReader body);
+
+  /** Discards the state of the closed connection. */
+  abstract void handleDisconnect();
+
+  /** Returns whether the connection is a socket, and not a channel on one. */
+  abstract boolean hasOwnSocket();
+
+  public Address getAddress() {
+    return address;
+  }
+
+  /** Returns the address that was dialed, which for an endpoint may differ from the map's. */
+  Address getSocketAddress() {
+    return socketAddress;
+  }
+
+  boolean isIdleSince(long nanos) {
+    return lastUseNanos <= nanos;
+  }
+
+  public boolean isOpen() {
+    return connection != null;
+  }
+
+  /** Returns the peer's handshake, or null until it arrives. */
+  public @Nullable Welcome getWelcome() {
+    return welcome;
+  }
+
+  /** Returns whether the peer has failed or left a probe unanswered since its last frame. */
+  public boolean isSuspected() {
+    return suspected;
+  }
+
+  public boolean isHealthy() {
+    return welcome != null && !suspected;
+  }
+
+  /** Returns whether the connection waits for its turn among the handshakes of this process. */
+  public boolean isQueued() {
+    return connection != null && connection.getPhase() == Connection.Phase.QUEUED;
+  }
+
+  /** Returns whether the last failure was a connection that could not be established. */
+  public boolean isUnreachable() {
+    return unreachable;
+  }
+
+  public boolean isMapRequested() {
+    return mapRequested;
+  }
+
+  public int getFailureCount() {
+    return backoff.getFailureCount();
+  }
+
+  /**
+   * Returns the code of the last failure: {@code UNAVAILABLE}, unless the peer refused the
+   * handshake with another.
+   */
+  public ErrorCode getFailureCode() {
+    return failureCode;
+  }
+
+  public String describeFailure() {
+    return address + ": " + (backoff.getFailureCount() > 0 ? failureDetail : "no response");
+  }
+
+  /**
+   * Starts a long poll for a map above {@code knownVersion}, unless one is pending or the link
+   * cannot connect yet.
+   */
+  public void requestMap(long knownVersion, long nowNanos) {
+    if (openConnection(nowNanos, false) && !mapRequested) {
+      mapRequested = true;
+      sendFrame(new MapRequest(knownVersion));
+    }
+  }
+
+  /**
+   * Checks a link on which something waits. Only the first call for each {@code tick} counts, so
+   * the highest priority goes first.
+   */
+  public void checkLiveness(long tick, long nowNanos, ProbePriority priority) {
+    if (tick != lastTick) {
+      lastTick = tick;
+      countSilentTick(tick, nowNanos, priority);
+    }
+  }
+
+  void countSilentTick(long tick, long nowNanos, ProbePriority priority) {
+    if (!openConnection(nowNanos, priority == ProbePriority.HIGH) || isQueued()) {
+      return;
+    }
+    silentTicks++;
+    int timeoutTicks = getTimeoutTicks();
+    if (probeTicks == NO_PROBE) {
+      boolean free = priority == ProbePriority.HIGH;
+      if (welcome == null || probePending) {
+        probeTicks = silentTicks >= timeoutTicks ? silentTicks : NO_PROBE;
+      } else if (silentTicks >= timeoutTicks * (free ? 1 : getProbeTimeoutCount(priority))
+          && (free || pool.getTokens().tryAcquire(nowNanos))) {
+        sendProbe(nowNanos);
+        probeTicks = silentTicks;
+      }
+      return; // Without a probe, further silence is no evidence of a failure.
+    }
+    suspected |= silentTicks - probeTicks >= timeoutTicks - 1;
+    // The transport limits a handshake itself. The limit doubles, because a slow link is silent
+    // while it carries a large frame.
+    if (Objects.requireNonNull(connection).getPhase() == Connection.Phase.CONNECTING) {
+      probeTicks = Math.max(probeTicks, silentTicks - timeoutTicks);
+    } else if (disconnectTimeout.checkExpiry(silentTicks - probeTicks, priority.disconnectTicks)) {
+      failConnection(ErrorCode.UNAVAILABLE, "no response", false);
+    }
+  }
+
+  private int getProbeTimeoutCount(ProbePriority priority) {
+    return Math.min(
+        priority.probeTimeoutCount << Math.min(answeredProbeCount, Byte.SIZE),
+        ProbePriority.LOW.probeTimeoutCount);
+  }
+
+  int getTimeoutTicks() {
+    return pool.getDelayEstimator().getTimeoutTicks();
+  }
+
+  /** Returns whether something has waited for a timeout since the last frame. */
+  boolean isSilent() {
+    return silentTicks >= getTimeoutTicks();
+  }
+
+  /**
+   * Returns whether the connection is open, after opening it if the backoff allows.
+   *
+   * @param free whether a reconnect needs no token
+   */
+  boolean openConnection(long nowNanos, boolean free) {
+    lastUseNanos = nowNanos;
+    if (connection == null
+        && (free ? backoff.isDue(nowNanos) : backoff.tryRetry(nowNanos, pool.getTokens()))) {
+      probeNanos = nowNanos;
+      socketAddress = address;
+      connection = createConnection(nowNanos);
+    }
+    return connection != null;
+  }
+
+  /** Continues the established connection of {@code source}, which is left closed. */
+  void adoptConnection(Link source) {
+    connection = Objects.requireNonNull(source.connection);
+    connection.setHandler(this);
+    source.connection = null;
+    socketAddress = source.address;
+    welcome = Objects.requireNonNull(source.welcome);
+    lastUseNanos = source.lastUseNanos;
+    handleClock(welcome.clockNanos(), source.probeNanos, source.welcomeNanos, true);
+  }
+
+  void sendProbe(long nowNanos) {
+    if (welcome != null && !probePending) {
+      probePending = true;
+      probeNanos = nowNanos;
+      sendFrame(new ClockProbe(nowNanos, 0));
+    }
+  }
+
+  void sendFrame(Message message) {
+    getConnection().send(message);
+  }
+
+  Connection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  /** Notes that the peer answers calls, so that the timeouts start again from their minimum. */
+  void recordResponse() {
+    answeredProbeCount = 0;
+    disconnectTimeout.reset();
+  }
+
+  /** Closes the connection, and counts the next one as reopened. */
+  void replaceConnection() {
+    replacesFailedConnection |= welcome != null;
+    closeConnection();
+  }
+
+  void closeConnection() {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = null;
+    welcome = null;
+    mapRequested = false;
+    probePending = false;
+    silentTicks = 0;
+    probeTicks = NO_PROBE;
+    suspected = backoff.getFailureCount() > 0;
+    handleDisconnect();
+    pool.getListener().onDisconnect(this);
+  }
+
+  void failConnection(ErrorCode code, String detail, boolean unreachable) {
+    this.unreachable = unreachable;
+    failureCode = code;
+    failureDetail = detail;
+    backoff.recordFailure(loop.getNanos(), 0, loop.getRandom());
+    replaceConnection();
+  }
+
+  @Override
+  public void onFrame(int type, ByteReader body) {
+    silentTicks = 0;
+    probeTicks = NO_PROBE;
+    suspected = false;
+    if (type == FrameTypes.REFUSAL) {
+      Refusal refusal = Refusal.decode(body);
+      failConnection(refusal.code(), refusal.message(), false);
+    } else if (welcome == null) {
+      if (type != FrameTypes.WELCOME) {
+        throw new MalformedDataException(
+            "first frame has type %d; expected type %d".formatted(type, FrameTypes.WELCOME));
+      }
+      handleWelcome(Welcome.decode(body));
+    } else {
+      if (backoff.getFailureCount()
+          > 0) { // A handshake alone is no success: the peer may close again.
+        backoff.reset();
+        failureCode = ErrorCode.UNAVAILABLE;
+        pool.getTokens().recordRecovery();
+      }
+      switch (type) {
+        case FrameTypes.MAP_UPDATE -> {
+          mapRequested = false;
+          pool.getListener().onMapUpdate(this, MapUpdate.decode(body));
+        }
+        case FrameTypes.CLOCK_PROBE -> {
+          probePending = false;
+          answeredProbeCount++;
+          long nowNanos = loop.getNanos();
+          pool.getDelayEstimator().addSample(nowNanos - probeNanos);
+          handleClock(ClockProbe.decode(body).nodeNanos(), probeNanos, nowNanos, false);
+        }
+        default -> handleFrame(type, body);
+      }
+    }
+  }
+
+  @Override
+  public void onClose(CloseReason reason, String detail) {
+    failConnection(
+        Errors.toErrorCode(reason),
+        reason == CloseReason.REFUSED ? "connection refused" : detail,
+        reason != CloseReason.RESET);
+  }
+
+  private void handleWelcome(Welcome received) {
+    if (!pool.pinClusterId(received.clusterId())) {
+      failConnection(
+          ErrorCode.WRONG_CLUSTER,
+          "node belongs to cluster %s; expected %s"
+              .formatted(received.clusterId(), pool.getClusterId()),
+          false);
+      return;
+    }
+    welcome = received;
+    welcomeNanos = loop.getNanos();
+    if (hasOwnSocket()) {
+      pool.countConnection(address, replacesFailedConnection);
+    }
+    replacesFailedConnection = false;
+    handleClock(received.clockNanos(), probeNanos, welcomeNanos, true);
+  }
+}

@@ -1,0 +1,27 @@
+package io.tenure.client.internal.link;
+
+import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.request.RelayHint;
+import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Response;
+
+/** Receives the events of one client's links. */
+public interface LinkListener {
+  /** Encodes the next attempt of {@code call}, which left the backlog. */
+  Request createAttempt(Call call, NodeClock clock, long nowNanos);
+
+  void onResponse(NodeLink link, Response response);
+
+  void onMapUpdate(Link link, MapUpdate update);
+
+  void onRouteNotice(RouteNotice notice);
+
+  void onRelayHint(RelayHint hint);
+
+  /** Reports that the link has dropped its connection and its backlog. */
+  void onDisconnect(Link link);
+
+  /** Asks for ticks, because {@link NodeLinks#needsTicks} has become true. */
+  void onTicksNeeded();
+}
