@@ -50,6 +50,7 @@ public final class Counters {
     /** Times that a reader fell out of the window of recent frames. */
     FEED_WINDOW_OVERRUNS,
     FEED_SUBSCRIPTIONS_MOVED,
+    WATCH_PUSHES,
     SCRUBS_COMPLETED,
     SCRUB_MISMATCHES
   }

@@ -32,6 +32,13 @@ public final class FrameTypes {
   public static final int CONSUMER_REGISTER = 37;
   public static final int CONSUMER_REGISTERED = 38;
 
+  // Watches, on a client's connection. Each body starts with the stream id.
+  public static final int WATCH_OPEN = 40;
+  public static final int WATCH_CLOSE = 41;
+  public static final int WATCH_PUSH = 42;
+  public static final int WATCH_NOTICE = 43;
+  public static final int WATCH_REFUSAL = 44;
+
   // Node and node.
   public static final int APPEND = 50;
   public static final int ACKNOWLEDGEMENT = 51;

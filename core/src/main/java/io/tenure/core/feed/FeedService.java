@@ -9,7 +9,6 @@ import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.feed.ConsumerRegister;
 import io.tenure.protocol.feed.FeedConfirm;
-import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.LagRequest;
@@ -51,6 +50,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final SendPacer pacer;
   private final CommittedLogs logs;
   private final LogStore store;
+  private final HistoryChecks history;
   private final ConsumerRegistrar registrar;
   private final Map<Integer, FeedStream> streamsById = new TreeMap<>();
   private boolean tickScheduled;
@@ -64,7 +64,8 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     this.logs = logs;
     pacer = new SendPacer(context.loop(), TICK_NANOS, streamsById::size);
     this.store = store;
-    subscriptions = new Subscriptions(logs, store);
+    history = new HistoryChecks(logs, store);
+    subscriptions = new Subscriptions(logs, history);
     cache = new RecordCache(context.loop(), logs);
     backlogFrames = new BacklogFrames(context.loop());
     backlog = new BacklogReader(context, logs, store, subscriptions, cache, backlogFrames);
@@ -161,7 +162,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     StreamHandler(FeedStream stream, Connection connection) {
       this.connection = connection;
       this.stream = stream;
-      this.lagResponder = new LagResponder(logs, store, subscriptions, connection);
+      this.lagResponder = new LagResponder(logs, store, history, connection);
     }
 
     @Override
@@ -215,19 +216,11 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     private void confirmCommitIndex(int partition) {
       checkNoRequestPending(partition);
       confirmingPartitions.set(partition);
-      logs.confirmCommitIndex(
+      history.confirmCommitIndex(
           partition,
-          commitIndex -> {
+          notice -> {
             confirmingPartitions.clear(partition);
-            stream.addNotice(
-                commitIndex < 0
-                    ? new FeedNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0, 0, null)
-                    : new FeedNotice(
-                        partition,
-                        FeedNotice.Kind.CONFIRMED,
-                        commitIndex,
-                        logs.getAppliedEpoch(partition),
-                        null));
+            stream.addNotice(notice);
           });
     }
 

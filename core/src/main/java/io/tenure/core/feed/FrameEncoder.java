@@ -6,13 +6,10 @@ import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.IndexRange;
-import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
-import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.Worker;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -112,21 +109,13 @@ final class FrameEncoder {
   }
 
   private EncodedChanges encodeChanges(List<RecordRun> runs, FeedFilter filter) {
-    byte[] prefix = filter.prefix().getBytes(StandardCharsets.UTF_8);
+    byte[] prefix = filter.encodePrefix();
     List<IndexRange> ranges = new ArrayList<>(runs.size());
     changes.truncate(0);
     for (RecordRun run : runs) {
       int changeCount = 0;
       for (LogRecord record : run.records) {
-        EffectReader effect = RecordBody.openEffects(record);
-        for (int ordinal = 0; effect.readNext(); ordinal++) {
-          if (filter.includesKind(effect.getKind())
-              && effect.hasKeyPrefix(prefix)
-              && !effect.hasInternalKey()) {
-            EncodedChange.writeEffect(changes, record, ordinal, effect);
-            changeCount++;
-          }
-        }
+        changeCount += EncodedChange.writeChanges(changes, record, filter, prefix);
       }
       ranges.add(run.toRange(changeCount));
     }

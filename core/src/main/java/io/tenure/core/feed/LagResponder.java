@@ -17,15 +17,14 @@ import java.util.concurrent.TimeUnit;
 final class LagResponder {
   private final CommittedLogs logs;
   private final LogStore store;
-  private final Subscriptions subscriptions;
+  private final HistoryChecks history;
   private final Connection connection;
   private int pendingReadCount;
 
-  LagResponder(
-      CommittedLogs logs, LogStore store, Subscriptions subscriptions, Connection connection) {
+  LagResponder(CommittedLogs logs, LogStore store, HistoryChecks history, Connection connection) {
     this.logs = logs;
     this.store = store;
-    this.subscriptions = subscriptions;
+    this.history = history;
     this.connection = connection;
   }
 
@@ -42,8 +41,7 @@ final class LagResponder {
     }
     LogPosition lastRecord = request.lastRecord();
     LagReply.Status status = classifyRequest(request);
-    if (status != LagReply.Status.RETAINED
-        || !subscriptions.mayBeLost(partition, lastRecord.index())) {
+    if (status != LagReply.Status.RETAINED || !history.mayBeLost(partition, lastRecord.index())) {
       measureLag(request, status);
       return;
     }
@@ -57,7 +55,7 @@ final class LagResponder {
           pendingReadCount--;
           measureLag(
               request,
-              !stored.isEmpty() && Subscriptions.isOtherRecord(stored.getFirst(), lastRecord)
+              !stored.isEmpty() && HistoryChecks.isOtherRecord(stored.getFirst(), lastRecord)
                   ? LagReply.Status.HISTORY_REPLACED
                   : classifyRequest(request));
         });

@@ -76,8 +76,29 @@ public class EncodedChange {
     writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
   }
 
+  /**
+   * Writes the changes of {@code record} that pass {@code filter}, and returns their number.
+   *
+   * @param prefix the filter's encoded prefix
+   */
+  public static int writeChanges(
+      ByteWriter writer, LogRecord record, FeedFilter filter, byte[] prefix) {
+    int changeCount = 0;
+    EffectReader effect = RecordBody.openEffects(record);
+    for (int ordinal = 0; effect.readNext(); ordinal++) {
+      if (filter.includesKind(effect.getKind())
+          && effect.hasKeyPrefix(prefix)
+          && (!filter.exact() || effect.getKeyLength() == prefix.length)
+          && !effect.hasInternalKey()) {
+        writeEffect(writer, record, ordinal, effect);
+        changeCount++;
+      }
+    }
+    return changeCount;
+  }
+
   /** Writes the current effect of {@code record}, without the fields that only nodes need. */
-  public static void writeEffect(
+  private static void writeEffect(
       ByteWriter writer, LogRecord record, int ordinal, EffectReader effect) {
     EffectKind kind = effect.getKind();
     long deadlineOrToken = effect.getDeadlineMicros();

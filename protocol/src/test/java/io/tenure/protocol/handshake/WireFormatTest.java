@@ -22,6 +22,11 @@ import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.IndexRange;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
+import io.tenure.protocol.feed.WatchClose;
+import io.tenure.protocol.feed.WatchNotice;
+import io.tenure.protocol.feed.WatchOpen;
+import io.tenure.protocol.feed.WatchPush;
+import io.tenure.protocol.feed.WatchRefusal;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMode;
@@ -251,6 +256,18 @@ class WireFormatTest {
         LagReply::decode);
     addFrame(new ConsumerRegister("billing"), ConsumerRegister::decode);
     addFrame(new ConsumerRegistered(2, 3), ConsumerRegistered::decode);
+    addFrame(
+        new WatchOpen(
+            7,
+            new FeedFilter("k", 3, true),
+            new FeedSubscribe(3, 300, 302, new LogPosition(2, 301))),
+        WatchOpen::decode);
+    addFrame(new WatchClose(7), WatchClose::decode);
+    addFrame(new WatchPush(7, 301, 2, 1, VALUE), WatchPush::decode);
+    addFrame(
+        new WatchNotice(7, new FeedNotice(2, FeedNotice.Kind.MOVED, 1, 0, null)),
+        WatchNotice::decode);
+    addFrame(new WatchRefusal(7, ErrorCode.OVERLOADED, "reason"), WatchRefusal::decode);
   }
 
   private void addFrame(Message message, Function<ByteReader, Message> decoder) {

@@ -58,11 +58,12 @@ final class FeedVariants {
         new BrokenVariant(
                 "Cursor is not checked against the history",
                 "verification.feed.FeedGapTest.refusesCursorWhoseIndexLiesInGap")
-            .replaceSource(SUBSCRIPTIONS, "if (mayBeLost(", "if (false && mayBeLost("),
+            .replaceSource(
+                SUBSCRIPTIONS, "if (history.mayBeLost(", "if (false && history.mayBeLost("),
         new BrokenVariant(
                 "Cursor is checked by index alone",
                 "verification.feed.FeedGapTest.refusesCursorWhoseIndexHasRecordOfAnotherEpoch")
-            .replaceSource(SUBSCRIPTIONS, "expected.primaryEpoch() != 0", "false"),
+            .replaceSource("core.feed.HistoryChecks", "expected.primaryEpoch() != 0", "false"),
         new BrokenVariant(
                 "Waiting cursor is not checked when a gap commits",
                 "verification.feed.FeedGapTest.refusesReaderThatWaitsAheadOfReplicaWhenGapCommits")
