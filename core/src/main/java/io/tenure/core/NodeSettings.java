@@ -30,8 +30,17 @@ public final class NodeSettings {
   public Duration replicaTimeout = Duration.ofMillis(250);
 
   /**
-   * Whether both timeouts grow while several nodes are slow. Fixed ones detect a failure sooner
-   * then, but evict healthy nodes. See journal/eviction.md.
+   * The acknowledgement delay below which a peer is never slow. Raise it above the round trip to a
+   * distant node, which would otherwise stay evicted.
+   */
+  public Duration slowPeerDelay = Duration.ofMillis(20);
+
+  /** How long a restarted, new or evicted peer must have an ordinary delay before it joins. */
+  public Duration joinProbation = Duration.ofSeconds(1);
+
+  /**
+   * Whether both timeouts grow while most peers are delayed. Fixed ones detect a failure sooner
+   * then, but evict healthy nodes. See journal/health.md.
    */
   public boolean adaptiveTimeouts = true;
 
@@ -100,6 +109,8 @@ public final class NodeSettings {
         10,
         failureTimeout.toMillis() / 2);
     Limits.checkRange("replica_timeout in ms", replicaTimeout.toMillis(), 20, 600_000);
+    Limits.checkRange("slow_peer_delay in ms", slowPeerDelay.toMillis(), 1, 600_000);
+    Limits.checkRange("join_probation in ms", joinProbation.toMillis(), 0, 600_000);
     Limits.checkRange("hot_key_gets_per_second", hotKeyGetsPerSecond, 0, Integer.MAX_VALUE);
     Limits.checkRange("scrub_interval in s", scrubInterval.toSeconds(), 1, 366 * 86_400);
     Limits.checkRange("checkpoint_interval in ms", checkpointInterval.toMillis(), 10, 86_400_000);

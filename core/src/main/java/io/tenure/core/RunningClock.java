@@ -11,24 +11,17 @@ public final class RunningClock {
 
   private long lastTickNanos;
   private long runningNanos;
-  private long lastStepNanos;
 
   public RunningClock(long nowNanos) {
     lastTickNanos = nowNanos;
   }
 
   public void handleTick(long nowNanos) {
-    lastStepNanos = Math.min(nowNanos - lastTickNanos, PAUSE_THRESHOLD_NANOS);
-    runningNanos += lastStepNanos;
+    runningNanos += Math.min(nowNanos - lastTickNanos, PAUSE_THRESHOLD_NANOS);
     lastTickNanos = nowNanos;
   }
 
   public long getNanos() {
     return runningNanos;
-  }
-
-  /** Returns by how much the last tick advanced the clock. */
-  public long getLastStepNanos() {
-    return lastStepNanos;
   }
 }

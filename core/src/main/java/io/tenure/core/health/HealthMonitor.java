@@ -3,13 +3,16 @@ package io.tenure.core.health;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.log.DiskLoad;
+import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.peer.PeerLink;
 import io.tenure.core.peer.Peers;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.MembershipAdvisor;
 import io.tenure.core.replication.Primary;
 import io.tenure.protocol.map.Member;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -21,19 +24,19 @@ public final class HealthMonitor {
   private final RunningClock clock;
   private final DiskLoad diskLoad;
   private final Peers peers;
+  private final ManagerLink manager;
   private final LocalHealth localHealth;
-  private final SlowDiskDetector slowDiskDetector;
   private final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
   private long nextReviewNanos;
 
   public HealthMonitor(
-      NodeContext node, Member self, RunningClock clock, DiskLoad diskLoad, Peers peers) {
+      NodeContext node, RunningClock clock, DiskLoad diskLoad, Peers peers, ManagerLink manager) {
     this.node = node;
     this.clock = clock;
     this.diskLoad = diskLoad;
     this.peers = peers;
+    this.manager = manager;
     this.localHealth = new LocalHealth(clock);
-    this.slowDiskDetector = new SlowDiskDetector(self, clock, diskLoad, localHealth);
   }
 
   public LocalHealth getLocalHealth() {
@@ -42,11 +45,47 @@ public final class HealthMonitor {
 
   public MembershipAdvisor createAdvisor(Primary primary) {
     return new MembershipPolicy(
-        node,
-        this,
-        clock,
-        primary,
-        new LagDetector(this, clock, diskLoad, peers.getTimeouts(), primary));
+        node, this, clock, primary, new LagDetector(this, clock, peers.getTimeouts(), primary));
+  }
+
+  /**
+   * Compares the peers, and reports the lagging ones to the manager.
+   *
+   * @param suppressed whether the manager has suppressed this node
+   */
+  public void handleTick(long nowNanos, boolean suppressed) {
+    localHealth.updateConditions(suppressed, diskLoad.isNearlyFull());
+    long thresholdNanos = computeOutlierThresholdNanos(nowNanos);
+    List<Member> laggingPeers = new ArrayList<>(0);
+    List<Member> slowPeers = new ArrayList<>(0);
+    for (PeerLink link : peers.listLinks()) {
+      PeerHealth peer = getPeerHealth(link);
+      peer.recordComparison(
+          !link.isSuspected() && link.getDelay().getAverageNanos() > thresholdNanos);
+      if (peer.isLagging()) {
+        laggingPeers.add(link.getMember());
+      }
+      if (peer.isSlow()) {
+        slowPeers.add(link.getMember());
+      }
+    }
+    manager.reportLaggingPeers(laggingPeers, slowPeers);
+  }
+
+  private long computeOutlierThresholdNanos(long nowNanos) {
+    long minDelayNanos = node.settings().slowPeerDelay.toNanos();
+    for (PeerLink link : peers.listLinks()) {
+      if (link.getDelay().getAverageNanos() > minDelayNanos) {
+        return OutlierDetector.computeThresholdNanos(
+            peers.listLinks().stream()
+                .filter(other -> !other.isSuspected())
+                .map(PeerLink::getDelay)
+                .toList(),
+            diskLoad.getSyncLatencyNanos(nowNanos),
+            minDelayNanos);
+      }
+    }
+    return minDelayNanos;
   }
 
   /** Returns whether every primary should review its membership now. */
@@ -56,8 +95,6 @@ public final class HealthMonitor {
       return false;
     }
     nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
-    slowDiskDetector.compareDisks(
-        peers.listLinks().stream().map(this::getPeerHealth).toList(), nowNanos);
     return true;
   }
 
@@ -68,7 +105,7 @@ public final class HealthMonitor {
   private PeerHealth getPeerHealth(PeerLink link) {
     PeerHealth health = peerHealthByNodeId.get(link.getMember().nodeId());
     if (health == null || !health.getLink().equals(link)) {
-      health = new PeerHealth(link, clock, localHealth, node.settings().adaptiveTimeouts);
+      health = new PeerHealth(link, clock, localHealth, node.settings().joinProbation.toNanos());
       peerHealthByNodeId.put(link.getMember().nodeId(), health);
     }
     return health;

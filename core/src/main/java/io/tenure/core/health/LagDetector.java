@@ -1,9 +1,8 @@
 package io.tenure.core.health;
 
 import io.tenure.core.RunningClock;
-import io.tenure.core.log.DiskLoad;
 import io.tenure.core.log.ReplicaLog;
-import io.tenure.core.peer.Timeouts;
+import io.tenure.core.peer.SilenceTimeout;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.LagTimer;
 import io.tenure.core.replication.Membership;
@@ -16,31 +15,18 @@ import java.util.Map;
 
 /** Marks the replica of one partition, the primary included, that alone causes a long delay. */
 final class LagDetector {
-  /** One replica's delays: behind the fastest other replica, and behind the log's end. */
-  private static final class Timers {
-    final LagTimer lag = new LagTimer();
-    final LagTimer sync = new LagTimer();
-  }
-
   private final HealthMonitor health;
   private final RunningClock clock;
-  private final DiskLoad diskLoad;
-  private final Timeouts timeouts;
+  private final SilenceTimeout timeouts;
   private final ReplicaLog log;
   private final Membership membership;
   private final ReplyQueue replies;
-  private final Timers ownTimers = new Timers();
-  private final Map<FollowerStream, Timers> timersByStream = new HashMap<>();
+  private final LagTimer ownTimer = new LagTimer();
+  private final Map<FollowerStream, LagTimer> timersByStream = new HashMap<>();
 
-  LagDetector(
-      HealthMonitor health,
-      RunningClock clock,
-      DiskLoad diskLoad,
-      Timeouts timeouts,
-      Primary primary) {
+  LagDetector(HealthMonitor health, RunningClock clock, SilenceTimeout timeouts, Primary primary) {
     this.health = health;
     this.clock = clock;
-    this.diskLoad = diskLoad;
     this.timeouts = timeouts;
     this.log = primary.getLog();
     this.membership = primary.getMembership();
@@ -49,65 +35,56 @@ final class LagDetector {
 
   void detectLag() {
     timersByStream.keySet().retainAll(Arrays.asList(membership.getStreams()));
-    recordSyncDelays();
     long timeoutNanos = timeouts.getReplicaTimeoutNanos();
     detectUnacknowledgedRecords(timeoutNanos);
-    if (replies.getDelayNanos() >= timeoutNanos) {
+    long readDelayNanos = replies.getDelayNanos();
+    if (readDelayNanos >= timeoutNanos) {
       List<FollowerStream> silentStreams = replies.listSilentStreams();
       if (silentStreams.size() < membership.getRequiredStreams().length) {
         for (FollowerStream stream : silentStreams) {
-          health
-              .getPeerHealth(stream)
-              .reportOverdue(timeoutNanos, "a read is unconfirmed after replica_timeout");
+          judgeDelay(
+              stream, readDelayNanos, timeoutNanos, "a read is unconfirmed after replica_timeout");
         }
       }
     }
   }
 
+  /** A learner's progress counts too: it shows that the record could have been acknowledged. */
   private void detectUnacknowledgedRecords(long timeoutNanos) {
     long fastestIndex = 0;
-    for (FollowerStream stream : membership.getRequiredStreams()) {
+    for (FollowerStream stream : membership.getStreams()) {
       fastestIndex = Math.max(fastestIndex, stream.getSyncedIndex());
     }
     long othersIndex = Math.min(log.getSyncedIndex(), fastestIndex);
     for (FollowerStream stream : membership.getRequiredStreams()) {
-      if (getTimers(stream)
-              .lag
-              .measureLagNanos(getSyncedIndex(stream), othersIndex, clock.getNanos())
-          >= timeoutNanos) {
-        health
-            .getPeerHealth(stream)
-            .reportOverdue(timeoutNanos, "a record is unacknowledged after replica_timeout");
+      long lagNanos =
+          timersByStream
+              .computeIfAbsent(stream, _ -> new LagTimer())
+              .measureLagNanos(
+                  Math.max(stream.getSyncedIndex(), log.getCommitIndex()),
+                  othersIndex,
+                  clock.getNanos());
+      if (lagNanos >= timeoutNanos) {
+        judgeDelay(
+            stream, lagNanos, timeoutNanos, "a record is unacknowledged after replica_timeout");
       }
     }
-    if (ownTimers.lag.measureLagNanos(log.getSyncedIndex(), fastestIndex, clock.getNanos())
-        >= 2 * Math.max(timeoutNanos, diskLoad.getSyncAllowanceNanos())) {
-      health.getLocalHealth().markSlow();
+    if (ownTimer.measureLagNanos(log.getSyncedIndex(), fastestIndex, clock.getNanos())
+        >= 2 * timeoutNanos) {
+      health.getLocalHealth().markOverdue();
     }
   }
 
-  private void recordSyncDelays() {
-    long lastIndex = log.getLastIndex();
-    timeouts.recordSyncDelay(
-        membership.getConfig().primary().nodeId(),
-        ownTimers.sync.measureLagNanos(log.getSyncedIndex(), lastIndex, clock.getNanos()));
-    for (FollowerStream stream : membership.getRequiredStreams()) {
-      long delayNanos =
-          getTimers(stream)
-              .sync
-              .measureLagNanos(getSyncedIndex(stream), lastIndex, clock.getNanos());
-      // Silence is a failure, which says nothing about the load.
-      timeouts.recordSyncDelay(
-          stream.getMember().nodeId(),
-          delayNanos - health.getPeerHealth(stream).getLink().getSilenceNanos());
+  /**
+   * A peer that still acknowledges other records is working through a backlog. It gets the longest
+   * timeout, and {@link OutlierDetector} finds it if the backlog lasts.
+   */
+  private void judgeDelay(
+      FollowerStream stream, long delayNanos, long timeoutNanos, String reason) {
+    PeerHealth peer = health.getPeerHealth(stream);
+    if (peer.getLink().getProgressAgeNanos() >= timeoutNanos
+        || delayNanos >= SilenceTimeout.MAX_REPLICA_TIMEOUT_NANOS) {
+      peer.markOverdue(reason);
     }
-  }
-
-  private long getSyncedIndex(FollowerStream stream) {
-    return Math.max(stream.getSyncedIndex(), log.getCommitIndex());
-  }
-
-  private Timers getTimers(FollowerStream stream) {
-    return timersByStream.computeIfAbsent(stream, _ -> new Timers());
   }
 }

@@ -1,24 +1,30 @@
 package io.tenure.core.health;
 
 import io.tenure.core.RunningClock;
-import java.util.concurrent.TimeUnit;
 
 /** A node's judgement of whether it should be a primary. */
 public final class LocalHealth {
-  private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final RunningClock clock;
-  private long slowUntilNanos;
+  private long overdueUntilNanos;
   private boolean stopping;
+  private boolean suppressed;
+  private boolean diskNearlyFull;
   private boolean reviewRequested;
 
-  public LocalHealth(RunningClock clock) {
+  LocalHealth(RunningClock clock) {
     this.clock = clock;
   }
 
-  void markSlow() {
-    reviewRequested |= !isSlow();
-    slowUntilNanos = clock.getNanos() + SLOW_PERIOD_NANOS;
+  void updateConditions(boolean newSuppressed, boolean newDiskNearlyFull) {
+    reviewRequested |= newSuppressed != suppressed || newDiskNearlyFull != diskNearlyFull;
+    suppressed = newSuppressed;
+    diskNearlyFull = newDiskNearlyFull;
+  }
+
+  /** Reports that this node's journal alone delays a commit. */
+  void markOverdue() {
+    reviewRequested |= !isOverdue();
+    overdueUntilNanos = clock.getNanos() + PeerHealth.OVERDUE_NANOS;
   }
 
   public void markStopping() {
@@ -30,8 +36,16 @@ public final class LocalHealth {
     return stopping;
   }
 
-  boolean shouldHandOver() {
-    return stopping || isSlow();
+  boolean isSuppressed() {
+    return suppressed;
+  }
+
+  boolean isDiskNearlyFull() {
+    return diskNearlyFull;
+  }
+
+  boolean isOverdue() {
+    return clock.getNanos() < overdueUntilNanos;
   }
 
   /**
@@ -46,9 +60,5 @@ public final class LocalHealth {
     boolean requested = reviewRequested;
     reviewRequested = false;
     return requested;
-  }
-
-  private boolean isSlow() {
-    return clock.getNanos() < slowUntilNanos;
   }
 }

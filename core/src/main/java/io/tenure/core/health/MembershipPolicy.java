@@ -24,6 +24,15 @@ final class MembershipPolicy implements MembershipAdvisor {
 
   private static final long JOIN_HOLD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** How urgently the partition needs a learner. */
+  private enum Need {
+    NONE,
+    /** Its secondaries are overdue, so a suppressed or new learner will do. */
+    OVERDUE,
+    /** R3 blocks it, so a learner joins before it has copied the history. */
+    BLOCKED
+  }
+
   private final NodeContext node;
   private final HealthMonitor health;
   private final RunningClock clock;
@@ -66,25 +75,36 @@ final class MembershipPolicy implements MembershipAdvisor {
     if (membership.hasPendingProposal() || (isSettled() && !shouldHandOver())) {
       return;
     }
+    List<FollowerStream> responsive = new ArrayList<>();
     List<FollowerStream> secondaries = new ArrayList<>();
     for (FollowerStream stream : membership.getStreams()) {
-      if (membership.isInSync(stream) && isFit(stream)) {
-        secondaries.add(stream);
+      PeerHealth peer = health.getPeerHealth(stream);
+      if (membership.isInSync(stream) && peer.isResponsive() && !stream.isDivergent()) {
+        responsive.add(stream);
+        if (peer.isFit()) {
+          secondaries.add(stream);
+        }
       }
     }
-    if (proposeHandover(secondaries)) {
+    if (proposeHandover(secondaries, responsive)) {
       return;
     }
-    boolean blocked =
-        secondaries.isEmpty() && (membership.needsReplacement() || primary.isStalled());
-    int keptCount = secondaries.size();
+    Need need =
+        !responsive.isEmpty()
+            ? Need.NONE
+            : membership.needsReplacement() || primary.isStalled() ? Need.BLOCKED : Need.OVERDUE;
+    int joinCount = 0;
     for (FollowerStream stream : membership.getStreams()) {
-      if (!membership.isInSync(stream) && prepareJoin(stream, blocked)) {
+      if (!membership.isInSync(stream) && prepareJoin(stream, need)) {
         secondaries.add(stream);
+        joinCount++;
       }
     }
-    int joinCount = secondaries.size() - keptCount;
-    int evictionCount = membership.getConfig().inSync().size() - 1 - keptCount;
+    if (secondaries.isEmpty() && !responsive.isEmpty()) {
+      // R3 needs one secondary, and a slow one is better than a stuck one.
+      secondaries.add(responsive.getFirst());
+    }
+    int evictionCount = membership.getConfig().inSync().size() - 1 + joinCount - secondaries.size();
     if (joinCount + evictionCount > 0 && membership.proposeSecondaries(secondaries)) {
       node.counters().add(Counters.Event.JOINS_PROPOSED, joinCount);
       node.counters().add(Counters.Event.EVICTIONS_PROPOSED, evictionCount);
@@ -93,41 +113,50 @@ final class MembershipPolicy implements MembershipAdvisor {
   }
 
   private boolean shouldHandOver() {
-    return health.getLocalHealth().shouldHandOver() || primary.isDivergent();
+    LocalHealth local = health.getLocalHealth();
+    return cannotServe() || local.isSuppressed() || local.isDiskNearlyFull();
+  }
+
+  /** Returns whether even a slow or full successor would serve better. */
+  private boolean cannotServe() {
+    LocalHealth local = health.getLocalHealth();
+    return local.isStopping() || local.isOverdue() || primary.isDivergent();
   }
 
   private boolean isSettled() {
     for (FollowerStream stream : membership.getStreams()) {
-      if (!membership.isInSync(stream) || !isFit(stream)) {
+      if (!membership.isInSync(stream)
+          || !health.getPeerHealth(stream).isFit()
+          || stream.isDivergent()) {
         return false;
       }
     }
     return membership.getConfig().handoverTarget() == PartitionConfig.NO_NODE;
   }
 
-  private boolean isFit(FollowerStream stream) {
-    return health.getPeerHealth(stream).isHealthy() && !stream.isDivergent();
+  private boolean hasDiskSpace(FollowerStream stream) {
+    return !health.getPeerHealth(stream).getLink().isDiskNearlyFull();
   }
 
-  private boolean proposeHandover(List<FollowerStream> secondaries) {
-    PartitionConfig config = membership.getConfig();
-
+  private boolean proposeHandover(List<FollowerStream> fit, List<FollowerStream> responsive) {
+    int targetId = membership.getConfig().handoverTarget();
     List<FollowerStream> candidates =
-        secondaries.stream()
-            .filter(stream -> health.getPeerHealth(stream).getLink().isUp())
-            .filter(membership::canTakeOver)
-            .filter(
-                stream ->
-                    shouldHandOver() || stream.getMember().nodeId() == config.handoverTarget())
+        fit.stream()
+            .filter(stream -> shouldHandOver() || stream.getMember().nodeId() == targetId)
+            .filter(stream -> canTakeOver(stream) && hasDiskSpace(stream))
             .toList();
+    if (candidates.isEmpty() && cannotServe()) {
+      candidates = responsive.stream().filter(this::canTakeOver).toList();
+    }
     if (candidates.isEmpty()) {
       return false;
     }
+    LocalHealth local = health.getLocalHealth();
     // A stopping node stays listed, so that stopping a whole cluster leaves three copies for R7.
     boolean leaves =
-        shouldHandOver()
-            && !health.getLocalHealth().isStopping()
-            && secondaries.size() >= PartitionConfig.MIN_IN_SYNC;
+        (cannotServe() || local.isSuppressed())
+            && !local.isStopping()
+            && fit.size() >= PartitionConfig.MIN_IN_SYNC;
     FollowerStream successor = candidates.get(node.loop().getRandom().nextInt(candidates.size()));
     if (!membership.proposeHandover(successor, leaves)) {
       return false;
@@ -136,10 +165,14 @@ final class MembershipPolicy implements MembershipAdvisor {
     return true;
   }
 
+  private boolean canTakeOver(FollowerStream stream) {
+    return health.getPeerHealth(stream).getLink().isUp() && membership.canTakeOver(stream);
+  }
+
   /**
    * Returns whether the learner may be proposed now. Otherwise it takes the next step towards that.
    */
-  private boolean prepareJoin(FollowerStream learner, boolean blocked) {
+  private boolean prepareJoin(FollowerStream learner, Need need) {
     Acknowledgement acknowledgement = learner.getLastAcknowledgement();
     if (acknowledgement == null || !learner.isStreaming()) {
       return false;
@@ -150,10 +183,10 @@ final class MembershipPolicy implements MembershipAdvisor {
     }
     PeerHealth peer = health.getPeerHealth(learner);
     boolean complete =
-        peer.isHealthy()
+        (need == Need.NONE ? peer.hasPassedProbation() : peer.isResponsive())
             && peer.getLink().isUp()
             && acknowledgement.status() == Acknowledgement.Status.SYNCED;
-    if (peer.getLink().isSuspected() || !(complete || blocked)) {
+    if (peer.getLink().isSuspected() || !(complete || need == Need.BLOCKED)) {
       return false;
     }
     Membership.JoinObstacle obstacle = membership.findJoinObstacle(learner);

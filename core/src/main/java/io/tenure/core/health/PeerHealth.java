@@ -7,92 +7,106 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether a peer is fit to be in sync: it is evicted quickly and readmitted with backoff. Times are
- * readings of the {@link RunningClock}.
+ * This node's judgement of one incarnation of a peer. It has no backoff: the manager counts the
+ * incidents, and suppresses a node that has many. Times are readings of the {@link RunningClock}.
  */
 final class PeerHealth {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerHealth.class);
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(16);
-  private static final long BACKOFF_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** How long a busy peer may be overdue in total before it is evicted. */
-  private static final long MAX_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
+  /** How long a replica that has delayed a commit is presumed to be stuck. */
+  static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Used grace returns at this fraction of the time in which the peer is not overdue. */
-  private static final int GRACE_REFILL_DIVISOR = 10;
+  /** How long a peer must be an outlier before it is slow. */
+  private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final PeerLink link;
   private final RunningClock clock;
   private final LocalHealth localHealth;
-  private final long maxGraceNanos;
-  private long usedGraceNanos;
-  private long lastOverdueNanos;
 
-  private long backoffNanos;
-  private long laggingUntilNanos;
+  private final long probationNanos;
 
-  PeerHealth(PeerLink link, RunningClock clock, LocalHealth localHealth, boolean adaptive) {
-    this.maxGraceNanos = adaptive ? MAX_GRACE_NANOS : 0;
+  private long overdueUntilNanos;
+  private long probationEndNanos;
+  private long outlierSinceNanos = NEVER;
+  private boolean lagging;
+  private boolean slow;
+
+  PeerHealth(PeerLink link, RunningClock clock, LocalHealth localHealth, long probationNanos) {
     this.link = link;
     this.clock = clock;
     this.localHealth = localHealth;
-    endGrace(link.getCreationRunningNanos());
+    this.probationNanos = probationNanos;
+    probationEndNanos = clock.getNanos() + probationNanos;
   }
 
   PeerLink getLink() {
     return link;
   }
 
-  boolean isHealthy() {
-    return !link.isSuspected() && !isLagging();
+  /** Returns whether a commit that waits for the peer can be expected to complete. */
+  boolean isResponsive() {
+    return !link.isSuspected() && clock.getNanos() >= overdueUntilNanos;
+  }
+
+  /** Returns whether the peer stays in sync although another could replace it. */
+  boolean isFit() {
+    return isResponsive() && !lagging && !link.getNodeInfo().suppressed();
   }
 
   /**
-   * Reports that the peer has delayed a commit or a read for {@code timeoutNanos}. A peer that is
-   * working through a backlog gets a limited grace, and a silent or stuck one gets none.
+   * A restarted peer first compiles its code and catches up, as a learner that delays no commit.
    */
-  void reportOverdue(long timeoutNanos, String reason) {
-    long runningNanos = clock.getNanos();
-    boolean busy =
-        link.getSilenceNanos() < timeoutNanos
-            && link.getProgressAgeNanos() < Math.max(timeoutNanos, link.getSyncAllowanceNanos());
-    long elapsedNanos = runningNanos - lastOverdueNanos;
-    long overdueNanos = Math.min(elapsedNanos, clock.getLastStepNanos());
-    long refillNanos = (elapsedNanos - overdueNanos) / GRACE_REFILL_DIVISOR;
-    usedGraceNanos =
-        Math.min(Math.max(0, usedGraceNanos - refillNanos) + overdueNanos, maxGraceNanos);
-    lastOverdueNanos = runningNanos;
-    if (!busy || usedGraceNanos == maxGraceNanos) {
-      markLagging(reason);
-    }
+  boolean hasPassedProbation() {
+    return isFit() && outlierSinceNanos == NEVER && clock.getNanos() >= probationEndNanos;
   }
 
-  void markLagging(String reason) {
-    long runningNanos = clock.getNanos();
-    if (!isLagging()) {
-      backoffNanos =
-          runningNanos - laggingUntilNanos > BACKOFF_RESET_NANOS
-              ? MIN_BACKOFF_NANOS
-              : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-      LOGGER.warn(
-          "Peer {} is lagging: {}; readmission backoff is {} ms",
-          link.getNodeInfo().name(),
-          reason,
-          TimeUnit.NANOSECONDS.toMillis(backoffNanos));
+  /** Returns whether the peer was overdue or slow, and has not been prompt since. */
+  boolean isLagging() {
+    return lagging;
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  /** Reports that the peer alone has delayed a commit or a read beyond the timeout. */
+  void markOverdue(String reason) {
+    if (clock.getNanos() >= overdueUntilNanos) {
       localHealth.requestReview();
     }
-    laggingUntilNanos = runningNanos + backoffNanos;
-    endGrace(runningNanos);
+    overdueUntilNanos = clock.getNanos() + OVERDUE_NANOS;
+    markLagging(reason);
   }
 
-  /** A peer that has just started or failed is more likely unfit than busy. */
-  private void endGrace(long runningNanos) {
-    usedGraceNanos = maxGraceNanos;
-    lastOverdueNanos = runningNanos;
+  /** Reports, on every tick, whether the peer's delay far exceeds that of the others. */
+  void recordComparison(boolean outlier) {
+    long runningNanos = clock.getNanos();
+    if (outlier) {
+      outlierSinceNanos = Math.min(outlierSinceNanos, runningNanos);
+      probationEndNanos = runningNanos + probationNanos;
+      if (!slow && runningNanos - outlierSinceNanos >= SLOW_PERIOD_NANOS) {
+        slow = true;
+        markLagging(
+            "its acknowledgements take %d ms"
+                .formatted(link.getDelay().getAverageNanos() / 1_000_000));
+      }
+      return;
+    }
+    outlierSinceNanos = NEVER;
+    if (lagging && runningNanos >= Math.max(overdueUntilNanos, probationEndNanos)) {
+      lagging = false;
+      slow = false;
+      localHealth.requestReview();
+    }
   }
 
-  private boolean isLagging() {
-    return clock.getNanos() < laggingUntilNanos;
+  private void markLagging(String reason) {
+    if (!lagging) {
+      lagging = true;
+      LOGGER.warn("Peer {} is lagging: {}", link.getNodeInfo().name(), reason);
+      localHealth.requestReview();
+    }
   }
 }

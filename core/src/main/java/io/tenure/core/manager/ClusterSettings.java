@@ -41,6 +41,11 @@ public record ClusterSettings(
     this(partitionCount, initialNodeCount, DEFAULT_SCATTER_WIDTH, 0, false);
   }
 
+  /** Returns how many of {@code nodeCount} running nodes may be set aside as slow or unstable. */
+  public static int getOutlierLimit(int nodeCount) {
+    return Math.ceilDiv(nodeCount, 10);
+  }
+
   /** Returns the first command of the manager group's log. */
   public byte[] toBootstrapCommand() {
     Bootstrap.Builder bootstrap =

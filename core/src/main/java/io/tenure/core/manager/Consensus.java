@@ -17,6 +17,9 @@ public interface Consensus {
   /** Returns what this manager and those that it hears from report about their security files. */
   Map<Address, SecurityStatus> getSecurityStatuses();
 
+  /** Returns the highest feature level that every member is known to support. */
+  int getCommonFeatureLevel();
+
   /**
    * Commits {@code command}. {@code onApplied} runs after the local state machine applied it. After
    * {@code onFailure} it may still commit.

@@ -22,6 +22,9 @@ public interface ManagerLink {
   /** Replaces the list of peers that this node reports as failed. */
   void reportSuspects(List<Member> suspects);
 
+  /** Replaces the lists of peers that delay commits. {@code slowPeers} are among the lagging. */
+  void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers);
+
   /**
    * Tells the manager that this incarnation is about to stop, so that it is marked down and is
    * promoted no more. Its primaries hand over by themselves.

@@ -14,10 +14,11 @@ public final class ManagerSettings {
   /** How many new replicas a node receives at a time, and how many a primary's node sends. */
   public int maxRebuildsPerNode = 4;
 
-  /**
-   * How long a node is up before primaries move to it. The delay doubles with each recent failure.
-   */
+  /** How long a node is up, and has no penalty, before primaries move to it. */
   public Duration primaryBalanceDelay = Duration.ofSeconds(5);
+
+  /** How long a running node may be cut off from the managers before it loses its primaries. */
+  public Duration unlinkedPrimaryTimeout = Duration.ofSeconds(2);
 
   /** The request rate below which a partition's load never moves a primary. */
   public long hotPartitionRequestsPerSecond = 1000;
@@ -32,6 +33,8 @@ public final class ManagerSettings {
   public void validate() {
     Limits.checkRange("rebuild_delay in ms", rebuildDelay.toMillis(), 0, 30 * 86_400_000L);
     Limits.checkRange("recovery_timeout in ms", recoveryTimeout.toMillis(), 0, 30 * 86_400_000L);
+    Limits.checkRange(
+        "unlinked_primary_timeout in ms", unlinkedPrimaryTimeout.toMillis(), 1000, 86_400_000);
     Limits.checkRange("max_rebuilds_per_node", maxRebuildsPerNode, 1, 1024);
     Limits.checkRange("primary_balance_delay in ms", primaryBalanceDelay.toMillis(), 0, 86_400_000);
     Limits.checkRange(

@@ -81,11 +81,11 @@ public final class Replicas implements CommittedLogs {
     this.replicasByPartition = new Replica[map.getPartitionCount()];
     this.startNanos = node.loop().getNanos();
     this.runningClock = new RunningClock(startNanos);
-    this.diskLoad = new DiskLoad(node.settings(), logs, startNanos);
+    this.diskLoad = new DiskLoad(node.settings(), logs);
     DiskBucket rebuildLimiter = node.admission().disk();
     this.peers = new Peers(node, self, map, runningClock, diskLoad, rebuildLimiter, events);
     this.transfers = new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica);
-    this.health = new HealthMonitor(node, self, runningClock, diskLoad, peers);
+    this.health = new HealthMonitor(node, runningClock, diskLoad, peers, manager);
     this.primaries =
         new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);
   }
@@ -127,7 +127,7 @@ public final class Replicas implements CommittedLogs {
 
   public void handleTick(long nowNanos) {
     runningClock.handleTick(nowNanos);
-    diskLoad.handleTick(nowNanos);
+    diskLoad.handleTick();
     peers.handleTick(nowNanos);
     restoreHistoryAfterFullDisk();
     for (int partition : logs.getStore().takeDamagedPartitions()) {
@@ -135,6 +135,7 @@ public final class Replicas implements CommittedLogs {
     }
     primaries.handleTick(nowNanos);
     peers.resumeThrottledSecondaries();
+    health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
     if (health.startReviewIfDue(nowNanos)) {
       for (Replica replica : replicas) {
         Primary primary = replica.getPrimary();

@@ -42,10 +42,10 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   private final NodeContext node;
   private final RunningClock runningClock;
-  private final Timeouts timeouts;
+  private final SilenceTimeout timeouts;
   private final Peers peers;
   private final Member member;
-  private final long creationRunningNanos;
+  private final PeerDelay delay = new PeerDelay();
   private final CatchUpQueue catchUpQueue;
 
   private final Set<FollowerStream> streams = new LinkedHashSet<>();
@@ -70,9 +70,12 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   /** When the last answered ping was sent. */
   private long leaseStartNanos = NO_LEASE;
 
-  private long syncLatencyNanos;
-  private long syncAllowanceNanos;
-  private long roundTripNanos;
+  private boolean diskNearlyFull;
+
+  /** The next sample of {@link #delay} is the first ping above this sequence. */
+  private long sampledPingSequence;
+
+  private long nextSampleNanos;
   private long lastClockComparisonNanos;
 
   PeerLink(
@@ -87,17 +90,12 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     this.runningClock = runningClock;
     this.timeouts = peers.getTimeouts();
     this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
-    this.creationRunningNanos = runningClock.getNanos();
-    this.lastHeardRunningNanos = creationRunningNanos;
+    this.lastHeardRunningNanos = runningClock.getNanos();
   }
 
   @Override
   public Member getMember() {
     return member;
-  }
-
-  public long getCreationRunningNanos() {
-    return creationRunningNanos;
   }
 
   public long getSilenceNanos() {
@@ -107,11 +105,6 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   /** Returns how long ago the peer last synced further records of any partition. */
   public long getProgressAgeNanos() {
     return runningClock.getNanos() - lastProgressRunningNanos;
-  }
-
-  /** Returns how long a sync may take on the peer's disk under its current load. */
-  public long getSyncAllowanceNanos() {
-    return syncAllowanceNanos;
   }
 
   @Override
@@ -139,18 +132,17 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     catchUpQueue.startReads();
   }
 
-  public long getSyncLatencyNanos() {
-    return syncLatencyNanos;
+  public PeerDelay getDelay() {
+    return delay;
   }
 
-  long getRoundTripNanos() {
-    return roundTripNanos;
+  @Override
+  public boolean isDiskNearlyFull() {
+    return diskNearlyFull;
   }
 
   void recordActivity() {
-    if (established) {
-      timeouts.recordPause(member.nodeId(), getSilenceNanos());
-    }
+
     lastHeardRunningNanos = runningClock.getNanos();
   }
 
@@ -246,8 +238,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     blockedStreams.clear();
     leaseStartNanos = NO_LEASE;
     answeredPingSequence = 0;
-    syncLatencyNanos = 0;
-    roundTripNanos = 0;
+
     if (established) {
       established = false;
       streams.forEach(FollowerStream::restart);
@@ -265,10 +256,19 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       disconnect();
       connect();
     } else if (nowNanos - lastPingNanos
-        >= (getSilenceNanos() >= heartbeatNanos ? heartbeatNanos : MAX_PING_INTERVAL_NANOS)) {
+            >= (getSilenceNanos() >= heartbeatNanos ? heartbeatNanos : MAX_PING_INTERVAL_NANOS)
+        || isSampleDue(nowNanos)) {
       deferPing();
     }
     catchUpQueue.startReads();
+  }
+
+  /** The delay is sampled at the heartbeat rate while records flow, or while it is long. */
+  private boolean isSampleDue(long nowNanos) {
+    return nowNanos >= nextSampleNanos
+        && lastPingSequence == sampledPingSequence
+        && (getProgressAgeNanos() < MAX_PING_INTERVAL_NANOS
+            || delay.getAverageNanos() > node.settings().slowPeerDelay.toNanos());
   }
 
   @Override
@@ -341,14 +341,32 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     leaseNanos =
         Limits.discountDrift(Math.min(pong.leaseNanos(), node.settings().readLease.toNanos()));
     leaseStartNanos = pong.ping().sentNanos();
-    syncLatencyNanos = pong.syncLatencyNanos();
-    syncAllowanceNanos = pong.syncAllowanceNanos();
-    roundTripNanos = node.loop().getNanos() - pong.ping().sentNanos();
+    diskNearlyFull = pong.diskNearlyFull();
+    long nowNanos = node.loop().getNanos();
+    long roundTripNanos = nowNanos - pong.ping().sentNanos();
+    sampleDelay(pong, nowNanos);
     if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS) {
       lastClockComparisonNanos = pong.ping().sentNanos();
       streams.forEach(stream -> stream.compareClocks(pong.clockNanos(), roundTripNanos));
     }
     peers.releaseConfirmedReplies();
+  }
+
+  /**
+   * One stall delays every ping in flight, and counts once. The interval is random, so that the
+   * samples do not always fall into the same phase of a periodic delay.
+   */
+  private void sampleDelay(Pong pong, long nowNanos) {
+    if (pong.ping().sequence() <= sampledPingSequence) {
+      return;
+    }
+    sampledPingSequence = lastPingSequence;
+    if (pong.ping().sentNanos() >= nextSampleNanos) {
+      delay.addSample(nowNanos - pong.ping().sentNanos(), pong.syncLatencyNanos(), nowNanos);
+      long heartbeatNanos = node.settings().heartbeatInterval.toNanos();
+      nextSampleNanos =
+          nowNanos + node.loop().getRandom().nextLong(heartbeatNanos / 2, heartbeatNanos);
+    }
   }
 
   private void deferPing() {

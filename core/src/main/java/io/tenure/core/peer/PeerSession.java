@@ -114,7 +114,7 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
             ping,
             leaseNanos,
             diskLoad.getSyncLatencyNanos(nowNanos),
-            diskLoad.getSyncAllowanceNanos(),
+            diskLoad.isNearlyFull(),
             nowNanos));
   }
 

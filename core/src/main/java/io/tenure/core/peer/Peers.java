@@ -44,7 +44,7 @@ public final class Peers implements FollowerLink.Pool {
   private final DiskLoad diskLoad;
   private final DiskBucket rebuildLimiter;
   private final Listener listener;
-  private final Timeouts timeouts;
+  private final SilenceTimeout timeouts;
   private final Map<Integer, PeerLink> linksByNodeId = new TreeMap<>();
   private final List<Runnable> throttledTasks = new ArrayList<>();
   private Set<ReplyQueue> unconfirmedQueues = new LinkedHashSet<>();
@@ -66,14 +66,14 @@ public final class Peers implements FollowerLink.Pool {
     this.diskLoad = diskLoad;
     this.rebuildLimiter = rebuildLimiter;
     this.listener = listener;
-    this.timeouts = new Timeouts(node.settings(), node.loop().getNanos());
+    this.timeouts = new SilenceTimeout(node.settings());
   }
 
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
     return new PeerSession(node, this, runningClock, diskLoad, connection, hello.sender());
   }
 
-  public Timeouts getTimeouts() {
+  public SilenceTimeout getTimeouts() {
     return timeouts;
   }
 
@@ -138,8 +138,10 @@ public final class Peers implements FollowerLink.Pool {
   }
 
   public void handleTick(long nowNanos) {
-    timeouts.handleTick(
-        nowNanos, linksByNodeId.values().stream().mapToLong(PeerLink::getRoundTripNanos).toArray());
+    timeouts.updateTimeouts(
+        linksByNodeId.values().stream()
+            .mapToLong(link -> link.getDelay().getPeakNanos())
+            .toArray());
     for (PeerLink link : linksByNodeId.values()) {
       link.handleTick(nowNanos);
     }

@@ -8,24 +8,37 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.ScheduledTask;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A learner's transfer from a peer, one chunk at a time, on a connection of its own so that it
- * never delays appends.
+ * A learner's transfer from a peer, on a connection of its own so that it never delays appends. It
+ * keeps a window of chunks requested, and stores them one at a time.
  */
 abstract class Download implements ConnectionHandler {
+  static final int MAX_WINDOW_CHUNKS = 8;
+
+  /** Covers a round trip of 16 ms at the default rate, and bounds a download's memory. */
+  private static final int WINDOW_BYTES = 1 << 20;
+
   private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long FAILURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final Transfers transfers;
   private final int sourceNodeId;
+
+  /** The first one is being stored. */
+  private final Queue<TransferChunk> receivedChunks = new ArrayDeque<>();
+
   private @Nullable Connection connection;
   private @Nullable ScheduledTask failureTimer;
-  private long nextRequestNanos;
+  private int windowChunks = 1;
+  private int unansweredCount;
   private boolean urgent;
   private boolean ended;
 
@@ -37,7 +50,7 @@ abstract class Download implements ConnectionHandler {
 
   abstract TransferRequest createRequest();
 
-  /** Stores {@code chunk}, and then calls {@link #requestChunk} or {@link #end}. */
+  /** Stores {@code chunk}, and then calls {@link #completeChunk} or {@link #end}. */
   abstract void handleChunk(TransferChunk chunk);
 
   abstract void handleFailure();
@@ -63,29 +76,45 @@ abstract class Download implements ConnectionHandler {
     if (connection == null) {
       scheduleFailure(FAILURE_DELAY_NANOS);
     } else {
-
-      requestChunk();
+      fillWindow();
     }
   }
 
-  final void requestChunk() {
-    long delayNanos = nextRequestNanos - loop.getNanos();
-    if (delayNanos > 0) {
-      loop.schedule(delayNanos, this::sendRequest);
-    } else {
-      sendRequest();
+  final void completeChunk() {
+    if (ended) {
+      return;
+    }
+    receivedChunks.remove();
+    fillWindow();
+    if (!receivedChunks.isEmpty()) {
+      storeNextChunk();
     }
   }
 
-  private void sendRequest() {
-    if (connection != null) {
+  private void storeNextChunk() {
+    TransferChunk chunk = receivedChunks.element();
+    transfers.scheduleWrite(
+        chunk.getPayloadBytes(),
+        urgent,
+        () -> {
+          if (!ended) {
+            handleChunk(chunk);
+          }
+        });
+  }
+
+  private void fillWindow() {
+    while (connection != null && unansweredCount + receivedChunks.size() < windowChunks) {
       connection.send(createRequest());
-      scheduleFailure(CHUNK_TIMEOUT_NANOS);
+      if (unansweredCount++ == 0) {
+        scheduleFailure(CHUNK_TIMEOUT_NANOS);
+      }
     }
   }
 
   final void end() {
     ended = true;
+    receivedChunks.clear();
     cancelFailureTimer();
     if (connection != null) {
       connection.close();
@@ -96,13 +125,23 @@ abstract class Download implements ConnectionHandler {
 
   @Override
   public final void onFrame(int type, ByteReader body) {
-    if (type == FrameTypes.TRANSFER_CHUNK) {
-      if (!urgent) {
-        nextRequestNanos = transfers.reserveNextRequest(body.getRemaining());
-      }
-      TransferChunk chunk = TransferChunk.decode(body);
+    if (type != FrameTypes.TRANSFER_CHUNK) {
+      return;
+    }
+    if (unansweredCount == 0) {
+      throw new MalformedDataException("a transfer chunk arrived without a request");
+    }
+    windowChunks =
+        Math.clamp(WINDOW_BYTES / Math.max(1, body.getRemaining()), 1, MAX_WINDOW_CHUNKS);
+    TransferChunk chunk = TransferChunk.decode(body);
+    if (--unansweredCount > 0 && !chunk.isLast()) {
+      scheduleFailure(CHUNK_TIMEOUT_NANOS);
+    } else {
       cancelFailureTimer();
-      handleChunk(chunk);
+    }
+    receivedChunks.add(chunk);
+    if (receivedChunks.size() == 1) {
+      storeNextChunk();
     }
   }
 

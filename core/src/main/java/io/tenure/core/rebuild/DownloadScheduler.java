@@ -20,18 +20,17 @@ final class DownloadScheduler {
 
   private final Set<Download> activeDownloads = new LinkedHashSet<>();
   private final LinkedHashSet<Download> waitingDownloads = new LinkedHashSet<>();
-  private long nextRequestNanos;
+  private long nextWriteNanos;
 
   /**
-   * Returns when the download that received {@code chunkBytes} may request more. Several senders
+   * Returns when a download may store the {@code chunkBytes} that it has received. Several senders
    * can saturate one receiver, whose in-sync replicas then delay commits and get evicted.
    */
-  long reserveNextRequest(int chunkBytes, long syncLatencyNanos, long nowNanos) {
+  long reserveWrite(int chunkBytes, long syncLatencyNanos, long nowNanos) {
     long nanosPerMebibyte =
         SYNC_LATENCIES_PER_MEBIBYTE * Math.min(syncLatencyNanos, MAX_SYNC_LATENCY_NANOS);
-    nextRequestNanos =
-        Math.max(nextRequestNanos, nowNanos) + ((nanosPerMebibyte * chunkBytes) >> 20);
-    return nextRequestNanos;
+    nextWriteNanos = Math.max(nextWriteNanos, nowNanos) + ((nanosPerMebibyte * chunkBytes) >> 20);
+    return nextWriteNanos;
   }
 
   /** Queues {@code download}, or raises its priority if it is known already. */

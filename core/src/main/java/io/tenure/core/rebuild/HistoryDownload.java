@@ -53,7 +53,7 @@ final class HistoryDownload extends Download {
         stored -> {
           if (stored) {
             counters.increment(Counters.Event.HISTORY_CHUNKS_COPIED);
-            requestChunk();
+            completeChunk();
           } else if (!isEnded()) {
             end();
             rebuild.handleHistoryComplete();

@@ -49,9 +49,9 @@ final class SnapshotDownload extends Download {
     }
     receivedRows.writeRaw(chunk.snapshot(), 0, chunk.snapshot().length);
     if (chunk.continued()) {
-      requestChunk();
+      completeChunk();
     } else if (receivedRows.getSize() > 0) {
-      sink.writeChunk(receivedRows.toByteArray(), this::requestChunk);
+      sink.writeChunk(receivedRows.toByteArray(), this::completeChunk);
       receivedRows.truncate(0);
     } else {
       end();

@@ -2,6 +2,8 @@ package io.tenure.core.rebuild;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.DiskBucket;
+import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.WorkClass;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.ReplicaTransfer;
@@ -45,18 +47,32 @@ public final class Transfers {
   }
 
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new UploadSession(
-        node.loop(), map, logs.getStore(), rebuildLimiter, uploads, replicas, connection);
+    return new UploadSession(node, map, logs.getStore(), uploads, replicas, connection);
   }
 
   DownloadScheduler getDownloads() {
     return downloads;
   }
 
-  /** Returns when a download that has just received {@code chunkBytes} may request more. */
-  long reserveNextRequest(int chunkBytes) {
+  /**
+   * Runs {@code write} as background work, once the disk has room for it. An urgent one, which a
+   * blocked partition waits for, is not delayed and has the share of calls.
+   */
+  void scheduleWrite(int byteCount, boolean urgent, Runnable write) {
+    LoopScheduler scheduler = node.admission().scheduler();
     long nowNanos = node.loop().getNanos();
-    return downloads.reserveNextRequest(chunkBytes, logs.getSyncLatencyNanos(nowNanos), nowNanos);
+    long delayNanos = rebuildLimiter.getDelayNanos(nowNanos);
+    rebuildLimiter.chargeBytes(byteCount, nowNanos);
+    if (urgent) {
+      scheduler.execute(WorkClass.CALLS, write);
+      return;
+    }
+    long writeNanos =
+        downloads.reserveWrite(byteCount, logs.getSyncLatencyNanos(nowNanos), nowNanos);
+    node.loop()
+        .schedule(
+            Math.max(delayNanos, writeNanos - nowNanos),
+            () -> scheduler.execute(WorkClass.BACKGROUND, write));
   }
 
   /** Returns null if the map does not list the source yet. */

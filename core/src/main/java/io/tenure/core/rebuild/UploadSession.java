@@ -1,6 +1,9 @@
 package io.tenure.core.rebuild;
 
+import io.tenure.core.NodeContext;
 import io.tenure.core.admission.DiskBucket;
+import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.WorkClass;
 import io.tenure.core.replication.Primary;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.message.TransferChunk;
@@ -19,6 +22,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.ScheduledTask;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +35,6 @@ final class UploadSession implements ConnectionHandler {
    * stalls the event loop. See journal/scale.md.
    */
   private static final int CHUNK_BYTES = 120 << 10;
-
-  /** Each chunk takes a round trip, and a blocked partition waits for all of them. */
-  private static final int URGENT_CHUNK_BYTES = 1 << 20;
 
   private static final int MAX_FRAGMENT_BYTES = 2 << 20;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -49,7 +50,8 @@ final class UploadSession implements ConnectionHandler {
   private final EventLoop loop;
   private final ClusterMap map;
   private final LogStore store;
-  private final DiskBucket rebuildLimiter;
+  private final DiskBucket disk;
+  private final LoopScheduler scheduler;
   private final UploadQueue<UploadSession> uploads;
   private final IntFunction<Replica> replicas;
   private final Connection connection;
@@ -57,24 +59,32 @@ final class UploadSession implements ConnectionHandler {
   private PartitionState.@Nullable SnapshotSource snapshot;
   private LogPosition position = LogPosition.ORIGIN;
   private ByteReader unsentRows = new ByteReader(new byte[0]);
-  private int requestCount;
-  private @Nullable TransferRequest queuedRequest;
+  private long historyToIndex = Long.MAX_VALUE;
+  private int chunkCount;
+
+  /** The latest request. They differ only in their urgency. */
+  private @Nullable TransferRequest request;
+
+  private int unansweredCount;
+
+  /** Set while the next read waits in the {@link UploadQueue}. */
   private @Nullable ScheduledTask queueTimer;
-  private boolean reading;
+
+  private boolean complete;
   private boolean closed;
 
   UploadSession(
-      EventLoop loop,
+      NodeContext node,
       ClusterMap map,
       LogStore store,
-      DiskBucket rebuildLimiter,
       UploadQueue<UploadSession> uploads,
       IntFunction<Replica> replicas,
       Connection connection) {
-    this.loop = loop;
+    this.loop = node.loop();
     this.map = map;
     this.store = store;
-    this.rebuildLimiter = rebuildLimiter;
+    this.disk = node.admission().disk();
+    this.scheduler = node.admission().scheduler();
     this.uploads = uploads;
     this.replicas = replicas;
     this.connection = connection;
@@ -83,24 +93,22 @@ final class UploadSession implements ConnectionHandler {
 
   @Override
   public void onFrame(int type, ByteReader body) {
-    if (type != FrameTypes.TRANSFER_REQUEST || reading) {
+    if (type != FrameTypes.TRANSFER_REQUEST || unansweredCount >= Download.MAX_WINDOW_CHUNKS) {
       throw new MalformedDataException(
           "frame type %d is not expected on a transfer connection".formatted(type));
     }
-    TransferRequest request = TransferRequest.decode(body);
-    reading = true;
-    idleTimer.cancel();
-    idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::close);
-    if (request.content() == TransferRequest.Content.SNAPSHOT
-        && ++requestCount > UNQUEUED_CHUNK_COUNT) {
-      uploads.addUpload(this, request.urgent());
-      if (!uploads.listActiveUploads().contains(this)) {
-        queuedRequest = request;
-        queueTimer = scheduleRead(request, MAX_DELAY_NANOS);
-        return;
-      }
+    TransferRequest next = TransferRequest.decode(body);
+    if (request != null
+        && (next.content() != request.content() || next.partition() != request.partition())) {
+      throw new MalformedDataException("%s does not continue %s".formatted(next, request));
     }
-    scheduleRead(request, getThrottleDelayNanos(request));
+    // An invalid partition fails the connection here.
+    var _ = replicas.apply(next.partition());
+    request = next;
+    restartIdleTimer();
+    if (unansweredCount++ == 0) {
+      prepareNextChunk();
+    }
   }
 
   @Override
@@ -108,39 +116,54 @@ final class UploadSession implements ConnectionHandler {
     close();
   }
 
-  private static int getChunkBytes(TransferRequest request) {
-    return request.urgent() ? URGENT_CHUNK_BYTES : CHUNK_BYTES;
+  private void restartIdleTimer() {
+    idleTimer.cancel();
+    idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::close);
   }
 
-  private long getThrottleDelayNanos(TransferRequest request) {
-    return request.urgent()
-        ? 0
-        : Math.min(MAX_DELAY_NANOS, rebuildLimiter.getDelayNanos(loop.getNanos()));
-  }
-
-  private ScheduledTask scheduleRead(TransferRequest request, long delayNanos) {
-    Replica replica = replicas.apply(request.partition());
-    return loop.schedule(
-        delayNanos,
-        () -> {
-          queuedRequest = null;
-          if (closed || replica.getTransfer().isReplacing()) {
-            close();
-          } else if (request.content() == TransferRequest.Content.SNAPSHOT) {
-            readSnapshot(replica, request);
-          } else {
-            readHistory(replica, request);
-          }
-        });
+  private void prepareNextChunk() {
+    TransferRequest current = Objects.requireNonNull(request);
+    if (complete || closed) {
+      return;
+    }
+    if (current.content() == TransferRequest.Content.SNAPSHOT
+        && ++chunkCount > UNQUEUED_CHUNK_COUNT) {
+      uploads.addUpload(this, current.urgent());
+      if (!uploads.listActiveUploads().contains(this)) {
+        queueTimer = loop.schedule(MAX_DELAY_NANOS, this::resumeUpload);
+        return;
+      }
+    }
+    long delayNanos = Math.min(MAX_DELAY_NANOS, disk.getDelayNanos(loop.getNanos()));
+    if (current.urgent() || delayNanos == 0) {
+      submitRead(current);
+    } else {
+      loop.schedule(delayNanos, () -> submitRead(current));
+    }
   }
 
   /** Answers the queued request now. The throttle delays the next one. */
   private void resumeUpload() {
-    if (queuedRequest != null && queueTimer != null) {
+    if (queueTimer != null) {
       queueTimer.cancel();
-      scheduleRead(queuedRequest, 0);
-      queuedRequest = null;
+      queueTimer = null;
+      submitRead(Objects.requireNonNull(request));
     }
+  }
+
+  private void submitRead(TransferRequest current) {
+    scheduler.execute(
+        current.urgent() ? WorkClass.CALLS : WorkClass.BACKGROUND,
+        () -> {
+          Replica replica = replicas.apply(current.partition());
+          if (closed || replica.getTransfer().isReplacing()) {
+            close();
+          } else if (current.content() == TransferRequest.Content.SNAPSHOT) {
+            readSnapshot(replica, current);
+          } else {
+            readHistory(replica, current);
+          }
+        });
   }
 
   private void readSnapshot(Replica replica, TransferRequest request) {
@@ -157,7 +180,7 @@ final class UploadSession implements ConnectionHandler {
     if (unsentRows.getRemaining() > 0) {
       sendRows(unsentRows);
     } else {
-      snapshot.readChunk(getChunkBytes(request), chunk -> sendRows(new ByteReader(chunk)));
+      snapshot.readChunk(CHUNK_BYTES, chunk -> sendRows(new ByteReader(chunk)));
     }
   }
 
@@ -180,18 +203,22 @@ final class UploadSession implements ConnectionHandler {
     }
     store.readBackward(
         request.partition(),
-        request.toIndex(),
-        getChunkBytes(request),
+        Math.min(request.toIndex(), historyToIndex),
+        CHUNK_BYTES,
         records ->
             sendChunk(new TransferChunk(position, new byte[0], records, /* continued= */ false)));
   }
 
   private void sendChunk(TransferChunk chunk) {
-    reading = false;
-    long nowNanos = loop.getNanos();
-    rebuildLimiter.chargeBytes(chunk.snapshot().length, nowNanos);
-    rebuildLimiter.chargeRecords(chunk.history(), nowNanos);
+    disk.chargeBytes(chunk.getPayloadBytes(), loop.getNanos());
     connection.send(chunk);
+    complete = chunk.isLast();
+    if (!chunk.history().isEmpty()) {
+      historyToIndex = chunk.history().getFirst().getPreviousIndex();
+    }
+    if (--unansweredCount > 0) {
+      prepareNextChunk();
+    }
   }
 
   private void close() {

@@ -24,6 +24,8 @@ public interface FollowerLink {
 
   boolean isSuspected();
 
+  boolean isDiskNearlyFull();
+
   long getFailureTimeoutNanos();
 
   /** Has {@code stream} restarted whenever the connection ends or is established. */

@@ -69,6 +69,15 @@ public final class Membership {
     return proposal != null && !proposal.primary().equals(self);
   }
 
+  /** Returns whether fewer than two members have space beyond their reserves (R16). */
+  boolean lacksDiskSpace(boolean ownDiskNearlyFull) {
+    int availableCount = ownDiskNearlyFull ? 0 : 1;
+    for (FollowerStream stream : requiredStreams) {
+      availableCount += stream.getLink().isDiskNearlyFull() ? 0 : 1;
+    }
+    return availableCount < Math.min(PartitionConfig.MIN_IN_SYNC, requiredStreams.length + 1);
+  }
+
   /** Returns a stream for every other assigned node. The caller must not modify the array. */
   public FollowerStream[] getStreams() {
     return streams;
@@ -204,7 +213,8 @@ public final class Membership {
   }
 
   /**
-   * Proposes a handover and stops serving if that is safe, and returns whether it did.
+   * Proposes a handover if that is safe, and returns whether it did. The primary serves until it
+   * sees the result, because the managers may be unreachable, but it uses no read lease.
    *
    * @param leaves whether this replica also leaves the in-sync set
    */
@@ -213,11 +223,7 @@ public final class Membership {
     if (leaves) {
       inSync.remove(self);
     }
-    if (!canTakeOver(successor) || !submitProposal(successor.getMember(), inSync)) {
-      return false;
-    }
-    primary.stopServing();
-    return true;
+    return canTakeOver(successor) && submitProposal(successor.getMember(), inSync);
   }
 
   /** Asks for a higher limit (R7), unless the epoch's one proposal may be needed for a join. */

@@ -88,7 +88,9 @@ public final class Primaries {
       node.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
       return ErrorCode.OVERLOADED;
     }
-    return logs.getStore().isNearlyFull() ? ErrorCode.DISK_FULL : null;
+    return primary.getMembership().lacksDiskSpace(logs.getStore().isNearlyFull())
+        ? ErrorCode.DISK_FULL
+        : null;
   }
 
   /** Has {@code primary} send its records at the end of this iteration of the event loop. */

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's role during one primary epoch.
  *
  * <p>It waits until earlier read leases have ended, appends its epoch-start record, and serves once
- * that commits (R4). It stops serving while a handover is pending, and for good when a higher
- * primary epoch appears.
+ * that commits (R4). It stops serving when a higher primary epoch appears.
  */
 public final class Primary implements PrimaryLog {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -128,7 +127,7 @@ public final class Primary implements PrimaryLog {
 
   /** Returns the index that the log would have reached at one record per microsecond. */
   long getClockIndex() {
-    return Math.min(epochStartIndex, Math.max(log.getLastIndex(), getBaseIndex()))
+    return Math.min(epochStartIndex, Math.max(getBaseIndex(), log.getLastIndex()))
         + (node.loop().getNanos() - startNanos) / 1000;
   }
 
@@ -294,9 +293,7 @@ public final class Primary implements PrimaryLog {
       log.advanceCommitIndex(syncedIndex);
     }
     replies.releaseReplies();
-    if (!serving
-        && log.getAppliedIndex() >= Math.max(epochStartIndex, log.getLastIndex())
-        && !membership.isHandingOver()) {
+    if (!serving && log.getAppliedIndex() >= Math.max(epochStartIndex, log.getLastIndex())) {
       serving = true;
       stalled = false;
       log.getState().startServing(this);
@@ -304,7 +301,7 @@ public final class Primary implements PrimaryLog {
     }
   }
 
-  void stopServing() {
+  private void stopServing() {
     if (serving) {
       serving = false;
       replies.clear();

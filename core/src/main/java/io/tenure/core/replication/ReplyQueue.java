@@ -52,7 +52,9 @@ public final class ReplyQueue {
   }
 
   boolean canReply(long observedIndex, ClockRange clockRange) {
-    if (observedIndex > log.getAppliedIndex() || membership.requiresEndedIncarnation()) {
+    if (observedIndex > log.getAppliedIndex()
+        || membership.requiresEndedIncarnation()
+        || membership.isHandingOver()) {
       return false;
     }
     long nowNanos = node.loop().getNanos();
@@ -66,11 +68,12 @@ public final class ReplyQueue {
   }
 
   void addReply(long observedIndex, ClockRange clockRange, Runnable action) {
+    // The successor of a handover waits for no read lease (R8).
     Reply reply =
         new Reply(
             observedIndex,
             node.loop().getNanos(),
-            clockRange,
+            membership.isHandingOver() ? ClockRange.NONE : clockRange,
             runningClock.getNanos(),
             links.getLastPingSequence(),
             replyCount++,

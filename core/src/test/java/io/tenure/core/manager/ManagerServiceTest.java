@@ -74,6 +74,17 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void raisesFeatureLevelOnceEveryManagerSupportsIt() {
+    assertThat(getMap().getMode().featureLevel()).isZero();
+
+    group.commonFeatureLevel = 1;
+
+    simulation.runUntil(
+        () -> nodes.stream().allMatch(node -> node.map.getMode().featureLevel() == 1),
+        Duration.ofSeconds(1));
+  }
+
+  @Test
   void ignoresSingleReporter() {
     nodeA.reportSuspects(nodeB, nodeC);
     assertMapStaysAt(initialVersion);
@@ -107,14 +118,25 @@ final class ManagerServiceTest {
   }
 
   @Test
-  void keepsUnlinkedPrimaryUntilItNeedsConfigurationChange() {
+  void replacesPrimariesOfUnlinkedNodeAndKeepsItInSync() {
     group.managers.forEach(
         manager -> simulation.getNetwork().blockLink(nodeA.machine, manager.process.getMachine()));
-    assertMapStaysAt(initialVersion);
-    nodeC.process.kill();
-    startNode(nodeC);
-    simulation.runUntil(() -> nodeC.self != null && isFullyReplicated(), TIMEOUT);
+
+    simulation.runUntil(() -> countPrimaries(getMap(), nodeA) == 0, Duration.ofSeconds(5));
+    simulation.runFor(TIMEOUT);
+
+    assertThat(isFullyReplicated()).isTrue();
     assertThat(countPrimaries(getMap(), nodeA)).isZero();
+  }
+
+  @Test
+  void keepsPrimariesIfManyNodesAreUnlinked() {
+    for (ModelNode node : List.of(nodeA, nodeB)) {
+      group.managers.forEach(
+          manager -> simulation.getNetwork().blockLink(node.machine, manager.process.getMachine()));
+    }
+
+    assertMapStaysAt(initialVersion);
   }
 
   @Test

@@ -23,6 +23,7 @@ final class ModelManagerGroup {
   final List<Manager> managers = new ArrayList<>();
   final List<byte[]> log = new ArrayList<>();
   Manager leader;
+  int commonFeatureLevel;
 
   ModelManagerGroup(Simulation simulation, ClusterSettings settings) {
     log.add(settings.toBootstrapCommand());
@@ -79,6 +80,11 @@ final class ModelManagerGroup {
     @Override
     public List<Address> getMemberAddresses() {
       return getAddresses();
+    }
+
+    @Override
+    public int getCommonFeatureLevel() {
+      return commonFeatureLevel;
     }
 
     @Override

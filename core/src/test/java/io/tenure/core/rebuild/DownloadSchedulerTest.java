@@ -13,8 +13,7 @@ class DownloadSchedulerTest {
     DownloadScheduler scheduler = new DownloadScheduler();
     long requestNanos = 0;
     for (int count = 0; count < 20; count++) {
-      requestNanos =
-          scheduler.reserveNextRequest(512 << 10, MILLISECONDS.toNanos(syncLatencyMillis), 0);
+      requestNanos = scheduler.reserveWrite(512 << 10, MILLISECONDS.toNanos(syncLatencyMillis), 0);
     }
     assertThat(requestNanos).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.manager.Proposal;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.IndexWindow;
+import io.tenure.protocol.request.ClockRange;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,7 +122,8 @@ class PrimaryTest {
     assertThat(node.takeCalls()).isEmpty();
 
     assertThat(membership.proposeHandover(node.getStream(1), false)).isTrue();
-    assertThat(node.takeCalls()).containsExactly("stopServing");
+    assertThat(node.getPrimary().isServing()).isTrue();
+    assertThat(node.getPrimary().canReply(0, new ClockRange(0, 0))).isFalse();
   }
 
   @Test

@@ -12,11 +12,17 @@ import io.tenure.runtime.ByteWriter;
  *     name this id are served. It rises with each run of a restore, which fences the earlier runs
  */
 public record ClusterMode(int featureLevel, long restoreId) {
-  public static final int MAX_FEATURE_LEVEL = 0;
+  /** Level 1 gates nothing: it states that every server has run a release after 0.1.0. */
+  public static final int MAX_FEATURE_LEVEL = 1;
+
   public static final ClusterMode SERVING = new ClusterMode(0, 0);
 
   public boolean isRestoring() {
     return restoreId != 0;
+  }
+
+  public ClusterMode withFeatureLevel(int level) {
+    return new ClusterMode(level, restoreId);
   }
 
   /** Throws if this release cannot be a node or a manager of the cluster. */

@@ -3,6 +3,7 @@ package io.tenure.server.raft;
 import io.tenure.core.manager.ConsensusStateMachine;
 import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.handshake.Acceptor;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.EventLoop;
@@ -155,6 +156,14 @@ final class GroupParticipant implements RaftReplica.Listener {
       statuses.put(localMember.address(), securityStatus.get());
     }
     return statuses;
+  }
+
+  /** Returns the highest feature level that every member supports, or 0 if one is silent. */
+  int getCommonFeatureLevel() {
+    return getManagerAddresses().stream()
+        .filter(address -> localMember == null || !address.equals(localMember.address()))
+        .mapToInt(peers::getMaxFeatureLevel)
+        .reduce(ClusterMode.MAX_FEATURE_LEVEL, Math::min);
   }
 
   RaftProto.@Nullable Identity getIdentity() {
@@ -495,6 +504,7 @@ final class GroupParticipant implements RaftReplica.Listener {
     var report =
         RaftProto.Report.newBuilder()
             .setPhase(getPhase())
+            .setMaxFeatureLevel(ClusterMode.MAX_FEATURE_LEVEL)
             .setAccessFileHash(securityStatus.get().getAccessFileHash())
             .setSecurityError(securityStatus.get().getError())
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm());

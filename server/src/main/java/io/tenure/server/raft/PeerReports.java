@@ -73,6 +73,12 @@ final class PeerReports {
     return reports;
   }
 
+  /** Returns 0 for a manager without a report. */
+  int getMaxFeatureLevel(Address address) {
+    Peer peer = peersByAddress.get(address);
+    return peer == null || peer.report == null ? 0 : peer.report.report().getMaxFeatureLevel();
+  }
+
   List<GroupMember> getMembersInPhase(RaftProto.Phase phase) {
     return getReports().stream()
         .filter(entry -> entry.report().getPhase() == phase)

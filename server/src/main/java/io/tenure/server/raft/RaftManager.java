@@ -113,6 +113,11 @@ public final class RaftManager implements Consensus, Closeable {
   }
 
   @Override
+  public int getCommonFeatureLevel() {
+    return participant == null ? 0 : participant.getCommonFeatureLevel();
+  }
+
+  @Override
   public Map<Address, SecurityStatus> getSecurityStatuses() {
     return participant == null ? Map.of() : participant.getSecurityStatuses();
   }

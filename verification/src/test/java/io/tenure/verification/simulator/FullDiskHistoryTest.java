@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.Promotion;
+import io.tenure.protocol.FrameTypes;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,24 @@ class FullDiskHistoryTest {
 
   @Test
   void rebuildsHistoryFromSecondaryIfPrimaryLacksIt() {
+    // The full node has handed over. It is promoted again before it has copied its history back.
+    cluster
+        .getFrameRules()
+        .holdFrames(
+            frame ->
+                frame.type() == FrameTypes.TRANSFER_REQUEST
+                    && frame.source().equals(primary.getMachine()));
+    primary.setFreeBytes(1L << 40);
+    cluster.runFor(SETTLE_TIME);
+    cluster.commitChanges(
+        Change.newBuilder()
+            .setPromotion(
+                Promotion.newBuilder()
+                    .setBaseEpoch(cluster.getConfig(0).epoch())
+                    .setMember(ManagerMessages.toMemberId(primary.getMember())))
+            .build());
+    assertThat(cluster.getPrimary(0)).isEqualTo(primary);
+    assertThat(primary.getFirstRetainedIndex(0)).isGreaterThan(1);
     SimulatedNode learner = cluster.getSecondaries(0).getFirst();
     learner.kill();
     learner.wipeDisk();

@@ -14,6 +14,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.Condition;
@@ -126,6 +127,7 @@ class InvalidFrameTest {
                                     .setName("raw")
                                     .setAddress("raw:1")
                                     .setHost("raw")
+                                    .setMaxFeatureLevel(ClusterMode.MAX_FEATURE_LEVEL)
                                     .setStoreId(id)
                                     .setProcessId(id))))));
     var proposal =

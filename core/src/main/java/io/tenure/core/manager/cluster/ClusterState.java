@@ -194,6 +194,10 @@ public final class ClusterState {
     return nodes.get(nodeId).getLiveness() == Liveness.UP;
   }
 
+  public boolean isSuppressed(int nodeId) {
+    return nodes.get(nodeId).getSuppressed();
+  }
+
   /** Returns whether {@code member} is current and up, and so may be promoted. */
   public boolean isHealthy(Member member) {
     return isCurrent(member) && isUp(member.nodeId());
@@ -254,6 +258,27 @@ public final class ClusterState {
         && acceptsBackup(change.getManifestHash())) {
       mode = new ClusterMode(mode.featureLevel(), change.getNextId());
       restoreManifestHash = change.getManifestHash();
+    }
+  }
+
+  /** Returns the highest feature level that every node supports, the down ones included. */
+  public int getCommonNodeFeatureLevel() {
+    return nodes.stream()
+        .filter(node -> node.getLifecycle() != NodeLifecycle.REMOVED)
+        .mapToInt(node -> node.getProcess().getMaxFeatureLevel())
+        .min()
+        .orElse(0);
+  }
+
+  public int getFeatureLevel() {
+    return mode.featureLevel();
+  }
+
+  /** A manager that has returned to an older release since it reported the level stops here. */
+  void raiseFeatureLevel(int level) {
+    if (level > mode.featureLevel() && level <= getCommonNodeFeatureLevel()) {
+      mode = mode.withFeatureLevel(level);
+      mode.checkSupported();
     }
   }
 
@@ -362,6 +387,7 @@ public final class ClusterState {
         process.getZone(),
         node.getIncarnation(),
         node.getLiveness() == Liveness.UP,
-        NodeInfo.Lifecycle.valueOf(node.getLifecycle().name()));
+        NodeInfo.Lifecycle.valueOf(node.getLifecycle().name()),
+        node.getSuppressed());
   }
 }

@@ -37,6 +37,8 @@ public final class ClusterStateMachine {
       switch (change.getKindCase()) {
         case REGISTRATION -> nodeRules.applyRegistration(change.getRegistration());
         case LIVENESS -> nodeRules.applyLiveness(change.getLiveness());
+        case SUPPRESSION -> nodeRules.applySuppression(change.getSuppression());
+        case FEATURE_LEVEL -> state.raiseFeatureLevel(change.getFeatureLevel());
         case LIFECYCLE -> nodeRules.applyLifecycle(change.getLifecycle());
         case LOSS_DECLARATION ->
             nodeRules.applyLossDeclaration(ManagerMessages.toMember(change.getLossDeclaration()));

@@ -8,6 +8,7 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.NodeRecord;
 import io.tenure.core.manager.proto.Registration;
+import io.tenure.core.manager.proto.SuppressionChange;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.stream.IntStream;
@@ -29,6 +30,10 @@ public final class NodeRules {
 
   /** Returns why {@code process} can never register, or null if it can. */
   public @Nullable String findRegistrationError(NodeProcess process) {
+    if (process.getMaxFeatureLevel() < state.getFeatureLevel()) {
+      return "the cluster's feature level is %d; node '%s' supports up to %d, so upgrade it"
+          .formatted(state.getFeatureLevel(), process.getName(), process.getMaxFeatureLevel());
+    }
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       NodeRecord owner = state.getNode(nodeId);
       if (!owner.getProcess().getStoreId().equals(process.getStoreId())) {
@@ -110,7 +115,8 @@ public final class NodeRules {
             .setProcess(process)
             .setIncarnation(registration.getBaseIncarnation() + 1)
             .setLiveness(Liveness.UP)
-            .setDeclaredLost(false);
+            .setDeclaredLost(false)
+            .setSuppressed(false);
     new StoreRules(state).registerStore(nodeId, node, registration);
     state.putNode(nodeId, node.build());
   }
@@ -152,6 +158,15 @@ public final class NodeRules {
               .setLiveness(next)
               .setDeclaredLost(node.getDeclaredLost() && next != Liveness.UP)
               .build());
+    }
+  }
+
+  void applySuppression(SuppressionChange change) {
+    Member member = ManagerMessages.toMember(change.getMember());
+    if (state.isCurrent(member) && state.isSuppressed(member.nodeId()) != change.getSuppressed()) {
+      state.putNode(
+          member.nodeId(),
+          state.getNode(member.nodeId()).toBuilder().setSuppressed(change.getSuppressed()).build());
     }
   }
 

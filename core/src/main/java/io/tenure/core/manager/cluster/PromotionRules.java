@@ -187,14 +187,18 @@ public final class PromotionRules {
     }
   }
 
-  /** Returns the healthy candidate with the fewest primaries, preferring linked nodes. */
+  /**
+   * Returns the healthy candidate with the fewest primaries, preferring linked nodes, and then
+   * those that are not suppressed.
+   */
   private @Nullable Member selectPrimary(List<Member> candidates) {
     Member best = null;
     int bestCost = Integer.MAX_VALUE;
     for (Member member : candidates) {
       int cost =
           state.getPrimaryCount(member.nodeId())
-              + (unlinkedNodeIds.get(member.nodeId()) ? state.getPartitionCount() + 1 : 0);
+              + (state.isSuppressed(member.nodeId()) ? state.getPartitionCount() + 1 : 0)
+              + (unlinkedNodeIds.get(member.nodeId()) ? 2 * (state.getPartitionCount() + 1) : 0);
       if (cost < bestCost && state.isHealthy(member)) {
         best = member;
         bestCost = cost;

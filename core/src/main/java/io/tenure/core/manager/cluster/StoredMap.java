@@ -39,7 +39,7 @@ final class StoredMap {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
-        reader.readList(StoredMap::decodeNode),
+        reader.readList(nodeReader -> decodeNode(nodeReader, snapshot)),
         addRecoveryStates(reader.readList(StoredMap::decodeConfig), snapshot),
         mode);
   }
@@ -101,16 +101,18 @@ final class StoredMap {
     writer.writeEnum(node.lifecycle());
   }
 
-  private static NodeInfo decodeNode(ByteReader reader) {
+  private static NodeInfo decodeNode(ByteReader reader, StateSnapshot snapshot) {
+    int nodeId = reader.readVarInt();
     return new NodeInfo(
-        reader.readVarInt(),
+        nodeId,
         reader.readString(),
         new Address(reader.readString(), reader.readVarInt()),
         reader.readString(),
         reader.readString(),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.readEnum(NodeInfo.Lifecycle.values()));
+        reader.readEnum(NodeInfo.Lifecycle.values()),
+        snapshot.getNodes(nodeId).getSuppressed());
   }
 
   private static void encodeConfig(PartitionConfig config, ByteWriter writer) {

@@ -153,7 +153,10 @@ public final class ClusterHealth {
             .map(
                 node ->
                     isRunning(node.toMember())
-                        ? node.name() + " is catching up"
+                        ? node.name()
+                            + (node.suppressed()
+                                ? " is suppressed as slow or unstable"
+                                : " is catching up")
                         : describeFailure(node.toMember()))
             .collect(Collectors.joining(", "));
     return new PartitionHealth(
@@ -168,9 +171,13 @@ public final class ClusterHealth {
     if (unreachableNodeIds.contains(node.id())) {
       return NodeHealth.State.UNREACHABLE;
     }
-    return managerStatus != null && managerStatus.getUnlinkedNodeIdsList().contains(node.id())
-        ? NodeHealth.State.UNLINKED
-        : NodeHealth.State.UP;
+    if (managerStatus != null && managerStatus.getUnlinkedNodeIdsList().contains(node.id())) {
+      return NodeHealth.State.UNLINKED;
+    }
+    if (managerStatus != null && managerStatus.getFullNodeIdsList().contains(node.id())) {
+      return NodeHealth.State.FULL;
+    }
+    return node.suppressed() ? NodeHealth.State.SUPPRESSED : NodeHealth.State.UP;
   }
 
   private boolean isRunning(Member member) {
@@ -228,7 +235,7 @@ public final class ClusterHealth {
       if (member.isPlaceholder() || isLostForGood(member.nodeId())) {
         continue;
       }
-      if (getNodeState(map.getNode(member.nodeId())) != NodeHealth.State.UP) {
+      if (!getNodeState(map.getNode(member.nodeId())).isLinked()) {
         missingMembers.add(member);
       } else if (!hasLostData(member)) {
         intactCount++;

@@ -25,14 +25,13 @@ import org.slf4j.LoggerFactory;
  */
 final class FailureDetector {
   private static final Logger logger = LoggerFactory.getLogger(FailureDetector.class);
-  private static final int MIN_WITNESS_COUNT = 2;
+  static final int MIN_WITNESS_COUNT = 2;
 
-  /**
-   * How long a down node must be linked and unsuspected before it is up, times its backoff factor.
-   */
+  /** How long a down node must be linked and unsuspected before it is up. */
   private static final long READMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private static final int MAX_READMISSION_FACTOR = 16;
+  /** One reporter may itself be at fault, so it delays the readmission but cannot prevent it. */
+  private static final long DISPUTED_READMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3200);
 
   /** How long a node that is in no in-sync set, and so may have no peer, may be silent. */
   private static final long UNWITNESSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -143,10 +142,7 @@ final class FailureDetector {
       next = Liveness.DOWN;
     } else {
       long clearedNanos = nowNanos - clearedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos);
-      next =
-          clearedNanos >= getReadmissionFactor(nodeId, reporterIds) * READMISSION_DELAY_NANOS
-              ? Liveness.UP
-              : Liveness.DOWN;
+      next = clearedNanos >= getReadmissionDelayNanos(reporterIds) ? Liveness.UP : Liveness.DOWN;
     }
     if (next != liveness) {
       logger.info(
@@ -206,17 +202,12 @@ final class FailureDetector {
         && !isInAnyInSyncSet(nodeId);
   }
 
-  private int getReadmissionFactor(int nodeId, List<Integer> reporterIds) {
-    if (reporterIds.stream()
-        .anyMatch(
-            reporterId -> !pendingNodeIds.get(reporterId) && !outvotedNodeIds.get(reporterId))) {
-      // One reporter may itself be at fault, so it delays the readmission but cannot prevent it.
-      return MAX_READMISSION_FACTOR;
-    }
-    // A down node that is still in an in-sync set blocks that partition, so it gets no backoff.
-    return isInAnyInSyncSet(nodeId)
-        ? 1
-        : Math.min(MAX_READMISSION_FACTOR, history.getBackoffFactor(nodeId));
+  private long getReadmissionDelayNanos(List<Integer> reporterIds) {
+    return reporterIds.stream()
+            .anyMatch(
+                reporterId -> !pendingNodeIds.get(reporterId) && !outvotedNodeIds.get(reporterId))
+        ? DISPUTED_READMISSION_DELAY_NANOS
+        : READMISSION_DELAY_NANOS;
   }
 
   private boolean isInAnyInSyncSet(int nodeId) {

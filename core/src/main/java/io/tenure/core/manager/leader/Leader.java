@@ -20,6 +20,7 @@ import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
@@ -61,6 +62,7 @@ public final class Leader {
   private final ChangeQueue queue;
   private final Registrar registrar;
   private final FailureDetector detector;
+  private final Suppressor suppressor;
   private final PartitionRecovery recovery;
   private final PlacementPlanner planner;
   private final AdminHandler adminHandler;
@@ -77,6 +79,7 @@ public final class Leader {
   private final NavigableMap<Long, Long> failoverNanosByVersion = new TreeMap<>();
   private boolean evaluationDeferred;
   private boolean planPending;
+  private boolean featureLevelPending;
   private boolean stopped;
 
   public Leader(EventLoop loop, Consensus consensus, ManagerSettings settings, ClusterState state) {
@@ -90,10 +93,11 @@ public final class Leader {
     publisher = new MapPublisher(loop, state);
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
+    suppressor = new Suppressor(state, links, history, queue);
     recovery = new PartitionRecovery(state, settings, links, publisher, queue, loop.getNanos());
     planner =
         new PlacementPlanner(
-            state, settings, history, links::isLinked, links::acceptsReplicas, loop.getRandom());
+            state, settings, history, links::isLinked, links::hasDiskSpace, loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
     adminHandler = new AdminHandler(loop, state, links, queue, recovery, this::getStatus);
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
@@ -178,6 +182,9 @@ public final class Leader {
         status.addUnlinkedNodeIds(nodeId);
       }
       NodeSession session = links.findSession(nodeId);
+      if (session != null && session.diskNearlyFull) {
+        status.addFullNodeIds(nodeId);
+      }
       if (session != null && session.lostRecordFileCount > 0) {
         status.putLostRecordFileCounts(state.getNodeName(nodeId), session.lostRecordFileCount);
       }
@@ -247,7 +254,10 @@ public final class Leader {
       session.security = heartbeat.getSecurity();
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
-    session.acceptsReplicas = heartbeat.getAcceptsReplicas();
+    session.hasHeartbeat = true;
+    session.diskNearlyFull = heartbeat.getDiskNearlyFull();
+    session.laggingPeers = heartbeat.getLaggingPeersList();
+    session.slowPeers = heartbeat.getSlowPeersList();
     if (heartbeat.getCounterSequence() > 0) {
       StoreCounter counter = new StoreCounter(member.incarnation(), heartbeat.getCounterSequence());
       session.counter =
@@ -291,8 +301,10 @@ public final class Leader {
       return;
     }
     evaluateFailures();
+    suppressor.evaluateNodes(loop.getNanos());
     recovery.evaluatePartitions(loop.getNanos());
     submitPlan();
+    raiseFeatureLevel();
     if (counters.needsEntry(loop.getNanos())) {
       queue.submitChanges(List.of(), _ -> {});
     }
@@ -307,6 +319,19 @@ public final class Leader {
     if (!changes.isEmpty()) {
       planPending = true;
       queue.submitChanges(changes, _ -> planPending = false);
+    }
+  }
+
+  private void raiseFeatureLevel() {
+    if (featureLevelPending || state.getFeatureLevel() >= ClusterMode.MAX_FEATURE_LEVEL) {
+      return;
+    }
+    int level = Math.min(state.getCommonNodeFeatureLevel(), consensus.getCommonFeatureLevel());
+    if (level > state.getFeatureLevel()) {
+      logger.info("Raising the feature level to {}, which every node and manager supports", level);
+      featureLevelPending = true;
+      queue.submitChange(
+          Change.newBuilder().setFeatureLevel(level), _ -> featureLevelPending = false);
     }
   }
 

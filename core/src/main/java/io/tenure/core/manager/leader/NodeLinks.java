@@ -83,9 +83,10 @@ final class NodeLinks {
     return findLinkedSession(nodeId) != null;
   }
 
-  boolean acceptsReplicas(int nodeId) {
+  /** Returns whether a heartbeat of the node has reported free disk space. */
+  boolean hasDiskSpace(int nodeId) {
     NodeSession session = findSession(nodeId);
-    return session != null && session.acceptsReplicas;
+    return session != null && session.hasHeartbeat && !session.diskNearlyFull;
   }
 
   boolean isLinkLost(int nodeId) {

@@ -29,8 +29,11 @@ public final class NodeSession {
   long sentMapLeaderId;
   SecurityStatus security = SecurityStatus.getDefaultInstance();
   List<MemberId> suspects = List.of();
+  List<MemberId> laggingPeers = List.of();
+  List<MemberId> slowPeers = List.of();
   boolean stopping;
-  boolean acceptsReplicas;
+  boolean hasHeartbeat;
+  boolean diskNearlyFull;
   int lostRecordFileCount;
   List<Integer> damagedPartitions = List.of();
   int unansweredPositionRequests;

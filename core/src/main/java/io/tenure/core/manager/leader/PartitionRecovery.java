@@ -1,5 +1,6 @@
 package io.tenure.core.manager.leader;
 
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
@@ -29,13 +30,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a primary for the partitions that marking nodes down cannot repair: those with no reachable
- * member (R7), and those whose primary needs a configuration change but has lost its manager link.
+ * member (R7), and those whose primary has lost its manager link.
  */
 final class PartitionRecovery {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final ClusterState state;
   private final long recoveryTimeoutNanos;
+  private final long unlinkedTimeoutNanos;
   private final NodeLinks links;
   private final MapPublisher publisher;
   private final ChangeQueue queue;
@@ -52,6 +54,8 @@ final class PartitionRecovery {
   /** When {@code recovery_timeout} expires for each partition that has two intact reports. */
   private final long[] reportDeadlineNanos;
 
+  private long manyUnlinkedNanos;
+
   PartitionRecovery(
       ClusterState state,
       ManagerSettings settings,
@@ -61,6 +65,7 @@ final class PartitionRecovery {
       long nowNanos) {
     this.state = state;
     this.links = links;
+    this.unlinkedTimeoutNanos = settings.unlinkedPrimaryTimeout.toNanos();
     this.publisher = publisher;
     this.queue = queue;
     this.changeNanos = new long[state.getPartitionCount()];
@@ -91,6 +96,10 @@ final class PartitionRecovery {
         reachableIncarnations,
         nodeId ->
             isReachable(state.getMember(nodeId)) ? state.getNode(nodeId).getIncarnation() : -1);
+    if (links.getUnlinkedNodeIds().stream().filter(state::isUp).count()
+        > ClusterSettings.getOutlierLimit(state.getNodeCount())) {
+      manyUnlinkedNanos = nowNanos;
+    }
     Map<Integer, List<Integer>> requestsByNodeId = new TreeMap<>();
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       PartitionConfig config = state.getConfig(partition);
@@ -218,8 +227,9 @@ final class PartitionRecovery {
   }
 
   /**
-   * A primary without a manager link keeps serving, unless it cannot evict a failed member or may
-   * have missed its promotion or an eviction.
+   * A primary without a manager link can neither evict nor hand over, so it is replaced. If many
+   * nodes have no link, the leader is more likely at fault. It then replaces only a primary that
+   * has a failed member, or may have missed its promotion or an eviction.
    */
   private void replaceUnlinkedPrimary(PartitionConfig config, long nowNanos) {
     int primaryId = config.primary().nodeId();
@@ -232,9 +242,12 @@ final class PartitionRecovery {
     // A node that receives nothing stops sending within one silence timeout.
     boolean mayHaveMissedChange =
         nowNanos - lastChangeNanos < silenceNanos + LinkTiming.getSilenceTimeoutNanos(0);
-    if (mayHaveMissedChange || config.inSync().stream().anyMatch(state::isFailed)) {
-      Member successor =
-          config.inSync().stream().filter(this::isReachable).findFirst().orElseThrow();
+    // After a cut of the leader, the last node to reconnect gets twice the timeout.
+    boolean expired =
+        Math.min(silenceNanos, (nowNanos - manyUnlinkedNanos) / 2) >= unlinkedTimeoutNanos;
+    if (expired || mayHaveMissedChange || config.inSync().stream().anyMatch(state::isFailed)) {
+      List<Member> candidates = config.inSync().stream().filter(this::isReachable).toList();
+      Member successor = candidates.get(config.partition() % candidates.size());
       submitChange(
           config.partition(),
           Change.newBuilder()

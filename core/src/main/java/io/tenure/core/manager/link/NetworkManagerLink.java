@@ -19,6 +19,7 @@ import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -74,6 +75,8 @@ public final class NetworkManagerLink implements ManagerLink {
   private @Nullable ClusterMap map;
   private @Nullable Member self;
   private List<Member> suspects = List.of();
+  private List<Member> laggingPeers = List.of();
+  private List<Member> slowPeers = List.of();
   private boolean stopping;
   private boolean attached;
 
@@ -117,6 +120,7 @@ public final class NetworkManagerLink implements ManagerLink {
             .setZone(descriptor.zone())
             .setStoreId(descriptor.storeId().toString())
             .setProcessId(processId.toString())
+            .setMaxFeatureLevel(ClusterMode.MAX_FEATURE_LEVEL)
             .build();
     this.connector = new LeaderConnector(context, managerAddresses, new LeaderListener());
     this.adminForwarder = new AdminForwarder(loop);
@@ -157,6 +161,12 @@ public final class NetworkManagerLink implements ManagerLink {
       this.suspects = List.copyOf(suspects);
       deferHeartbeat();
     }
+  }
+
+  @Override
+  public void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers) {
+    this.laggingPeers = laggingPeers;
+    this.slowPeers = slowPeers;
   }
 
   @Override
@@ -221,13 +231,13 @@ public final class NetworkManagerLink implements ManagerLink {
       return;
     }
     Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder()
-            .setStopping(stopping)
-            .setAcceptsReplicas(!listener.isDiskNearlyFull());
+        Heartbeat.newBuilder().setStopping(stopping).setDiskNearlyFull(listener.isDiskNearlyFull());
     if (incarnationSynced) {
       heartbeat.setCounterSequence(logStore.getSyncedCounter().sequence());
     }
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
+    laggingPeers.forEach(peer -> heartbeat.addLaggingPeers(ManagerMessages.toMemberId(peer)));
+    slowPeers.forEach(peer -> heartbeat.addSlowPeers(ManagerMessages.toMemberId(peer)));
     if (!securityStatus.get().equals(sentSecurityStatus)) {
       sentSecurityStatus = securityStatus.get();
       heartbeat.setSecurity(sentSecurityStatus);

@@ -7,18 +7,15 @@ import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** When each node last changed and how often it has failed, as one leader observed it. */
 public final class NodeHistory {
-  private static final int MAX_BACKOFF_FACTOR = 64;
-  private static final int MAX_REQUIRED_HANDOVER_BACKOFF_FACTOR = 8;
-
-  /** A failure after this long without one starts the backoff again. */
-  private static final long BACKOFF_RESET_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /**
    * How long a node that returned after a failure may be slow: its JIT is cold, and its clients
@@ -37,10 +34,13 @@ public final class NodeHistory {
   private final ClusterState state;
   private final ManagerSettings settings;
   private final long[] changeNanos = new long[ClusterSettings.MAX_NODES];
-  private final long[] failureNanos = new long[ClusterSettings.MAX_NODES];
+  private final BitSet failedNodeIds = new BitSet();
 
-  /** Zero for a node that has not failed. */
-  private final int[] backoffFactors = new int[ClusterSettings.MAX_NODES];
+  /** The incidents of all of a node's incarnations, which delay its primaries. */
+  private final Penalty[] nodePenalties = new Penalty[ClusterSettings.MAX_NODES];
+
+  /** Those of the current one, which keep it out of sync. A restart may be the cure. */
+  private final Penalty[] processPenalties = new Penalty[ClusterSettings.MAX_NODES];
 
   private int lastFalseAlarmNodeId;
   private long lastFalseAlarmNanos = -UNSTABLE_NANOS;
@@ -50,6 +50,13 @@ public final class NodeHistory {
     this.state = state;
     this.settings = settings;
     Arrays.fill(changeNanos, nowNanos);
+    IntFunction<Penalty> penaltyFactory =
+        nodeId ->
+            nodeId < state.getNodeCount() && state.isSuppressed(nodeId)
+                ? Penalty.createDamped(nowNanos)
+                : new Penalty();
+    Arrays.setAll(nodePenalties, penaltyFactory);
+    Arrays.setAll(processPenalties, penaltyFactory);
   }
 
   public void onMapChanged(MapChange change, long nowNanos) {
@@ -57,13 +64,18 @@ public final class NodeHistory {
       if (previous.up() != state.isUp(previous.id()) || !state.isCurrent(previous.toMember())) {
         changeNanos[previous.id()] = nowNanos;
         if (previous.up()) {
-          recordFailure(previous.id(), nowNanos);
+          recordSymptom(previous.id(), nowNanos);
+          failedNodeIds.set(previous.id());
+        }
+        if (!state.isCurrent(previous.toMember())) {
+          processPenalties[previous.id()] = new Penalty();
         }
       }
     }
     for (PartitionConfig previous : change.previousConfigs()) {
       PartitionConfig config = state.getConfig(previous.partition());
-      // A primary that hands over unasked has a slow disk, and must not get the partition back at
+      // A primary that hands over unasked has a slow or full disk, and must not get the partition
+      // back at
       // once.
       if (config.handedOver()
           && config.primaryEpoch() != previous.primaryEpoch()
@@ -95,15 +107,23 @@ public final class NodeHistory {
     return nowNanos - changeNanos[nodeId];
   }
 
-  /** Returns 1 after at most one recent failure, and twice as much for each further one. */
-  public int getBackoffFactor(int nodeId) {
-    return Math.max(1, backoffFactors[nodeId]);
+  /** Reports that the node is down, or delays commits. */
+  public void recordSymptom(int nodeId, long nowNanos) {
+    nodePenalties[nodeId].recordSymptom(nowNanos);
+    processPenalties[nodeId].recordSymptom(nowNanos);
+  }
+
+  /**
+   * Returns the penalty of the node's current incarnation while that is damped, and otherwise 0.
+   */
+  public double getFlapPenalty(int nodeId, long nowNanos) {
+    Penalty penalty = processPenalties[nodeId];
+    return penalty.isDamped(nowNanos) ? penalty.getValue(nowNanos) : 0;
   }
 
   /** Returns whether the node has failed, and has gone down or returned recently. */
   private boolean isUnstable(int nodeId, long nowNanos) {
-    return backoffFactors[nodeId] > 0
-        && getUnchangedNanos(nodeId, nowNanos) < RECOVERY_PERIOD_NANOS;
+    return failedNodeIds.get(nodeId) && getUnchangedNanos(nodeId, nowNanos) < RECOVERY_PERIOD_NANOS;
   }
 
   /** Returns whether the node has recently returned together with many others. */
@@ -129,13 +149,14 @@ public final class NodeHistory {
 
   /** Returns whether the node has been up for long enough to be given primaries. */
   boolean acceptsPrimaries(int nodeId, long nowNanos) {
-    return state.isUp(nodeId) && getAcceptingNanos(nodeId, MAX_BACKOFF_FACTOR, nowNanos) >= 0;
+    return acceptsRequiredHandover(nodeId, nowNanos) && getAcceptingNanos(nodeId, nowNanos) >= 0;
   }
 
-  /** Like {@link #acceptsPrimaries}, with a shorter backoff, for a move or a drain that waits. */
+  /** Like {@link #acceptsPrimaries}, whatever the penalty, for a move or a drain that waits. */
   boolean acceptsRequiredHandover(int nodeId, long nowNanos) {
     return state.isUp(nodeId)
-        && getAcceptingNanos(nodeId, MAX_REQUIRED_HANDOVER_BACKOFF_FACTOR, nowNanos) >= 0;
+        && !state.isSuppressed(nodeId)
+        && getUnchangedNanos(nodeId, nowNanos) >= settings.primaryBalanceDelay.toNanos();
   }
 
   /**
@@ -144,30 +165,20 @@ public final class NodeHistory {
    */
   double getWeightLimit(int nodeId, long nowNanos) {
     long rampNanos = RAMP_FACTOR * settings.primaryBalanceDelay.toNanos();
-    long acceptingNanos = getAcceptingNanos(nodeId, MAX_BACKOFF_FACTOR, nowNanos);
-    return backoffFactors[nodeId] == 0 || acceptingNanos >= rampNanos
+    long acceptingNanos = getAcceptingNanos(nodeId, nowNanos);
+    return !failedNodeIds.get(nodeId) || acceptingNanos >= rampNanos
         ? Double.POSITIVE_INFINITY
         : (double) acceptingNanos / rampNanos;
   }
 
-  private long getAcceptingNanos(int nodeId, int maxBackoffFactor, long nowNanos) {
+  private long getAcceptingNanos(int nodeId, long nowNanos) {
     return nowNanos
-        - Math.max(changeNanos[nodeId], failureNanos[nodeId])
-        - settings.primaryBalanceDelay.toNanos()
-            * Math.min(getBackoffFactor(nodeId), maxBackoffFactor);
+        - Math.max(changeNanos[nodeId], nodePenalties[nodeId].getEndNanos())
+        - settings.primaryBalanceDelay.toNanos();
   }
 
-  /** Counts a failure, unless the node is already waiting out an earlier one. */
+  /** Reports that the node has given up or refused a primary. */
   void delayPrimaries(int nodeId, long nowNanos) {
-    if (acceptsRequiredHandover(nodeId, nowNanos)) {
-      recordFailure(nodeId, nowNanos);
-    }
-  }
-
-  private void recordFailure(int nodeId, long nowNanos) {
-    boolean recent = nowNanos - failureNanos[nodeId] < BACKOFF_RESET_NANOS;
-    backoffFactors[nodeId] =
-        recent ? Math.clamp(2L * backoffFactors[nodeId], 1, MAX_BACKOFF_FACTOR) : 1;
-    failureNanos[nodeId] = nowNanos;
+    nodePenalties[nodeId].recordSymptom(nowNanos);
   }
 }

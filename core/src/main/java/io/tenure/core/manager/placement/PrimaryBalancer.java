@@ -184,6 +184,7 @@ final class PrimaryBalancer {
             && (bestId == PartitionConfig.NO_NODE || isBetterTarget(nodeId, bestId))
             && plan.isAvailable(nodeId)
             && state.isHealthyInSync(config, nodeId)
+            && moves.hasDiskSpace(nodeId)
             && acceptsPrimary.test(nodeId)) {
           bestId = nodeId;
         }

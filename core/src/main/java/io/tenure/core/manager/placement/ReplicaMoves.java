@@ -16,6 +16,7 @@ final class ReplicaMoves {
   /** The least scatter cost of a move that takes a node past the scatter width. */
   static final int OVERFLOW_COST = 3;
 
+  private final ClusterState state;
   private final Plan plan;
   private final FailureDomains domains;
   private final IntPredicate acceptsReplicas;
@@ -30,6 +31,7 @@ final class ReplicaMoves {
 
   ReplicaMoves(ClusterState state, Plan plan, IntPredicate acceptsReplicas, int maxMovesPerNode) {
     this.acceptsReplicas = acceptsReplicas;
+    this.state = state;
     this.plan = plan;
     this.maxMovesPerNode = maxMovesPerNode;
     int[] availableNodeIds = plan.getAvailableNodeIds();
@@ -79,7 +81,9 @@ final class ReplicaMoves {
   }
 
   boolean canReceive(int nodeId) {
-    return incomingCounts[nodeId] < maxMovesPerNode && hasDiskSpace(nodeId);
+    return incomingCounts[nodeId] < maxMovesPerNode
+        && hasDiskSpace(nodeId)
+        && !state.isSuppressed(nodeId);
   }
 
   boolean hasDiskSpace(int nodeId) {

@@ -9,10 +9,11 @@ import io.tenure.runtime.Message;
  * Grants a read lease for every partition that the sender has acknowledged, and not revoked, on
  * this connection.
  *
+ * @param syncLatencyNanos the recent duration of a sync, or 0 if the journal is idle
  * @param clockNanos the sender's node clock
  */
 public record Pong(
-    Ping ping, long leaseNanos, long syncLatencyNanos, long syncAllowanceNanos, long clockNanos)
+    Ping ping, long leaseNanos, long syncLatencyNanos, boolean diskNearlyFull, long clockNanos)
     implements Message {
   @Override
   public int getType() {
@@ -24,7 +25,7 @@ public record Pong(
     ping.encode(writer);
     writer.writeVarLong(leaseNanos);
     writer.writeVarLong(syncLatencyNanos);
-    writer.writeVarLong(syncAllowanceNanos);
+    writer.writeBoolean(diskNearlyFull);
     writer.writeLong(clockNanos);
   }
 
@@ -33,7 +34,7 @@ public record Pong(
         Ping.decode(reader),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong(),
+        reader.readBoolean(),
         reader.readLong());
   }
 }

@@ -18,6 +18,14 @@ import java.util.List;
 public record TransferChunk(
     LogPosition position, byte[] snapshot, List<LogRecord> history, boolean continued)
     implements Message {
+  public boolean isLast() {
+    return snapshot.length == 0 && history.isEmpty();
+  }
+
+  public int getPayloadBytes() {
+    return snapshot.length + history.stream().mapToInt(LogRecord::getSize).sum();
+  }
+
   @Override
   public int getType() {
     return FrameTypes.TRANSFER_CHUNK;

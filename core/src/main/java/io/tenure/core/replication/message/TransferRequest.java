@@ -6,9 +6,10 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 
 /**
- * Asks for the next chunk of the one download that a connection carries.
+ * Asks for the next chunk of the one download that a connection carries. Several may be unanswered.
  *
- * @param toIndex for history, the last record to send
+ * @param toIndex for history, the last record to send, unless an earlier chunk has reached further
+ *     back
  */
 public record TransferRequest(
     Content content, int partition, long primaryEpoch, long toIndex, boolean urgent)

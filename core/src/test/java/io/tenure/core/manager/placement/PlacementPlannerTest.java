@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -220,7 +221,7 @@ final class PlacementPlannerTest {
       fixture.runFor(Duration.ofSeconds(1));
     }
     fixture.observeChange(fixture.cluster.setLifecycle(0, NodeLifecycle.DRAINING));
-    fixture.runFor(Duration.ofSeconds(30));
+    fixture.runFor(Duration.ofSeconds(1));
     assertThat(fixture.state.getPrimaryCount(0)).isPositive();
     fixture.runFor(Duration.ofSeconds(60));
     assertThat(countAssigned(fixture, 0)).isZero();
@@ -229,11 +230,16 @@ final class PlacementPlannerTest {
   @Test
   void returnsPrimariesWithBackoff() {
     PlannerFixture fixture = createFixture(64, 3);
-    for (int delaySeconds : List.of(5, 10, 20)) {
+    for (Map.Entry<Integer, Integer> delaySecondsByFailures :
+        List.of(Map.entry(1, 5), Map.entry(2, 45), Map.entry(20, 120))) {
+      fixture.runFor(Duration.ofMinutes(5));
       fixture.handoverCount = 0;
-      fixture.setLiveness(0, Liveness.DOWN);
-      fixture.setLiveness(0, Liveness.UP);
-      fixture.runFor(Duration.ofSeconds(delaySeconds - 1));
+      for (int count = 0; count < delaySecondsByFailures.getKey(); count++) {
+        fixture.setLiveness(0, Liveness.DOWN);
+        fixture.setLiveness(0, Liveness.UP);
+        fixture.runFor(Duration.ofSeconds(1));
+      }
+      fixture.runFor(Duration.ofSeconds(delaySecondsByFailures.getValue() - 2));
       assertThat(fixture.state.getPrimaryCount(0)).isZero();
       fixture.runUntilStable();
       assertThat(fixture.state.getPrimaryCount(0)).isEqualTo(21);
@@ -291,6 +297,24 @@ final class PlacementPlannerTest {
     long version = fixture.state.getVersion();
     fixture.runFor(Duration.ofMinutes(10));
     assertThat(fixture.state.getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void movesNoPrimaryWhenSkewedLoadRisesFallsOrGetsNewLeader() {
+    PlannerFixture fixture = new PlannerFixture(new ClusterSettings(4096, 150), 2, 3);
+    Arrays.setAll(fixture.requestRates, partition -> 60 + 16_000.0 / (partition + 1));
+    fixture.runFor(Duration.ofMinutes(2));
+    fixture.handoverCount = 0;
+
+    for (double scale : List.of(0.3, 0.001, 1.0)) {
+      Arrays.setAll(fixture.requestRates, partition -> scale * (60 + 16_000.0 / (partition + 1)));
+      fixture.runFor(Duration.ofMinutes(1));
+    }
+    assertThat(fixture.handoverCount).isZero();
+
+    fixture.replaceLeader();
+    fixture.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.handoverCount).isLessThan(100);
   }
 
   @Test

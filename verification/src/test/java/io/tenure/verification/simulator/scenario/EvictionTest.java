@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 
 /** Which slow replica is evicted, with production timeouts. */
 class EvictionTest {
-  private static final Duration GRACE_REFILL_TIME = Duration.ofSeconds(13);
 
   private final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
   private final TenureClient client = cluster.connectClient().getApi();
@@ -52,7 +51,6 @@ class EvictionTest {
 
   @Test
   void keepsSecondaryThatWorksThroughBacklog() {
-    cluster.runFor(GRACE_REFILL_TIME);
     raiseSecondaryDelay();
     writeWithSecondaryDelay(0, 100);
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
@@ -60,47 +58,53 @@ class EvictionTest {
 
   @Test
   void evictsSecondaryThatStaysBehindDespiteProgress() {
-    cluster.runFor(GRACE_REFILL_TIME);
     raiseSecondaryDelay();
     writeWithSecondaryDelay(500, 500);
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isPositive();
   }
 
   @Test
-  void grantsLittleGraceToSecondaryThatHasJustRejoined() {
-    cluster.runFor(GRACE_REFILL_TIME);
+  void readmitsSecondaryOnlyOnceItIsPrompt() {
     secondary.pause();
     assertWriteEvictsSecondary();
     secondary.resume();
-    cluster.awaitHealthy();
-    raiseSecondaryDelay();
-    writeWithSecondaryDelay(500, 120);
-    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isEqualTo(2);
+
+    writeWithSecondaryDelay(50, 1000);
+    assertThat(cluster.getCount(Counters.Event.JOINS_PROPOSED)).isZero();
+
+    writeWithSecondaryDelay(0, 300);
+    assertThat(cluster.isHealthy()).isTrue();
   }
 
   @Test
-  void toleratesSlowSyncAfterLargeWrites() {
-    cluster.runFor(GRACE_REFILL_TIME);
-    writeLargeValues();
+  void toleratesSlowSyncAfterThoseOfAllNodes() {
+    writeWithSecondaryDelay(0, 10);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getDisk().setSyncStuck(true);
+      writeWithSecondaryDelay(0, 23);
+      node.getDisk().setSyncStuck(false);
+      writeWithSecondaryDelay(0, 10);
+    }
+
     secondary.getDisk().setSyncStuck(true);
     CompletableFuture<Long> write = client.putAsync("key", "value");
     cluster.runFor(Duration.ofMillis(320));
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
-    cluster.runFor(Duration.ofMillis(250));
+    cluster.runFor(Duration.ofMillis(450));
+
     assertThat(write).isCompleted();
   }
 
   @Test
   void evictsPausedSecondaryAfterLargeWrites() {
-    cluster.runFor(GRACE_REFILL_TIME);
     writeLargeValues();
-    cluster.runFor(Duration.ofMillis(120)); // A heartbeat reports the allowance.
+
     secondary.pause();
     assertWriteEvictsSecondary();
   }
 
   @Test
-  void keepsSecondaryWhoseEventLoopDelaysItsSyncs() {
+  void evictsSecondaryWhoseEventLoopDelaysItsSyncs() {
     for (int round = 0; round < 60; round++) {
       var _ = client.putAsync("key", "value");
       cluster.getSimulation().runUntil(this::hasUnsyncedRecord, Duration.ofSeconds(1));
@@ -109,7 +113,9 @@ class EvictionTest {
       secondary.resume();
       cluster.runFor(Duration.ofMillis(2));
     }
-    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
+
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isOne();
+    assertThat(cluster.getConfig(0).inSync()).doesNotContain(secondary.getMember());
   }
 
   @Test

@@ -120,6 +120,8 @@ class FeedRulesTest extends FeedScenario {
     SimulatedNode primary = cluster.getPrimary(0);
     List<SimulatedNode> secondaries = cluster.getSecondaries(0);
     cluster.runFor(Duration.ofSeconds(3));
+    // Without managers, the full node cannot hand over.
+    cluster.getManagers().forEach(manager -> manager.pause());
     primary.setFreeBytes(1 << 20);
     cluster.runUntil(() -> primary.getFirstRetainedIndex(0) > 100);
     assertThat(cluster.getPrimary(0)).isEqualTo(primary);

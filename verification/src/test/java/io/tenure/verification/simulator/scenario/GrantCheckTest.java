@@ -185,8 +185,8 @@ class GrantCheckTest extends RemoteFence {
     cluster.runUntil(answer::hasMatched);
     moveLock();
 
-    keyPrimary.shutDown();
-    cluster.runUntil(() -> !keyPrimary.isServing(keyPartition));
+    keyPrimary.getProcess().getEventLoop().execute(() -> keyPrimary.findReplicas().beginShutdown());
+    cluster.runUntil(() -> !keyPrimary.isServing(keyPartition) && cluster.isServing(keyPartition));
     answer.remove();
 
     assertStale(put);

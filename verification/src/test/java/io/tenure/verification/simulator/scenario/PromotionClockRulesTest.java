@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
+import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.history.HistoryEvent.PrimaryLag;
 import io.tenure.history.HistoryHeader;
 import io.tenure.history.HistoryRecorder;
@@ -99,10 +100,12 @@ class PromotionClockRulesTest extends ScriptedPartition {
     FrameRules.Rule newEpoch =
         rules.holdFrames(
             frame ->
-                frame.type() != FrameTypes.ACKNOWLEDGEMENT
+                frame.type() != FrameTypes.PONG
+                    && (frame.type() != FrameTypes.ACKNOWLEDGEMENT
+                        || Acknowledgement.decode(frame.body()).primaryEpoch()
+                            == getConfig().primaryEpoch())
                     && frame.target().equals(nodeB.getMachine()));
     long commitIndex = getCommitIndex();
-
     nodeB.unfreeze();
 
     cluster.runUntil(() -> getCommitIndex() > commitIndex);

@@ -52,8 +52,11 @@ abstract class ScriptedPartition {
           spec -> {
             spec.nodeSettings.failureTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.replicaTimeout = Duration.ofMinutes(10);
+            spec.nodeSettings.joinProbation = Duration.ZERO;
+            spec.nodeSettings.slowPeerDelay = Duration.ofMinutes(10);
             spec.nodeSettings.journalSegmentBytes = 1 << 20;
             spec.managerSettings.primaryBalanceDelay = Duration.ofDays(1);
+            spec.managerSettings.unlinkedPrimaryTimeout = Duration.ofDays(1);
           });
   final FrameRules rules = cluster.getFrameRules();
   final TenureClient client = cluster.connectClient().getApi();

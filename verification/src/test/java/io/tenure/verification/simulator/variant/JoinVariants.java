@@ -26,9 +26,9 @@ final class JoinVariants {
                 "JoinRulesTest.creditsNoAcknowledgementToLaterIncarnation")
             .replaceSource(
                 POLICY,
-                "prepareJoin(stream, blocked)",
+                "prepareJoin(stream, need)",
                 "(membership.getConfig().findInSync(stream.getMember().nodeId()) != null ||"
-                    + " prepareJoin(stream, blocked))")
+                    + " prepareJoin(stream, need))")
             .replaceSource(
                 MEMBERSHIP,
                 "!isInSync(stream) && findJoinObstacle(stream)",

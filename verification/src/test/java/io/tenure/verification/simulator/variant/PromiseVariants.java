@@ -40,6 +40,17 @@ final class PromiseVariants {
                 "FencingRulesTest.startsEpochOnlyAfterReadLeaseOfOldPrimary")
             .replaceSource(REPLICA, "config.handedOver() ? 0 : grantedLeaseEndNanos", "0"),
         new BrokenVariant(
+                "Primary reads under a lease while its handover is pending",
+                "HandoverRulesTest.usesNoReadLeaseWhileHandoverIsPending")
+            .replaceSource("core.replication.ReplyQueue", "|| membership.isHandingOver()", ""),
+        new BrokenVariant(
+                "A queued reply is covered by a lease while a handover is pending",
+                "HandoverRulesTest.usesNoReadLeaseWhileHandoverIsPending")
+            .replaceSource(
+                "core.replication.ReplyQueue",
+                "membership.isHandingOver() ? ClockRange.NONE : clockRange",
+                "clockRange"),
+        new BrokenVariant(
                 "Primary reads without a lease",
                 "FailoverTest.givesNoStaleAnswerWhenDeposedPrimaryResumes")
             .replaceSource("core.replication.ReplyQueue", "return leased;", "return true;"),
