@@ -22,6 +22,14 @@ public interface Directory {
   /** Deletes {@code name} if it exists. Open files stay usable. */
   void deleteFile(String name) throws IOException;
 
+  /**
+   * Deletes a large file that nothing reads or will read, without delaying the syncs of other
+   * files. After a power loss, a part of it may exist again.
+   */
+  default void deleteUnusedFile(String name) throws IOException {
+    deleteFile(name);
+  }
+
   void sync() throws IOException;
 
   long getFreeBytes() throws IOException;

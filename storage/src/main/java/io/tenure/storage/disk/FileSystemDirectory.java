@@ -5,11 +5,13 @@ import io.tenure.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
  * directory's files must never be interrupted.
  */
 public final class FileSystemDirectory implements Directory {
+  private static final long DELETION_STEP_BYTES = 2 << 20;
+
   private final Path path;
   private final FileStore fileStore;
 
@@ -58,6 +62,26 @@ public final class FileSystemDirectory implements Directory {
   @Override
   public void deleteFile(String name) throws IOException {
     Files.deleteIfExists(path.resolve(name));
+  }
+
+  /** Frees the blocks in steps, because a device serves no sync while it discards them. */
+  @Override
+  public void deleteUnusedFile(String name) throws IOException {
+    Path filePath = path.resolve(name);
+    try (FileChannel channel = FileChannel.open(filePath, StandardOpenOption.WRITE)) {
+      // An operator's copy may be a link to the same blocks.
+      boolean linked =
+          Files.isSymbolicLink(filePath) || (int) Files.getAttribute(filePath, "unix:nlink") > 1;
+      Files.delete(filePath);
+      for (long size = linked ? 0 : channel.size(); size > DELETION_STEP_BYTES; ) {
+        long startNanos = System.nanoTime();
+        size -= DELETION_STEP_BYTES;
+        channel.truncate(size);
+        LockSupport.parkNanos(System.nanoTime() - startNanos);
+      }
+    } catch (FileSystemException _) {
+      deleteFile(name);
+    }
   }
 
   @Override

@@ -295,7 +295,7 @@ final class Archiver {
     Runnable deletion =
         () ->
             worker.run(
-                () -> directory.directory().deleteFile(ArchiveFile.formatName(file.id())),
+                () -> directory.directory().deleteUnusedFile(ArchiveFile.formatName(file.id())),
                 this::finishJob);
     saveManifest(() -> reader.releaseFile(file.id(), deletion));
   }

@@ -48,6 +48,20 @@ class FileSystemDirectoryTest {
   }
 
   @Test
+  void deletesAnUnusedFileWithoutShorteningItsOtherLinks() throws IOException {
+    Directory directory = FileSystemDirectory.open(root);
+    Files.write(root.resolve("single"), new byte[5 << 20]);
+    Files.createLink(root.resolve("copy"), Files.write(root.resolve("linked"), new byte[5 << 20]));
+
+    directory.deleteUnusedFile("single");
+    directory.deleteUnusedFile("linked");
+    directory.deleteUnusedFile("absent");
+
+    assertThat(directory.listFiles()).containsExactly("copy");
+    assertThat(root.resolve("copy")).hasSize(5 << 20);
+  }
+
+  @Test
   void keepsOpenFileUsableAfterRenameAndDelete() throws IOException {
     Directory directory = FileSystemDirectory.open(root);
     directory.openFile("c").close();
