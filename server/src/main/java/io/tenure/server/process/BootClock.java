@@ -2,6 +2,7 @@ package io.tenure.server.process;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -37,6 +38,9 @@ public final class BootClock {
               Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
               FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
               Linker.Option.critical(true));
+
+  private static final ThreadLocal<MemorySegment> TIMESPECS =
+      ThreadLocal.withInitial(() -> MemorySegment.ofArray(new long[2]));
 
   private static final BootClock SYSTEM_CLOCK = new BootClock(BootClock::readKernelClock);
 
@@ -85,10 +89,10 @@ public final class BootClock {
   }
 
   static long readKernelClock(int clockId) {
-    long[] timespec = new long[2];
+    MemorySegment timespec = TIMESPECS.get();
     int status;
     try {
-      status = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
+      status = (int) CLOCK_GETTIME.invokeExact(clockId, timespec);
     } catch (Throwable exception) {
       throw new IllegalStateException("cannot call clock_gettime", exception);
     }
@@ -96,6 +100,6 @@ public final class BootClock {
       throw new IllegalStateException(
           "clock_gettime failed for clockId %d; servers need Linux".formatted(clockId));
     }
-    return timespec[0] * 1_000_000_000L + timespec[1];
+    return timespec.get(JAVA_LONG, 0) * 1_000_000_000L + timespec.get(JAVA_LONG, Long.BYTES);
   }
 }
