@@ -35,26 +35,40 @@ final class AffinityPolicy {
   record Usage(int threadId, ThreadPriority priority, double runFraction, double queueFraction) {}
 
   private final RandomGenerator random;
+  private final int quotaCpuCount;
   private final Map<Integer, Long> sharingEndsByThreadId = new HashMap<>();
   private BitSet allowedCpus = new BitSet();
+
+  /** The allowed CPUs, or as many of them as the quota pays for. */
+  private BitSet usedCpus = new BitSet();
+
   private int loopCpu = NO_CPU;
   private long updateCount;
   private long backoffEnd;
 
-  AffinityPolicy(RandomGenerator random) {
+  /**
+   * @param quotaCpuCount the CPU quota. On more CPUs, a burst of background work would use it up,
+   *     and Linux would then stop the loop too.
+   */
+  AffinityPolicy(RandomGenerator random, int quotaCpuCount) {
+    this.quotaCpuCount = quotaCpuCount;
     this.random = random;
   }
 
   /** Accounts for one interval. {@code loop} is null while the node starts or replaces its loop. */
   void updateUsage(BitSet allowedCpus, @Nullable Usage loop, List<Usage> otherThreads) {
     updateCount++;
-    boolean pinned = loopCpu != NO_CPU && allowedCpus.equals(this.allowedCpus);
-    this.allowedCpus = allowedCpus;
-    if (pinned && loop != null && isContended(loop, otherThreads)) {
+    boolean contended = isConfining() && loop != null && isContended(loop, otherThreads);
+    boolean hasSpareCpus = allowedCpus.cardinality() > quotaCpuCount;
+    if (!allowedCpus.equals(this.allowedCpus) || (contended && hasSpareCpus)) {
+      this.allowedCpus = allowedCpus;
+      usedCpus = selectCpus();
+      loopCpu = NO_CPU;
+    } else if (contended) {
       backoffEnd = updateCount + BACKOFF_UPDATE_COUNT;
     }
-
-    int cpuCount = allowedCpus.cardinality();
+    boolean pinned = isLoopPinned();
+    int cpuCount = usedCpus.cardinality();
     if (cpuCount < 2
         || cpuCount > MAX_CPU_COUNT
         || updateCount < backoffEnd
@@ -64,7 +78,7 @@ final class AffinityPolicy {
       loopCpu = NO_CPU;
     } else if (!pinned) {
       // Random, so that nodes with the same CPUs do not keep selecting the same one.
-      loopCpu = allowedCpus.stream().toArray()[random.nextInt(cpuCount)];
+      loopCpu = usedCpus.stream().toArray()[random.nextInt(cpuCount)];
     }
 
     sharingEndsByThreadId.values().removeIf(end -> end <= updateCount);
@@ -75,13 +89,17 @@ final class AffinityPolicy {
     }
   }
 
-  boolean isLoopPinned() {
+  boolean isConfining() {
+    return isLoopPinned() || !usedCpus.equals(allowedCpus);
+  }
+
+  private boolean isLoopPinned() {
     return loopCpu != NO_CPU;
   }
 
   BitSet getLoopCpus() {
     if (!isLoopPinned()) {
-      return allowedCpus;
+      return usedCpus;
     }
     BitSet cpus = new BitSet();
     cpus.set(loopCpu);
@@ -90,9 +108,17 @@ final class AffinityPolicy {
 
   /** Returns the CPUs of a thread other than the loop. */
   BitSet getThreadCpus(int threadId) {
-    BitSet cpus = (BitSet) allowedCpus.clone();
+    BitSet cpus = (BitSet) usedCpus.clone();
     if (isLoopPinned() && !sharingEndsByThreadId.containsKey(threadId)) {
       cpus.clear(loopCpu);
+    }
+    return cpus;
+  }
+
+  private BitSet selectCpus() {
+    BitSet cpus = (BitSet) allowedCpus.clone();
+    while (cpus.cardinality() > quotaCpuCount) {
+      cpus.clear(cpus.stream().toArray()[random.nextInt(cpus.cardinality())]);
     }
     return cpus;
   }
@@ -101,7 +127,7 @@ final class AffinityPolicy {
   private boolean isContended(Usage loop, List<Usage> otherThreads) {
     double sharedFraction =
         otherThreads.stream()
-            .filter(thread -> sharingEndsByThreadId.containsKey(thread.threadId))
+            .filter(thread -> !isLoopPinned() || sharingEndsByThreadId.containsKey(thread.threadId))
             .mapToDouble(Usage::runFraction)
             .sum();
     return loop.queueFraction - sharedFraction > MAX_FOREIGN_QUEUE_FRACTION;

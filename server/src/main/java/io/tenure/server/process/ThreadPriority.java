@@ -11,15 +11,20 @@ enum ThreadPriority {
   /** Requests wait for the thread. */
   NORMAL(0, 0.4),
 
-  /** The thread has a backlog of seconds. Its weight is a third of a normal thread's. */
-  LOW(5, 0.7),
+  /** Every thread stalls if it falls behind. Its weight is a third of a normal thread's. */
+  COLLECTOR(5, 0.5),
 
-  /** The thread has a backlog of minutes. Its weight is a tenth of a normal thread's. */
-  LOWEST(10, 0.85);
+  /** The thread has a backlog of seconds. Its weight is a tenth of a normal thread's. */
+  LOW(10, 0.5),
+
+  /**
+   * The thread has a backlog of minutes. It gets what the others leave, and its backlog slows the
+   * writers.
+   */
+  LOWEST(18, 0.5);
 
   private static final List<String> LOW_PREFIXES =
       List.of(
-          "ZWorker",
           "C2 Compiler",
           "rocksdb:high",
           NettyEventLoop.OFFLOAD_THREAD_NAME,
@@ -28,7 +33,7 @@ enum ThreadPriority {
           "state-writer",
           "state-flusher");
   private static final List<String> LOWEST_PREFIXES =
-      List.of("rocksdb:low", "rocksdb:bottom", "state-digester", "huge-pages");
+      List.of("rocksdb:low", "rocksdb:bottom", "state-collector", "state-digester", "huge-pages");
 
   /** Added to the nice value with which the process started. */
   final int niceIncrement;
@@ -45,6 +50,9 @@ enum ThreadPriority {
   static ThreadPriority selectForThread(String threadName) {
     if (LOWEST_PREFIXES.stream().anyMatch(threadName::startsWith)) {
       return LOWEST;
+    }
+    if (threadName.startsWith("ZWorker")) {
+      return COLLECTOR;
     }
     return LOW_PREFIXES.stream().anyMatch(threadName::startsWith) ? LOW : NORMAL;
   }

@@ -28,11 +28,12 @@ public final class ThreadScheduler {
   /** Is never changed, so it shows the CPUs and the nice value that the operator has set. */
   private final LinuxThread referenceThread;
 
-  private final AffinityPolicy policy = new AffinityPolicy(new Random());
+  private final AffinityPolicy policy;
   private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
   private long lastUpdateNanos = System.nanoTime();
 
-  ThreadScheduler(LinuxThread referenceThread) {
+  ThreadScheduler(LinuxThread referenceThread, int quotaCpuCount) {
+    this.policy = new AffinityPolicy(new Random(), quotaCpuCount);
     this.referenceThread = referenceThread;
   }
 
@@ -43,7 +44,7 @@ public final class ThreadScheduler {
 
   private static void runUpdates(NodeProcess process) {
     LinuxThread mainThread = new LinuxThread(Math.toIntExact(ProcessHandle.current().pid()));
-    ThreadScheduler scheduler = new ThreadScheduler(mainThread);
+    ThreadScheduler scheduler = new ThreadScheduler(mainThread, readQuotaCpuCount(mainThread));
     try {
       while (!process.isTerminated()) {
         Thread.sleep(UPDATE_INTERVAL);
@@ -52,6 +53,12 @@ public final class ThreadScheduler {
     } catch (IOException | InterruptedException exception) {
       LOGGER.warn("Cannot set the priorities and CPUs of threads: {}", exception.toString());
     }
+  }
+
+  /** The JVM counts fewer CPUs than the affinity has if a cgroup quota is lower. */
+  private static int readQuotaCpuCount(LinuxThread mainThread) {
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    return cpuCount < mainThread.getAffinity().cardinality() ? cpuCount : Integer.MAX_VALUE;
   }
 
   /** Returns null while the node starts or replaces its loop. */
@@ -86,10 +93,12 @@ public final class ThreadScheduler {
       }
     }
 
-    boolean wasPinned = policy.isLoopPinned();
+    boolean wasConfined = policy.isConfining();
     policy.updateUsage(allowedCpus, loopUsage, otherUsages);
     // A new thread inherits its creator's CPUs, so an unchanged decision is applied again.
-    if (wasPinned || allowedCpus.cardinality() <= AffinityPolicy.MAX_CPU_COUNT) {
+    if (wasConfined
+        || policy.isConfining()
+        || allowedCpus.cardinality() <= AffinityPolicy.MAX_CPU_COUNT) {
       for (AffinityPolicy.Usage usage : otherUsages) {
         new LinuxThread(usage.threadId()).setAffinity(policy.getThreadCpus(usage.threadId()));
       }

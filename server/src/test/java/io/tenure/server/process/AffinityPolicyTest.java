@@ -3,6 +3,7 @@ package io.tenure.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.server.process.AffinityPolicy.Usage;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,8 @@ class AffinityPolicyTest {
   private static final BitSet TWO_CPUS = createCpus(2);
   private static final Usage BUSY_LOOP = createLoopUsage(0.7, 0.02);
 
-  private final AffinityPolicy policy = new AffinityPolicy(new SplittableRandom(1));
+  private final AffinityPolicy policy =
+      new AffinityPolicy(new SplittableRandom(1), Integer.MAX_VALUE);
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
@@ -82,6 +84,22 @@ class AffinityPolicyTest {
       }
     }
     assertThat(loopCpus).hasSize(2).allMatch(cpus -> cpus.cardinality() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 8})
+  void usesNoMoreCpusThanTheQuotaAndLeavesContendedOnes(int quotaCpuCount) {
+    AffinityPolicy limited = new AffinityPolicy(new SplittableRandom(1), quotaCpuCount);
+    List<BitSet> selections = new ArrayList<>();
+    for (Usage loop : List.of(BUSY_LOOP, createLoopUsage(0.05, 0), createLoopUsage(0.5, 0.5))) {
+      limited.updateUsage(createCpus(64), loop, List.of());
+      BitSet cpus = limited.getThreadCpus(THREAD_ID);
+      cpus.or(limited.getLoopCpus());
+      selections.add(cpus);
+    }
+
+    assertThat(selections).allMatch(cpus -> cpus.cardinality() == quotaCpuCount);
+    assertThat(selections.get(1)).isEqualTo(selections.get(0)).isNotEqualTo(selections.get(2));
   }
 
   private void assertNoThreadIsConfined(BitSet allowedCpus) {

@@ -26,12 +26,18 @@ class ThreadSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"journal-sync, 0", "state-reader-0, 0", "archive-write, 5", "state-digester, 10"})
+  @CsvSource({
+    "journal-sync, 0",
+    "state-reader-0, 0",
+    "ZWorkerYoung, 5",
+    "archive-write, 10",
+    "state-digester, 18"
+  })
   void lowersOnlyThePriorityOfBackgroundWorkers(String workerName, int expectedIncrement)
       throws IOException {
     LinuxThread reference = startWorker("reference");
     LinuxThread worker = startWorker(workerName);
-    ThreadScheduler scheduler = new ThreadScheduler(reference);
+    ThreadScheduler scheduler = new ThreadScheduler(reference, 2);
     scheduler.updateThreads(null, List.of(reference, worker));
     scheduler.updateThreads(null, List.of(reference, worker));
     assertThat(readNice(worker)).isEqualTo(Math.min(19, readNice(reference) + expectedIncrement));
@@ -49,7 +55,7 @@ class ThreadSchedulerTest {
     runtime.getLoop().execute(this::spinUntilFinished);
     List<LinuxThread> threads = List.of(reference, worker, loop);
 
-    ThreadScheduler scheduler = new ThreadScheduler(reference);
+    ThreadScheduler scheduler = new ThreadScheduler(reference, 2);
     waitUntil(
         () -> {
           scheduler.updateThreads(loop, threads);
