@@ -26,8 +26,8 @@ public interface Connection {
   }
 
   /**
-   * Encodes {@code message} now and writes it by the end of the iteration. Does nothing once
-   * closed.
+   * Encodes {@code message} now and writes it by the end of the iteration, or of the next one under
+   * load. Does nothing once closed.
    */
   void send(Message message);
 
@@ -54,8 +54,8 @@ public interface Connection {
   void setReading(boolean reading);
 
   /**
-   * Raises the limit of input per iteration, for a connection that must keep up with the sum of
-   * many others.
+   * Raises the limit of input per iteration, and writes output as early as possible, for a
+   * connection that must keep up with the sum of many others.
    */
   default void prioritizeInput() {}
 

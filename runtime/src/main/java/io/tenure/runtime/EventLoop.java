@@ -27,6 +27,14 @@ public interface EventLoop extends Executor {
    */
   void defer(Runnable task);
 
+  /**
+   * Like {@link #defer}, but a loaded loop may delay {@code task} by about a millisecond, so that
+   * it serves a larger batch.
+   */
+  default void deferBatch(Runnable task) {
+    defer(task);
+  }
+
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   ScheduledTask schedule(long delayNanos, Runnable task);
 

@@ -13,6 +13,9 @@ import java.util.concurrent.TimeUnit;
 final class IterationPacer {
   static final long MIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
+  /** Syncs, and the writes to one client's socket, are this far apart: every second iteration. */
+  static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+
   /** Linux's default timer slack, which it adds to every sleep. */
   static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
@@ -27,20 +30,24 @@ final class IterationPacer {
   private double unpacedRequestsPerSecond;
   private boolean pacing;
 
+  boolean isPacing() {
+    return pacing;
+  }
+
   void countRequest() {
     windowRequestCount++;
   }
 
-  /**
-   * Returns for how long to sleep after the iteration from {@code startNanos} to {@code nowNanos}.
-   */
-  long computeSleepNanos(long startNanos, long nowNanos) {
+  /** Ends the iteration from {@code startNanos} to {@code nowNanos}, and returns the next start. */
+  long computeWakeNanos(long startNanos, long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       completeWindow(windowRequestCount * 1e9 / (nowNanos - windowStartNanos));
       windowRequestCount = 0;
       windowStartNanos = nowNanos;
     }
-    return pacing ? Math.max(0, startNanos + MIN_PERIOD_NANOS - TIMER_SLACK_NANOS - nowNanos) : 0;
+    return pacing
+        ? Math.max(nowNanos, startNanos + MIN_PERIOD_NANOS - TIMER_SLACK_NANOS)
+        : nowNanos;
   }
 
   private void completeWindow(double requestsPerSecond) {

@@ -69,6 +69,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean receivedInput;
   private int maxInboundFrameBytes = MAX_FRAME_BYTES;
   private int readsPerIteration = 1;
+  private long lastFlushNanos = Long.MIN_VALUE;
   private boolean open = true;
   private boolean connected;
   private boolean reading = true;
@@ -322,6 +323,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     channel.pipeline().addLast(this);
   }
 
+  boolean hasPriority() {
+    return readsPerIteration == PRIORITY_READS_PER_ITERATION;
+  }
+
+  /** Returns false if the queued frames wait, because the last write was too recent. */
+  boolean flushFramesIfDue(long nowNanos, long minIntervalNanos) {
+    if (outboundFrames != null && !hasPriority()) {
+      if (lastFlushNanos > nowNanos - minIntervalNanos) {
+        return false;
+      }
+      lastFlushNanos = nowNanos;
+    }
+    flushFrames();
+    return true;
+  }
+
   /** Passes the queued frames to the socket in one write. */
   void flushFrames() {
     if (!isChannelReady()) {
@@ -457,7 +474,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     notifyFirstFrameOrClose();
-    if (readsPerIteration != PRIORITY_READS_PER_ITERATION) {
+    if (!hasPriority()) {
       loop.getPacer().countRequest();
     }
     int bodyOffset = frameOffset + LENGTH_BYTES + 1;

@@ -50,6 +50,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final NettyNetwork network;
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> batchTasks = new ArrayDeque<>();
   private final TimerQueue timers = new TimerQueue();
   private final RandomGenerator random =
       new SplittableRandom(new SecureRandom().nextLong()).split();
@@ -58,6 +59,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final IterationPacer pacer = new IterationPacer();
   private volatile boolean stopped;
   private boolean pacingEnabled;
+  private long nextBatchNanos;
   private boolean closing;
   private boolean timersPostponed;
 
@@ -180,6 +182,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void deferBatch(Runnable task) {
+    checkInEventLoop();
+    (pacer.isPacing() ? batchTasks : deferredTasks).add(task);
+  }
+
+  @Override
   public ScheduledTask schedule(long delayNanos, Runnable task) {
     checkInEventLoop();
     long nowNanos = getNanos();
@@ -289,13 +297,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     long pollStartNanos = getNanos();
     long timerDelayNanos = timers.getNextDeadlineNanos() - pollStartNanos;
     boolean timerDue = timerDelayNanos <= 0;
-    if (timerDue) {
+    // A paced loop has slept instead, and may hold output and tasks for this iteration.
+    boolean paced = pacer.isPacing();
+    if (timerDue || paced) {
       ioLoop.runNow();
     } else {
       ioLoop.run(Math.min(timerDelayNanos, MAX_POLL_TIMEOUT_NANOS));
     }
     for (int count = Math.min(tasks.size(), MAX_TASKS_PER_ITERATION); count > 0; count--) {
       runTask(tasks.remove());
+    }
+    if (paced) {
+      serveReplication(pollStartNanos);
     }
     // A timer runs only after a recent poll that started past its deadline. After a process pause,
     // a timeout therefore sees the replies that arrived during the pause.
@@ -305,15 +318,42 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         timers.runDueTimers(pollStartNanos, this::runTask);
       }
     }
-    for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
-      runTask(task);
+    runDeferredTasks();
+    long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, getNanos()) : 0;
+    boolean batching = pacer.isPacing() && !closing;
+    if (!batching && !batchTasks.isEmpty()) {
+      runBatchTasks();
+      runDeferredTasks();
     }
     if (!stopped) {
-      network.flushConnections();
+      network.flushConnections(pollStartNanos, batching ? IterationPacer.BATCH_INTERVAL_NANOS : 0);
       offloadLoop.pauseIfBehind();
-      if (pacingEnabled) {
-        LockSupport.parkNanos(pacer.computeSleepNanos(pollStartNanos, getNanos()));
+      if (batching) {
+        LockSupport.parkNanos(wakeNanos - getNanos());
       }
+    }
+  }
+
+  /** Starts the sync and answers the peers before the clients' calls are evaluated. */
+  private void serveReplication(long pollStartNanos) {
+    if (!batchTasks.isEmpty() && pollStartNanos >= nextBatchNanos) {
+      nextBatchNanos = pollStartNanos + IterationPacer.BATCH_INTERVAL_NANOS;
+      runBatchTasks();
+    }
+    if (!stopped) {
+      network.flushPriorityConnections();
+    }
+  }
+
+  private void runBatchTasks() {
+    for (int count = batchTasks.size(); count > 0; count--) {
+      runTask(batchTasks.remove());
+    }
+  }
+
+  private void runDeferredTasks() {
+    for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
+      runTask(task);
     }
   }
 }

@@ -50,6 +50,7 @@ final class NettyNetwork implements Network {
   private final IoBackend backend;
   private final SharedBuffers buffers;
   private final ArrayDeque<NettyConnection> unflushedConnections;
+  private final ArrayDeque<NettyConnection> delayedConnections = new ArrayDeque<>();
   private final HandshakeQueue handshakes;
   private final OutboundHandshakes outboundHandshakes;
   private final @Nullable TlsContexts tls;
@@ -140,9 +141,29 @@ final class NettyNetwork implements Network {
     };
   }
 
-  void flushConnections() {
+  /**
+   * Writes the queued frames. A connection without priority that was written less than {@code
+   * minIntervalNanos} ago keeps them for a later call.
+   */
+  void flushConnections(long nowNanos, long minIntervalNanos) {
+    unflushedConnections.addAll(delayedConnections);
+    delayedConnections.clear();
     while (!unflushedConnections.isEmpty()) {
-      unflushedConnections.remove().flushFrames();
+      NettyConnection connection = unflushedConnections.remove();
+      if (!connection.flushFramesIfDue(nowNanos, minIntervalNanos)) {
+        delayedConnections.add(connection);
+      }
+    }
+  }
+
+  void flushPriorityConnections() {
+    for (int count = unflushedConnections.size(); count > 0; count--) {
+      NettyConnection connection = unflushedConnections.remove();
+      if (connection.hasPriority()) {
+        connection.flushFrames();
+      } else {
+        unflushedConnections.add(connection);
+      }
     }
   }
 

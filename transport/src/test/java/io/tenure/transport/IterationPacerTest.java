@@ -38,15 +38,15 @@ class IterationPacerTest {
   void stopsPacingWhenTheLoadEnds() {
     countIterations(SECOND_NANOS / 10, elapsedNanos -> elapsedNanos / 20_000);
     countIterations(SECOND_NANOS / 20, elapsedNanos -> 1);
-    assertThat(pacer.computeSleepNanos(nowNanos, nowNanos)).isZero();
+    assertThat(pacer.computeWakeNanos(nowNanos, nowNanos)).isEqualTo(nowNanos);
   }
 
   @Test
   void doesNotDelayAfterALongIteration() {
     countIterations(SECOND_NANOS / 10, elapsedNanos -> elapsedNanos / 20_000);
-    assertThat(pacer.computeSleepNanos(nowNanos, nowNanos)).isPositive();
-    assertThat(pacer.computeSleepNanos(nowNanos - IterationPacer.MIN_PERIOD_NANOS, nowNanos))
-        .isZero();
+    assertThat(pacer.computeWakeNanos(nowNanos, nowNanos)).isGreaterThan(nowNanos);
+    assertThat(pacer.computeWakeNanos(nowNanos - IterationPacer.MIN_PERIOD_NANOS, nowNanos))
+        .isEqualTo(nowNanos);
   }
 
   /** {@code requestCounter} maps the previous iteration's period to the requests of the next. */
@@ -57,7 +57,8 @@ class IterationPacerTest {
       for (long count = requestCounter.applyAsLong(periodNanos); count > 0; count--) {
         pacer.countRequest();
       }
-      long sleepNanos = pacer.computeSleepNanos(nowNanos, nowNanos + WORK_NANOS);
+      long sleepNanos =
+          pacer.computeWakeNanos(nowNanos, nowNanos + WORK_NANOS) - nowNanos - WORK_NANOS;
       periodNanos =
           WORK_NANOS + (sleepNanos > 0 ? sleepNanos + IterationPacer.TIMER_SLACK_NANOS : 0);
       iterationCount++;

@@ -89,6 +89,7 @@ public final class DiskLogStore implements LogStore, Closeable {
             .sorted(Comparator.comparingInt(RecoveredLog::partition))
             .toList();
     pool.prepareSpare();
+    context.admission().commitWindow().addBacklogSource(journal::getArchiveBacklog);
   }
 
   /**

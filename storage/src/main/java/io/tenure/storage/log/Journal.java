@@ -152,6 +152,11 @@ final class Journal implements Closeable {
     return archivingUrgent;
   }
 
+  /** Returns 0 while the archive keeps up, and rises to 1 before batches must wait for it. */
+  double getArchiveBacklog() {
+    return Math.clamp(2.0 * segments.size() / MAX_FULL_SEGMENTS - 1, 0, 1);
+  }
+
   boolean hasFullSegment() {
     return segments.size() > 1;
   }
@@ -171,7 +176,7 @@ final class Journal implements Closeable {
   private void deferFlush() {
     if (!flushDeferred && !writing && (syncRequested || closedBatch != null)) {
       flushDeferred = true;
-      loop.defer(flushTask);
+      loop.deferBatch(flushTask);
     }
   }
 
