@@ -2,14 +2,12 @@ package io.tenure.core.node;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
-import io.tenure.core.admission.Caller;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
@@ -22,6 +20,8 @@ import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes clients' calls to the serving primaries. A call for a primary that is about to serve is
@@ -33,26 +33,21 @@ final class ClientGateway implements Acceptor.Service {
 
   private static final int LATENCY_SAMPLE_INTERVAL = 17;
 
-  private static final Result QUEUE_OVERLOADED =
-      new Result.Failure(ErrorCode.OVERLOADED, "the node cannot keep up with the request rate");
-
   private final NodeContext context;
   private final Member self;
   private final Replicas replicas;
   private final ManagerLink manager;
   private final ClusterMap map;
   private final MapRequests mapRequests;
-  private final CallScheduler<PendingCall> scheduler;
+  private final CallQueues queues;
   private final RouteWatches routeWatches;
   private final HotKeyDetector hotKeys;
   private final PrimaryReader primaryReader;
   private final GetRelay relay;
   private final GrantChecks grantChecks;
   private final long[] requestCounts;
-  private final ParkedCalls<PendingCall> parkedCalls;
-  private long pendingBytes;
+  private final ParkedCalls parkedCalls;
   private long tickCount;
-  private long callerCount;
 
   ClientGateway(NodeContext context, Member self, Replicas replicas, ManagerLink manager) {
     this.context = context;
@@ -61,11 +56,9 @@ final class ClientGateway implements Acceptor.Service {
     this.manager = manager;
     this.map = replicas.getMap();
     this.mapRequests = new MapRequests(map);
-    this.scheduler = new CallScheduler<>(context.loop(), this::routeCall);
-    this.parkedCalls =
-        new ParkedCalls<>(
-            context.loop(), this::dispatchCall, this::refuseCall, PendingCall::canOvertake);
-    this.routeWatches = new RouteWatches(context.loop(), map);
+    this.queues = new CallQueues(context, this::routeCall);
+    this.parkedCalls = new ParkedCalls(this::refuseCall);
+    this.routeWatches = new RouteWatches(context.admission().scheduler(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
     this.primaryReader = new PrimaryReader(context, self, replicas);
     this.relay = new GetRelay(context, self, map, primaryReader);
@@ -78,16 +71,12 @@ final class ClientGateway implements Acceptor.Service {
     return new ClientSession(
         context.loop(),
         this,
-        scheduler.createQueue(),
+        queues,
         mapRequests,
         routeWatches,
         manager,
         connection,
         hello.restoreId());
-  }
-
-  Caller createCaller(Principal principal) {
-    return context.admission().memory().createCaller(principal.getName(), ++callerCount);
   }
 
   long getRequestCount(int partition) {
@@ -106,67 +95,52 @@ final class ClientGateway implements Acceptor.Service {
     return hotKeys;
   }
 
-  void admitCall(PendingCall call, CallScheduler<PendingCall>.CallQueue queue, boolean relayed) {
+  void admitCall(PendingCall call) {
     context.counters().increment(Counters.Event.REQUESTS);
+    Request request = call.getRequest();
     if (context.counters().getCount(Counters.Event.REQUESTS) % LATENCY_SAMPLE_INTERVAL == 0
-        && !(call.getRequest().operation() instanceof Operation.AwaitGrant)) {
+        && !(request.operation() instanceof Operation.AwaitGrant)) {
       call.arrivalNanos = context.loop().getNanos();
     }
-    pendingBytes += call.getMemoryBytes();
-    int partition = call.getRequest().partition();
-    if (partition >= requestCounts.length) {
-      call.sendResult(
-          new Result.Failure(
-              ErrorCode.INVALID_ARGUMENT,
-              "partition is %d; the cluster has %d partitions"
-                  .formatted(partition, requestCounts.length)));
-      return;
-    }
-    // A client overestimates the clock of a node that was frozen, until it gets this response.
-    if (call.getRequest().operation().isWrite()
-        && call.getRemainingMillis() > MAX_DEADLINE_MILLIS) {
-      call.sendResult(
-          new Result.Failure(
-              ErrorCode.UNAVAILABLE,
-              "deadline is %d ms ahead; the limit is %d"
-                  .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS)));
-      return;
-    }
-    requestCounts[partition]++;
-    long maxPendingBytes = (call.hasPriority() ? 3 : 2) * context.settings().maxUncommittedBytes;
-    if (pendingBytes - call.getMemoryBytes() > maxPendingBytes) {
-      context.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
-      call.sendResult(
-          new Result.Failure(
-              ErrorCode.OVERLOADED,
-              "the node's pending requests exceed " + maxPendingBytes + " bytes"));
-    } else if (relayed && relay.canRelay(partition)) {
-      relay.addCall(call);
-    } else if (call.canOvertake()) {
-      routeCall(call);
-    } else if (queue.isOverloaded() && !call.hasPriority()) {
-      context.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
-      call.sendResult(QUEUE_OVERLOADED);
+    Result refusal = findRefusal(call);
+    if (refusal == null) {
+      requestCounts[request.partition()]++;
+      call.owner.admitCall(call);
     } else {
-      queue.addCall(call);
+      call.owner.sendResponse(request, refusal);
     }
+  }
+
+  private @Nullable Result findRefusal(PendingCall call) {
+    Request request = call.getRequest();
+    if (request.partition() >= requestCounts.length) {
+      return new Result.Failure(
+          ErrorCode.INVALID_ARGUMENT,
+          "partition is %d; the cluster has %d partitions"
+              .formatted(request.partition(), requestCounts.length));
+    }
+    // A client overestimates the clock of a node that was frozen, until it gets this response. The
+    // last tick's time spares most writes a reading of the clock.
+    if (request.deadlineMillis() - TimeUnit.NANOSECONDS.toMillis(queues.getTickNanos())
+            > MAX_DEADLINE_MILLIS
+        && request.operation().isWrite()
+        && call.getRemainingMillis() > MAX_DEADLINE_MILLIS) {
+      return new Result.Failure(
+          ErrorCode.UNAVAILABLE,
+          "deadline is %d ms ahead; the limit is %d"
+              .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS));
+    }
+    return null;
   }
 
   private void routeCall(PendingCall call) {
     int partition = call.getRequest().partition();
-    if (!call.hasPriority() && replicas.isStalled(partition)) {
+    if (call.relayed && relay.canRelay(partition)) {
+      relay.addCall(call);
+    } else if (!call.isUrgent() && replicas.isStalled(partition)) {
       refuseCall(call);
-    } else {
-      parkedCalls.dispatchOrParkCall(partition, call);
-    }
-  }
-
-  void releaseCall(PendingCall call) {
-    pendingBytes -= call.getMemoryBytes();
-    if (call.arrivalNanos != 0) {
-      context
-          .counters()
-          .recordLatency(Counters.Latency.REQUEST, context.loop().getNanos() - call.arrivalNanos);
+    } else if (!dispatchCall(call)) {
+      parkedCalls.parkCall(call, context.loop().getNanos());
     }
   }
 
@@ -174,7 +148,8 @@ final class ClientGateway implements Acceptor.Service {
     for (ClientCall unanswered : unansweredCalls) {
       if (unanswered instanceof PendingCall call) {
         call.markEvaluated();
-        parkedCalls.parkCall(partition, call);
+        call.parkedNanos = 0;
+        parkedCalls.parkCall(call, context.loop().getNanos());
       } else {
         primaryReader.repeatLocalRead(unanswered);
       }
@@ -192,6 +167,7 @@ final class ClientGateway implements Acceptor.Service {
 
   void handleTick(long nowNanos) {
     tickCount++;
+    queues.handleTick(nowNanos);
     primaryReader.handleTick(nowNanos);
     grantChecks.handleTick(nowNanos);
     parkedCalls.refuseExpiredCalls(nowNanos);
@@ -202,7 +178,7 @@ final class ClientGateway implements Acceptor.Service {
     Request request = call.getRequest();
     PartitionState state = replicas.findServingState(request.partition(), request.primaryEpoch());
     if (state != null) {
-      Result refusal = RestoreGuard.findRefusal(map, call.getRestoreId(), request.operation());
+      Result refusal = RestoreGuard.findRefusal(map, call.owner.restoreId, request.operation());
       if (call.wasEvaluated()) {
         // The primary resumed after a refused handover. A refusal now would hide the first
         // evaluation's effect.

@@ -1,6 +1,5 @@
 package io.tenure.core.node;
 
-import io.tenure.core.admission.Caller;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.proto.AdminError;
 import io.tenure.core.manager.proto.AdminReply;
@@ -16,7 +15,6 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
-import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.UnsupportedOperationTypeException;
 import io.tenure.runtime.ByteReader;
@@ -33,14 +31,12 @@ import java.util.function.Consumer;
 final class ClientSession implements ConnectionHandler {
   private final EventLoop loop;
   private final ClientGateway gateway;
-  private final CallScheduler<PendingCall>.CallQueue queue;
+  private final CallerQueue queue;
   private final MapRequests mapRequests;
   private final RouteWatches routeWatches;
   private final ManagerLink manager;
   private final Connection connection;
   private final Principal principal;
-  private final Caller caller;
-  private final long restoreId;
   private final OperationAuthorizer authorizer;
   private long lastRequestTick;
   private long lastClientId;
@@ -49,7 +45,7 @@ final class ClientSession implements ConnectionHandler {
   ClientSession(
       EventLoop loop,
       ClientGateway gateway,
-      CallScheduler<PendingCall>.CallQueue queue,
+      CallQueues queues,
       MapRequests mapRequests,
       RouteWatches routeWatches,
       ManagerLink manager,
@@ -57,14 +53,15 @@ final class ClientSession implements ConnectionHandler {
       long restoreId) {
     this.loop = loop;
     this.gateway = gateway;
-    this.queue = queue;
     this.mapRequests = mapRequests;
     this.routeWatches = routeWatches;
     this.manager = manager;
     this.connection = connection;
     this.principal = Principal.getPeer(connection);
-    this.caller = gateway.createCaller(principal);
-    this.restoreId = principal.isAdmin() ? restoreId : 0; // Any client can read it from the map.
+    // Any client can read the restore id from the map.
+    this.queue =
+        queues.createQueue(
+            connection, principal, principal.isAdmin() ? restoreId : 0, this::closeConnection);
     this.authorizer = new OperationAuthorizer(principal);
   }
 
@@ -86,8 +83,8 @@ final class ClientSession implements ConnectionHandler {
           throw new MalformedDataException(
               "frame type %d is not valid from a client".formatted(type));
     }
-    if (!connection.isWritable()) {
-      connection.setReading(false);
+    if (type != FrameTypes.REQUEST) {
+      queue.chargeOutput();
     }
   }
 
@@ -104,6 +101,7 @@ final class ClientSession implements ConnectionHandler {
               new ByteReader(body.getArray(), offset, frameBytes),
               new Result.Failure(ErrorCode.UNSUPPORTED_VERSION, String.valueOf(e.getMessage())),
               loop.getNanos()));
+      queue.chargeOutput();
       return;
     }
     handleRequest(request, frameBytes, /* relayed= */ false);
@@ -127,25 +125,9 @@ final class ClientSession implements ConnectionHandler {
       if (!relayed) {
         sendHintIfHot(request);
       }
-      gateway.admitCall(
-          new PendingCall(
-              loop,
-              gateway,
-              connection,
-              principal,
-              caller,
-              scopeRequestId(request),
-              frameBytes,
-              restoreId),
-          queue,
-          relayed);
+      gateway.admitCall(new PendingCall(queue, scopeRequestId(request), frameBytes, relayed));
     } else {
-      connection.send(
-          new Response(
-              request.sequence(),
-              request.attempt(),
-              new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial),
-              loop.getNanos()));
+      queue.sendResponse(request, new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial));
     }
   }
 
@@ -184,12 +166,18 @@ final class ClientSession implements ConnectionHandler {
 
   @Override
   public void onWritable() {
-    connection.setReading(true);
+    queue.handleWritable();
     mapRequests.retryRequest(connection);
+  }
+
+  void closeConnection() {
+    connection.close();
+    onClose(CloseReason.RESET, "closed by the node");
   }
 
   @Override
   public void onClose(CloseReason reason, String detail) {
+    queue.handleClose();
     mapRequests.removeRequest(connection);
     routeWatches.removeWatches(connection);
   }

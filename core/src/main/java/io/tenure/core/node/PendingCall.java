@@ -1,84 +1,74 @@
 package io.tenure.core.node;
 
+import io.tenure.core.Counters;
 import io.tenure.core.admission.Caller;
 import io.tenure.core.state.ClientCall;
-import io.tenure.protocol.ErrorCode;
-import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
-import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
-import io.tenure.runtime.Connection;
-import io.tenure.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt from its arrival until its answer. */
 final class PendingCall implements ClientCall {
-  /** The approximate heap that a call takes beyond its frame. */
+  /** The approximate heap that a call, or the check of a fence (R18), takes beyond its frame. */
   private static final int OVERHEAD_BYTES = 512;
 
-  /** The approximate heap that the check of one fence takes (R18). */
-  private static final int GRANT_CHECK_BYTES = 384;
+  final CallerQueue owner;
+  final CallKind kind;
+  final boolean relayed;
+  final int memoryBytes;
 
-  /**
-   * Beyond this much unread output, a connection's reads are refused, because their results can be
-   * large.
-   */
-  private static final int MAX_QUEUED_RESULT_BYTES = 32 << 20;
+  /** What the call takes of its caller's {@link Credit}. */
+  final int windowBytes;
 
-  private static final Result UNREAD_RESULTS =
-      new Result.Failure(
-          ErrorCode.OVERLOADED,
-          "the connection's unread results exceed " + MAX_QUEUED_RESULT_BYTES + " bytes");
-
-  private final EventLoop loop;
-  private final ClientGateway gateway;
-  private final Connection connection;
-  private final Principal principal;
-  private final Caller caller;
   private final Request request;
-  private final int memoryBytes;
-  private final long restoreId;
+  private final boolean urgent;
   private boolean evaluated;
   private boolean answered;
+
+  /** The next call of the same {@link CallFlow}. */
+  @Nullable PendingCall next;
+
+  long queuedNanos;
+
+  /** When the call was first parked, or zero. */
+  long parkedNanos;
 
   /** Zero unless the latency of this call is sampled. */
   long arrivalNanos;
 
-  PendingCall(
-      EventLoop loop,
-      ClientGateway gateway,
-      Connection connection,
-      Principal principal,
-      Caller caller,
-      Request request,
-      int frameBytes,
-      long restoreId) {
-    this.restoreId = restoreId;
-    this.principal = principal;
-    this.caller = caller;
-    this.loop = loop;
-    this.gateway = gateway;
-    this.connection = connection;
+  /** The memory that is charged for the response of a read in progress. */
+  int reservedBytes;
+
+  /** The size of a large response that an earlier evaluation of this read produced. */
+  int knownResponseBytes;
+
+  PendingCall(CallerQueue owner, Request request, int frameBytes, boolean relayed) {
+    this.owner = owner;
     this.request = request;
-    this.memoryBytes =
-        frameBytes + OVERHEAD_BYTES + GRANT_CHECK_BYTES * countFences(request.operation());
+    this.relayed = relayed;
+    this.kind = CallKind.classifyOperation(request.operation());
+    this.urgent = request.operation().isUrgent();
+    this.memoryBytes = frameBytes + OVERHEAD_BYTES + estimatePartBytes(request.operation());
+    this.windowBytes =
+        urgent || kind == CallKind.HOLD ? 0 : frameBytes + Credit.CALL_OVERHEAD_BYTES / 2;
   }
 
-  private static int countFences(Operation operation) {
-    int fenceCount = 0;
+  private static int estimatePartBytes(Operation operation) {
+    int byteCount = 0;
     if (operation instanceof Operation.Transaction transaction) {
+      byteCount = transaction.mutations().size() * Credit.CALL_OVERHEAD_BYTES;
       for (int i = 0; i < transaction.conditions().size(); i++) {
-        fenceCount += transaction.conditions().get(i) instanceof Condition.LockHeld ? 1 : 0;
+        byteCount +=
+            transaction.conditions().get(i) instanceof Condition.LockHeld
+                ? OVERHEAD_BYTES
+                : Credit.CALL_OVERHEAD_BYTES;
       }
     }
-    return fenceCount;
-  }
-
-  @Override
-  public Caller getCaller() {
-    return caller;
+    return byteCount;
   }
 
   @Override
@@ -87,18 +77,23 @@ final class PendingCall implements ClientCall {
   }
 
   @Override
+  public Caller getCaller() {
+    return owner.caller;
+  }
+
+  @Override
   public String getPrincipal() {
-    return principal.getName();
+    return owner.principal.getName();
   }
 
   @Override
   public boolean isAdmin() {
-    return principal.isAdmin();
+    return owner.principal.isAdmin();
   }
 
   @Override
   public boolean isConnected() {
-    return connection.isOpen();
+    return owner.connection.isOpen();
   }
 
   @Override
@@ -107,7 +102,7 @@ final class PendingCall implements ClientCall {
   }
 
   long getRemainingMillis() {
-    return request.deadlineMillis() - TimeUnit.NANOSECONDS.toMillis(loop.getNanos());
+    return request.deadlineMillis() - TimeUnit.NANOSECONDS.toMillis(owner.queues.loop.getNanos());
   }
 
   @Override
@@ -117,38 +112,16 @@ final class PendingCall implements ClientCall {
           "sequence %d of client %d was answered twice"
               .formatted(request.sequence(), request.clientId()));
     }
-    answered = true;
-    gateway.releaseCall(this);
-    boolean refused =
-        connection.getQueuedBytes() > MAX_QUEUED_RESULT_BYTES && !request.operation().isWrite();
-    connection.send(
-        new Response(
-            request.sequence(),
-            request.attempt(),
-            refused ? UNREAD_RESULTS : result,
-            loop.getNanos()));
+    answered = owner.completeCall(this, result);
+    if (answered && arrivalNanos != 0) {
+      owner.queues.counters.recordLatency(
+          Counters.Latency.REQUEST, owner.queues.loop.getNanos() - arrivalNanos);
+    }
   }
 
-  long getRestoreId() {
-    return restoreId;
-  }
-
-  int getMemoryBytes() {
-    return memoryBytes;
-  }
-
-  /** Returns whether the call keeps or ends a hold, so that it goes ahead of bulk traffic. */
-  boolean hasPriority() {
-    return request.operation().isUrgent();
-  }
-
-  /**
-   * Only renewals, and the checks that other partitions' calls wait for (R18), skip queues. A
-   * release must not overtake its holder's fenced writes.
-   */
-  boolean canOvertake() {
-    return request.operation() instanceof Operation.RenewLease
-        || request.operation() instanceof Operation.CheckToken;
+  /** Returns whether the call keeps or ends a hold, so that no limit on bulk traffic applies. */
+  boolean isUrgent() {
+    return urgent;
   }
 
   /**

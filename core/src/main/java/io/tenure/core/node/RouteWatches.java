@@ -1,10 +1,11 @@
 package io.tenure.core.node;
 
+import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.WorkClass;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.runtime.Connection;
-import io.tenure.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,18 +14,18 @@ import java.util.TreeMap;
 
 /** The clients that wait for a partition's next primary. */
 final class RouteWatches {
-  /** Every client may watch a hot partition, and each notice costs a packet. */
-  private static final int MAX_NOTICES_PER_TURN = 128;
 
   private record Watcher(Connection connection, int partition) {}
 
-  private final EventLoop loop;
+  /** Every client may watch a hot partition, and each notice costs a packet. */
+  private final LoopScheduler.Job sender;
+
   private final ClusterMap map;
   private final Map<Integer, Map<Connection, RouteWatch>> watchesByPartition = new TreeMap<>();
   private final SequencedMap<Watcher, RouteNotice> unsentNotices = new LinkedHashMap<>();
 
-  RouteWatches(EventLoop loop, ClusterMap map) {
-    this.loop = loop;
+  RouteWatches(LoopScheduler scheduler, ClusterMap map) {
+    this.sender = scheduler.createJob(WorkClass.CALLS, this::sendNotice);
     this.map = map;
   }
 
@@ -57,21 +58,14 @@ final class RouteWatches {
     if (notice == null) {
       return false;
     }
-    if (unsentNotices.isEmpty()) {
-      loop.defer(this::sendNotices);
-    }
+    sender.wake();
     unsentNotices.put(new Watcher(connection, watch.partition()), notice);
     return true;
   }
 
-  private void sendNotices() {
-    for (int count = Math.min(MAX_NOTICES_PER_TURN, unsentNotices.size()); count > 0; count--) {
-      Map.Entry<Watcher, RouteNotice> entry =
-          Objects.requireNonNull(unsentNotices.pollFirstEntry());
-      entry.getKey().connection().send(entry.getValue());
-    }
-    if (!unsentNotices.isEmpty()) {
-      loop.schedule(0, this::sendNotices);
-    }
+  private boolean sendNotice() {
+    Map.Entry<Watcher, RouteNotice> entry = Objects.requireNonNull(unsentNotices.pollFirstEntry());
+    entry.getKey().connection().send(entry.getValue());
+    return !unsentNotices.isEmpty();
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.core.replication;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
-import io.tenure.core.admission.CommitBacklog;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.protocol.ErrorCode;
@@ -14,10 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Creates a node's primaries, batches their sends, passes ticks to the busy ones and limits their
- * uncommitted records together.
- */
+/** Creates a node's primaries, batches their sends and passes ticks to the busy ones. */
 public final class Primaries {
   private final NodeContext node;
   private final ReplicaLogs logs;
@@ -25,11 +21,9 @@ public final class Primaries {
   private final RunningClock runningClock;
   private final DiskBucket rebuildLimiter;
   private final Function<Primary, MembershipAdvisor> advisorFactory;
-  private final CommitBacklog backlog = new CommitBacklog();
   private final ByteWriter recordWriter = new ByteWriter();
   private final DeferredBatch<Primary> unsentPrimaries;
   private final List<Primary> activePrimaries = new ArrayList<>();
-  private long uncommittedBytes;
 
   public Primaries(
       NodeContext node,
@@ -45,11 +39,11 @@ public final class Primaries {
     this.rebuildLimiter = rebuildLimiter;
     this.advisorFactory = advisorFactory;
     this.unsentPrimaries = new DeferredBatch<>(node.loop(), Primary::sendRecords);
+    node.admission().commitWindow().addBacklogSource(() -> logs.getStates().isBacklogged() ? 1 : 0);
   }
 
   public void handleTick(long nowNanos) {
-    backlog.handleTick(nowNanos);
-    node.admission().commitWindow().handleTick();
+    node.admission().commitWindow().handleTick(nowNanos);
     List<Primary> duePrimaries = List.copyOf(activePrimaries);
     activePrimaries.clear();
     duePrimaries.forEach(Primary::handleTick);
@@ -69,22 +63,13 @@ public final class Primaries {
   }
 
   void addUncommittedRecord(int byteCount, boolean hasLearner) {
-    backlog.addRecord();
-    uncommittedBytes += byteCount;
     if (hasLearner) {
       rebuildLimiter.creditBytes(byteCount);
     }
   }
 
-  void removeUncommittedRecords(long recordCount, long byteCount) {
-    backlog.removeRecords(recordCount);
-    uncommittedBytes -= byteCount;
-  }
-
   @Nullable ErrorCode checkAdmission(Primary primary) {
-    if (uncommittedBytes > node.admission().commitWindow().getLimitBytes()
-        || logs.getStates().isBacklogged()
-        || (backlog.isFull() && primary.isCommitDelayed())) {
+    if (primary.isCommitQueueOverflowing()) {
       node.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
       return ErrorCode.OVERLOADED;
     }

@@ -1,5 +1,6 @@
 package io.tenure.core.replication;
 
+import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.log.ReplicaLog;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Primary implements PrimaryLog {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_COMMIT_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
 
   /** Timers are rescheduled once the time has jumped by this much in total. */
   private static final long MIN_REPORTED_JUMP_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
@@ -40,6 +40,7 @@ public final class Primary implements PrimaryLog {
   private final MembershipAdvisor advisor;
   private final ReplyQueue replies;
   private final Scrub scrub;
+  private final CommitWindow.PartitionShare windowShare;
   private final LagTimer commitTimer = new LagTimer();
   private final List<LongConsumer> commitIndexCallbacks = new ArrayList<>();
   private final List<Runnable> timeJumpListeners = new ArrayList<>();
@@ -47,8 +48,6 @@ public final class Primary implements PrimaryLog {
   private long epochStartIndex = Long.MAX_VALUE;
   private long startNanos;
   private long lastRound;
-  private long uncommittedBytes;
-  private long uncommittedCount;
   private boolean serving;
   private boolean stalled;
   private boolean closed;
@@ -68,6 +67,7 @@ public final class Primary implements PrimaryLog {
     this.runningClock = runningClock;
     this.replica = replica;
     this.log = replica.getLog();
+    this.windowShare = node.admission().commitWindow().createShare();
     this.membership =
         new Membership(
             this, config, links, link -> primaries.createStream(this, link), replica.getListener());
@@ -90,7 +90,7 @@ public final class Primary implements PrimaryLog {
 
   void close() {
     closed = true;
-    releaseRecords(uncommittedCount, uncommittedBytes);
+    windowShare.removeAllRecords();
     for (FollowerStream stream : membership.getStreams()) {
       stream.close();
     }
@@ -195,9 +195,8 @@ public final class Primary implements PrimaryLog {
 
   private LogRecord appendRecord(LogRecord record) {
     log.appendRecord(record);
-    uncommittedCount++;
 
-    uncommittedBytes += record.getSize();
+    windowShare.addRecord(record.getSize());
     primaries.addUncommittedRecord(record.getSize(), membership.hasLearner());
     if (!sendDeferred) {
       sendDeferred = true;
@@ -212,11 +211,8 @@ public final class Primary implements PrimaryLog {
     return primaries.checkAdmission(this);
   }
 
-  /** Spares the healthy partitions of a node whose backlog belongs to a blocked one. */
-  boolean isCommitDelayed() {
-    return log.getCommitIndex() < log.getLastIndex()
-        && getTimeMicros() - log.getRecord(log.getCommitIndex() + 1).getTimeMicros()
-            > MAX_COMMIT_DELAY_MICROS;
+  boolean isCommitQueueOverflowing() {
+    return windowShare.isOverflowing();
   }
 
   @Override
@@ -271,8 +267,8 @@ public final class Primary implements PrimaryLog {
   }
 
   void handleApplied(LogRecord record) {
-    if (record.getIndex() >= epochStartIndex) {
-      releaseRecords(1, record.getSize());
+    if (record.getIndex() >= epochStartIndex && windowShare.removeRecord(record.getSize())) {
+      windowShare.addCommitDelay(1000 * (getTimeMicros() - record.getTimeMicros()));
     }
   }
 
@@ -331,6 +327,7 @@ public final class Primary implements PrimaryLog {
     long commitDelayNanos =
         commitTimer.measureLagNanos(
             log.getCommitIndex(), log.getLastIndex(), runningClock.getNanos());
+    windowShare.handleTick(commitDelayNanos);
     stalled = Math.max(commitDelayNanos, replies.getDelayNanos()) >= STALL_NANOS;
     for (FollowerStream stream : membership.getStreams()) {
       stream.sendCommitIndex();
@@ -365,13 +362,6 @@ public final class Primary implements PrimaryLog {
     LogRecord.writeHeader(
         writer, kind, log.getLastIndex() + 1, membership.getConfig().primaryEpoch(), timeMicros);
     return writer;
-  }
-
-  private void releaseRecords(long recordCount, long byteCount) {
-    uncommittedCount -= recordCount;
-
-    uncommittedBytes -= byteCount;
-    primaries.removeUncommittedRecords(recordCount, byteCount);
   }
 
   private void markActive() {

@@ -31,5 +31,6 @@ public final class ClusterSpec {
     nodeSettings.journalSegmentBytes = 16 << 10;
     // The default depends on the heap size, which would make a seed depend on the JVM.
     nodeSettings.rowCacheBytes = 1 << 20;
+    nodeSettings.callerMemoryBytes = 384 << 20;
   }
 }

@@ -1,5 +1,8 @@
 package io.tenure.verification.simulator;
 
+import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.MemoryBudget;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.node.Replicas;
@@ -34,6 +37,7 @@ public final class SimulatedNode extends SimulatedServer {
   private final Counters counters = new Counters();
   private final Map<String, byte[]> alteredRowsByKey = new TreeMap<>();
   private @Nullable NodeAssembly assembly;
+  private @Nullable Admission admission;
 
   SimulatedNode(SimulatedCluster cluster, String name, String zone) {
     super(cluster, name);
@@ -74,6 +78,7 @@ public final class SimulatedNode extends SimulatedServer {
                               process.getNetwork(),
                               process,
                               counters);
+                      admission = context.admission();
                       assembly =
                           NodeAssembly.startNode(context, config, storage, new ArrayList<>());
                     }));
@@ -116,6 +121,25 @@ public final class SimulatedNode extends SimulatedServer {
   /** Returns the replicas, or null unless the process is alive and has registered. */
   public @Nullable Replicas findReplicas() {
     return assembly == null || !isAlive() ? null : assembly.node().getReplicas();
+  }
+
+  /** Returns the shared resources of the last process that found its cluster. */
+  public Admission getAdmission() {
+    return Objects.requireNonNull(admission, "the node has never started");
+  }
+
+  /**
+   * Takes buffer memory, as other callers would, until a new caller can hold less than {@code
+   * shareBytes}. Returns the action that releases it.
+   */
+  public Runnable takeBufferMemory(long shareBytes) {
+    MemoryBudget memory = getAdmission().memory();
+    MemoryAccount other = memory.createCaller("other", 0).buffers();
+    MemoryAccount probe = memory.createCaller("", 0).buffers();
+    while (probe.canCharge(shareBytes)) {
+      other.charge(memory.getBuffers().getCapacityBytes() / 10_000 + 1);
+    }
+    return () -> other.release(other.getUsedBytes());
   }
 
   /** Returns the configuration as this node knows it, or null unless it has registered. */

@@ -239,7 +239,7 @@ class GrantCheckTest extends RemoteFence {
 
   @Test
   void countsChecksTowardsLimitOfPendingRequests() {
-    cluster.getSpec().nodeSettings.maxUncommittedBytes = 64 << 10;
+    keyPrimary.takeBufferMemory(128 << 10);
     FrameRules.Rule answers = holdAnswers();
     FrameRules.Rule sentChecks = rules.countFrames(checks);
 
@@ -252,7 +252,7 @@ class GrantCheckTest extends RemoteFence {
     }
     cluster.runFor(STEP);
 
-    // A check takes over 256 bytes, and the limit is 128 KiB plus one request.
+    // A check takes over 256 bytes, and the share is 128 KiB.
     assertThat(sentChecks.getMatchCount()).isBetween(100, 512 + 100);
     answers.remove();
   }

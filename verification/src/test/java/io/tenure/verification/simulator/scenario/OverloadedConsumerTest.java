@@ -1,5 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
+import io.tenure.core.admission.CommitWindow;
+import io.tenure.verification.simulator.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.FeedOptions;
@@ -19,11 +21,8 @@ class OverloadedConsumerTest {
   void getsEveryShardFromNodeThatRefusesPartOfEachBurst() {
     SimulatedCluster cluster =
         SimulatedCluster.startCluster(
-            1,
-            spec -> {
-              spec.partitionCount = PARTITION_COUNT;
-              spec.nodeSettings.maxUncommittedBytes = 2 << 10;
-            });
+            1, spec -> spec.partitionCount = PARTITION_COUNT);
+    cluster.getNodes().forEach(node -> fillCommitQueue(cluster, node, 2 << 10));
     TenureClient client = cluster.connectClient().getApi();
     FeedConsumer consumer =
         cluster.awaitResult(
@@ -37,5 +36,17 @@ class OverloadedConsumerTest {
 
     assertThat(cluster.getCount(Counters.Event.OVERLOAD_REFUSALS)).isPositive();
     assertThat(consumer.getPartitions()).hasSize(PARTITION_COUNT);
+  }
+
+  /** Adds a blocked partition's records, so that writes beyond {@code freeBytes} are refused. */
+  private static void fillCommitQueue(SimulatedCluster cluster, SimulatedNode node, int freeBytes) {
+    CommitWindow window = node.getAdmission().commitWindow();
+    CommitWindow.PartitionShare blocked = window.createShare();
+    blocked.addRecord((int) (2 * cluster.getSpec().nodeSettings.maxUncommittedBytes - freeBytes));
+    cluster.runUntil(
+        () -> {
+          blocked.handleTick(Long.MAX_VALUE);
+          return window.hasRoom();
+        });
   }
 }

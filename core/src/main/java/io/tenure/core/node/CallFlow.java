@@ -1,0 +1,92 @@
+package io.tenure.core.node;
+
+import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.FairQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One caller's queued calls of one {@link CallKind}, in order of arrival (R22). */
+final class CallFlow extends FairQueue.Flow {
+  /** The result of {@link CallerQueue#serveCall} for a call that waits for this caller. */
+  static final int CALLER_BLOCKED = IDLE;
+
+  /** The result of {@link CallerQueue#serveCall} for a call that waits for the commit window. */
+  static final int QUEUE_PAUSED = PAUSED;
+
+  static final long TARGET_DELAY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Admission.RETRY_DELAY_MILLIS);
+
+  /** A delay above the target for this long is overload, not a burst. */
+  static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final CallerQueue owner;
+  private final FairQueue queue;
+  private @Nullable PendingCall first;
+  private @Nullable PendingCall last;
+  private long lastCalmNanos;
+
+  CallFlow(CallerQueue owner, FairQueue queue) {
+    this.owner = owner;
+    this.queue = queue;
+  }
+
+  boolean isEmpty() {
+    return first == null;
+  }
+
+  /** Returns for how long the first call has waited. */
+  long getDelayNanos(long nowNanos) {
+    return first == null ? 0 : nowNanos - first.queuedNanos;
+  }
+
+  /** Returns whether the delay has exceeded its target for longer than a burst, as in CoDel. */
+  boolean updateOverload(long nowNanos) {
+    if (getDelayNanos(nowNanos) <= TARGET_DELAY_NANOS) {
+      lastCalmNanos = nowNanos;
+    }
+    return nowNanos - lastCalmNanos > MAX_BURST_NANOS;
+  }
+
+  void addLast(PendingCall call) {
+    if (last == null) {
+      first = call;
+      activate();
+    } else {
+      last.next = call;
+    }
+    last = call;
+  }
+
+  /** Returns a call to the flow. It is served once the flow is activated. */
+  void addFirst(PendingCall call) {
+    call.next = first;
+    first = call;
+    if (last == null) {
+      last = call;
+    }
+  }
+
+  void activate() {
+    queue.activateFlow(this);
+  }
+
+  /** Pauses the whole queue until {@code admission}'s commit window has room. */
+  int awaitCommitWindow(Admission admission) {
+    admission.commitWindow().awaitRoom(queue.getJob());
+    return QUEUE_PAUSED;
+  }
+
+  /** Removes {@code call}, which is the first. */
+  void removeFirst(PendingCall call) {
+    first = call.next;
+    call.next = null;
+    if (first == null) {
+      last = null;
+    }
+  }
+
+  @Override
+  protected int serveNext() {
+    return first == null ? IDLE : owner.serveCall(this, first);
+  }
+}

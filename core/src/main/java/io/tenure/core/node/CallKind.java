@@ -1,0 +1,35 @@
+package io.tenure.core.node;
+
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+
+/** Calls that wait for the same resource, and therefore share a queue. */
+enum CallKind {
+  /** Waits only for the event loop: renewals, lock polls, and the checks of fenced writes (R18). */
+  HOLD,
+  /** Also waits for memory for its response. */
+  READ,
+  /**
+   * Also waits for the commit window. A release queues here, because it must not overtake its
+   * holder's writes (R22).
+   */
+  WRITE;
+
+  static CallKind classifyOperation(Operation operation) {
+    return switch (operation) {
+      case Operation.Get _,
+          Operation.Scan _,
+          Operation.ShowLease _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ ->
+          READ;
+      case Mutation _,
+          Operation.Transaction _,
+          Operation.GrantLease _,
+          Operation.RevokeLease _,
+          Operation.CancelWait _ ->
+          WRITE;
+      case Operation.RenewLease _, Operation.AwaitGrant _, Operation.CheckToken _ -> HOLD;
+    };
+  }
+}

@@ -1,0 +1,93 @@
+package io.tenure.core.node;
+
+import io.tenure.core.Counters;
+import io.tenure.core.NodeContext;
+import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.FairQueue;
+import io.tenure.core.admission.WorkClass;
+import io.tenure.protocol.access.Principal;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * What the {@link CallerQueue}s of a node share. Each principal has one {@link FairQueue} per kind
+ * of call, and those take equal turns. See journal/admission.md.
+ */
+final class CallQueues {
+  final EventLoop loop;
+  final Admission admission;
+  final Counters counters;
+
+  /** Evaluates, parks or redirects a call that has left its queue. */
+  final Consumer<PendingCall> router;
+
+  private final Map<String, Map<CallKind, FairQueue>> queuesByPrincipal = new HashMap<>();
+  private List<ResponseBuffer> watchedBuffers = new ArrayList<>();
+  private long callerCount;
+  private long tickNanos;
+
+  CallQueues(NodeContext context, Consumer<PendingCall> router) {
+    this.loop = context.loop();
+    this.admission = context.admission();
+    this.counters = context.counters();
+    this.router = router;
+    this.tickNanos = loop.getNanos();
+  }
+
+  /** Returns the number of idle sessions that take a quarter of the buffer memory. */
+  static int computeMaxSessionCount(NodeContext context) {
+    long capacityBytes = context.admission().memory().getBuffers().getCapacityBytes();
+    return Math.clamp(capacityBytes / 4 / CallerQueue.SESSION_BYTES, 1, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Creates the queue of a new caller.
+   *
+   * @param onStalled closes the connection of a caller that holds scarce memory and does not read
+   */
+  CallerQueue createQueue(
+      Connection connection, Principal principal, long restoreId, Runnable onStalled) {
+    return new CallerQueue(
+        this,
+        queuesByPrincipal.computeIfAbsent(principal.getName(), _ -> createFairQueues()),
+        admission.memory().createCaller(principal.getName(), ++callerCount),
+        principal,
+        restoreId,
+        connection,
+        onStalled);
+  }
+
+  /** Returns the time of the last tick, which is precise enough for queue delays. */
+  long getTickNanos() {
+    return tickNanos;
+  }
+
+  /** Gives {@code buffer} the next tick. */
+  void watchBuffer(ResponseBuffer buffer) {
+    watchedBuffers.add(buffer);
+  }
+
+  void handleTick(long nowNanos) {
+    tickNanos = nowNanos;
+    if (!watchedBuffers.isEmpty()) {
+      List<ResponseBuffer> buffers = watchedBuffers;
+      watchedBuffers = new ArrayList<>();
+      buffers.forEach(ResponseBuffer::updateCharge);
+      buffers.forEach(buffer -> buffer.handleTick(nowNanos));
+    }
+  }
+
+  private Map<CallKind, FairQueue> createFairQueues() {
+    Map<CallKind, FairQueue> queues = new EnumMap<>(CallKind.class);
+    for (CallKind kind : CallKind.values()) {
+      queues.put(kind, new FairQueue(admission.scheduler(), WorkClass.CALLS));
+    }
+    return queues;
+  }
+}

@@ -1,0 +1,275 @@
+package io.tenure.core.node;
+
+import io.tenure.core.Counters;
+import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.Caller;
+import io.tenure.core.admission.FairQueue;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.MemoryBudget;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Response;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
+import io.tenure.runtime.Connection;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * One caller's calls, from admission to response. Every call passes through a queue, so overload
+ * takes the code path that is already compiled.
+ */
+final class CallerQueue {
+  /** The approximate heap of an idle session. */
+  static final int SESSION_BYTES = 2 << 10;
+
+  /** Up to this many unanswered renewals and releases may use the memory reserve. */
+  private static final int MAX_RESERVE_CALLS = 1024;
+
+  private static final Result QUEUE_REFUSAL =
+      createRefusal("call_queue", "the caller sends faster than its share of the node allows");
+  private static final Result COMMIT_REFUSAL =
+      createRefusal("commit_queue", "the node's storage is behind with earlier writes");
+
+  final CallQueues queues;
+  final Caller caller;
+  final Principal principal;
+  final long restoreId;
+  final Connection connection;
+  private final MemoryAccount memory;
+  private final CallFlow holdCalls;
+  private final CallFlow reads;
+  private final CallFlow writes;
+  private final CreditWindow window;
+  private final ResponseBuffer output;
+  private int urgentCallCount;
+
+  /** Whether a response did not fit since the last tick. */
+  private boolean readsDeferred;
+
+  /** The memory to reserve for a read, or 0 while the caller's responses are small. */
+  private int expectedResponseBytes;
+
+  CallerQueue(
+      CallQueues queues,
+      Map<CallKind, FairQueue> fairQueues,
+      Caller caller,
+      Principal principal,
+      long restoreId,
+      Connection connection,
+      Runnable onStalled) {
+    this.queues = queues;
+    this.caller = caller;
+    this.principal = principal;
+    this.restoreId = restoreId;
+    this.connection = connection;
+    this.memory = caller.buffers();
+    this.holdCalls = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.HOLD)));
+    this.reads = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.READ)));
+    this.writes = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.WRITE)));
+    this.window = new CreditWindow(connection);
+    this.output = new ResponseBuffer(queues, connection, memory, this::resumeReads, onStalled);
+    memory.charge(SESSION_BYTES);
+  }
+
+  /** Queues or refuses a new call. */
+  void admitCall(PendingCall call) {
+    long nowNanos = queues.getTickNanos();
+    CallFlow flow = getFlow(call);
+    long delayNanos = flow.getDelayNanos(nowNanos);
+    if (delayNanos > CallFlow.TARGET_DELAY_NANOS / 2) {
+      window.decreaseWindow(nowNanos - delayNanos, nowNanos);
+    }
+    boolean urgent = call.isUrgent();
+    if (flow.updateOverload(nowNanos) && window.isExceeded() && !urgent) {
+      refuseRequest(call.getRequest(), QUEUE_REFUSAL);
+      return;
+    }
+    if (!(urgent && urgentCallCount < MAX_RESERVE_CALLS
+        ? memory.canChargeReserve(call.memoryBytes)
+        : memory.canCharge(call.memoryBytes))) {
+      refuseRequest(call.getRequest(), createMemoryRefusal());
+      return;
+    }
+    addCharges(call, 1);
+    call.queuedNanos = nowNanos;
+    if (urgent && flow == writes && flow.isEmpty() && !queues.admission.commitWindow().hasRoom()) {
+      queues.router.accept(call); // Other callers' writes have paused the queue.
+    } else {
+      flow.addLast(call);
+    }
+  }
+
+  /** Returns the refusal of a request that does not fit into the caller's share of memory. */
+  Result createMemoryRefusal() {
+    long nowNanos = queues.getTickNanos();
+    window.decreaseWindow(nowNanos, nowNanos);
+    return memory.createRefusal("a request");
+  }
+
+  /** Queues a parked call again, ahead of the caller's later calls (R22). */
+  void requeueCall(PendingCall call) {
+    call.queuedNanos = queues.getTickNanos();
+    releaseReservation(call);
+    getFlow(call).addFirst(call);
+    getFlow(call).activate();
+  }
+
+  /** Routes the first call of {@code flow} and returns its cost, unless it must wait. */
+  int serveCall(CallFlow flow, PendingCall call) {
+    boolean refused = false;
+    if (flow == reads && connection.isOpen()) {
+      if (!reserveResponse(call)) {
+        output.requestTick();
+        return CallFlow.CALLER_BLOCKED;
+      }
+    } else if (flow == writes
+        && !queues.admission.commitWindow().hasRoom()
+        && !call.isUrgent()
+        && !call.wasEvaluated()) {
+      refused =
+          queues.admission.commitWindow().isClosed()
+              && flow.getDelayNanos(queues.getTickNanos()) > ParkedCalls.MAX_PARKED_NANOS;
+      if (!refused) {
+        return flow.awaitCommitWindow(queues.admission);
+      }
+    }
+    flow.removeFirst(call);
+    if (window.isLimiting()
+        && reads.isEmpty()
+        && writes.isEmpty()
+        && memory.canCharge(call.memoryBytes)) {
+      window.increaseWindow();
+    }
+    int costBytes = call.memoryBytes + call.reservedBytes;
+    if (refused) {
+      queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
+      call.sendResult(COMMIT_REFUSAL);
+    } else if (flow == reads && !connection.isOpen()) {
+      addCharges(call, -1);
+    } else {
+      queues.router.accept(call);
+    }
+    return costBytes;
+  }
+
+  /**
+   * Answers {@code call} and returns true. A read whose response does not fit into the caller's
+   * share is instead evaluated again when it does.
+   */
+  boolean completeCall(PendingCall call, Result result) {
+    if (call.kind == CallKind.READ && !admitResponse(call, result)) {
+      releaseReservation(call);
+      reads.addFirst(call);
+      readsDeferred = true;
+      output.requestTick();
+      return false;
+    }
+    addCharges(call, -1);
+    sendResponse(call.getRequest(), result);
+    return true;
+  }
+
+  void sendResponse(Request request, Result result) {
+    connection.send(
+        new Response(request.sequence(), request.attempt(), result, queues.loop.getNanos()));
+    output.chargeOutput();
+  }
+
+  /** Charges the frames that were sent on the connection by others. */
+  void chargeOutput() {
+    output.chargeOutput();
+  }
+
+  void handleWritable() {
+    output.handleWritable();
+    resumeReads();
+  }
+
+  /** Queued writes are still evaluated, and queued reads are dropped. */
+  void handleClose() {
+    memory.release(SESSION_BYTES);
+    output.updateCharge();
+    resumeReads();
+  }
+
+  private void resumeReads() {
+    readsDeferred = false;
+    if (!reads.isEmpty()) {
+      reads.activate();
+    }
+  }
+
+  private void refuseRequest(Request request, Result refusal) {
+    queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
+    sendResponse(request, refusal);
+  }
+
+  private CallFlow getFlow(PendingCall call) {
+    return call.kind == CallKind.READ ? reads : call.kind == CallKind.WRITE ? writes : holdCalls;
+  }
+
+  /** Adds the charges of an admitted call if {@code sign} is 1, and removes them if it is -1. */
+  private void addCharges(PendingCall call, int sign) {
+    memory.charge((long) sign * (call.memoryBytes + call.reservedBytes));
+    window.addPendingBytes((long) sign * call.windowBytes);
+    urgentCallCount += call.isUrgent() ? sign : 0;
+  }
+
+  private boolean reserveResponse(PendingCall call) {
+    if (readsDeferred || !connection.isWritable()) {
+      return false;
+    }
+    int byteCount = Math.max(expectedResponseBytes, call.knownResponseBytes);
+    if (byteCount > 0 && !memory.tryCharge(byteCount)) {
+      return false;
+    }
+    call.reservedBytes = byteCount;
+    return true;
+  }
+
+  private void releaseReservation(PendingCall call) {
+    memory.release(call.reservedBytes);
+    call.reservedBytes = 0;
+  }
+
+  private boolean admitResponse(PendingCall call, Result result) {
+    int byteCount = estimateBytes(result);
+    if (byteCount > ResponseBuffer.FREE_BYTES) {
+      expectedResponseBytes = Math.max(byteCount, expectedResponseBytes / 2);
+      call.knownResponseBytes = byteCount;
+      return byteCount <= call.reservedBytes || memory.canCharge(byteCount - call.reservedBytes);
+    }
+    expectedResponseBytes /= 2;
+    return !(result instanceof Result.Failure failure
+        && failure.limitName().equals(MemoryBudget.BUFFER_LIMIT_NAME)
+        && !call.isExpired());
+  }
+
+  private static int estimateBytes(Result result) {
+    int byteCount = 0;
+    if (result instanceof Result.Found found) {
+      byteCount = found.valueLength();
+    } else if (result instanceof Result.KeyPage page) {
+      for (ScanRow row : page.rows()) {
+        byteCount += row.key().length + row.value().length;
+      }
+    } else if (result instanceof Result.LockPage page) {
+      byteCount = page.locks().stream().mapToInt(lock -> lock.name().length).sum();
+    } else if (result instanceof Result.LeaseStatus lease) {
+      byteCount =
+          lease.keys().stream().mapToInt(key -> key.length).sum()
+              + lease.lockNames().stream().mapToInt(name -> name.length).sum();
+    }
+    return byteCount;
+  }
+
+  private static Result createRefusal(String limitName, String reason) {
+    return new Result.Failure(
+        ErrorCode.OVERLOADED,
+        limitName + " is full: " + reason,
+        limitName,
+        Admission.RETRY_DELAY_MILLIS);
+  }
+}
