@@ -1,8 +1,8 @@
 package io.tenure.core.replication;
 
-import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
+import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;

@@ -1,10 +1,10 @@
 package io.tenure.verification.simulator;
 
-import io.tenure.core.admission.Admission;
-import io.tenure.core.admission.MemoryBudget;
-import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.node.Replicas;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.StoreCounter;

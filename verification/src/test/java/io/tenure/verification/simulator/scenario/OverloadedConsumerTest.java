@@ -1,7 +1,5 @@
 package io.tenure.verification.simulator.scenario;
 
-import io.tenure.core.admission.CommitWindow;
-import io.tenure.verification.simulator.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.FeedOptions;
@@ -10,7 +8,9 @@ import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.core.Counters;
+import io.tenure.core.admission.CommitWindow;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,8 +20,7 @@ class OverloadedConsumerTest {
   @Test
   void getsEveryShardFromNodeThatRefusesPartOfEachBurst() {
     SimulatedCluster cluster =
-        SimulatedCluster.startCluster(
-            1, spec -> spec.partitionCount = PARTITION_COUNT);
+        SimulatedCluster.startCluster(1, spec -> spec.partitionCount = PARTITION_COUNT);
     cluster.getNodes().forEach(node -> fillCommitQueue(cluster, node, 2 << 10));
     TenureClient client = cluster.connectClient().getApi();
     FeedConsumer consumer =
