@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class FollowerStream {
   private static final int MAX_APPEND_BYTES = 1 << 20;
 
-  /** A blocked partition sends a snapshot to a learner that lacks more records than this. */
-  private static final long MAX_URGENT_CATCH_UP_RECORDS = 50_000;
+  /**
+   * A learner that lacks more records than this gets a snapshot, if the partition is blocked or the
+   * learner is empty. A transfer neither shares the appends' connection nor passes the journal.
+   */
+  private static final long MAX_CATCH_UP_RECORDS = 50_000;
 
   /** A member of an idle partition gets an append once its time is behind by more than this. */
   private static final long MAX_IDLE_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
@@ -295,7 +298,9 @@ public final class FollowerStream {
   public void readStoredRecords(int maxBytes) {
     long missingCount =
         store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
-    if (missingCount > MAX_URGENT_CATCH_UP_RECORDS && primary.getMembership().needsReplacement()) {
+    if (missingCount > MAX_CATCH_UP_RECORDS
+        && (sentPosition.index() <= primary.getMembership().getConfig().generationIndex()
+            || primary.getMembership().needsReplacement())) {
       orderSnapshot();
       return;
     }

@@ -187,7 +187,13 @@ class GrantCheckTest extends RemoteFence {
 
     keyPrimary.getProcess().getEventLoop().execute(() -> keyPrimary.findReplicas().beginShutdown());
     cluster.runUntil(() -> !keyPrimary.isServing(keyPartition) && cluster.isServing(keyPartition));
+    long lastIndex = keyPrimary.getLog(keyPartition).getLastIndex();
     answer.remove();
+    cluster.runUntil(
+        () -> put.isDone() || keyPrimary.getLog(keyPartition).getLastIndex() > lastIndex);
+
+    assertThat(keyPrimary.getLog(keyPartition).getLastIndex())
+        .isLessThanOrEqualTo(cluster.getPrimary(keyPartition).getLog(keyPartition).getLastIndex());
 
     assertStale(put);
     assertThat(readValue(key)).isEqualTo("old");
