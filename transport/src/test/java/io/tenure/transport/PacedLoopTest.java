@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +39,8 @@ class PacedLoopTest {
 
   @Test
   void delaysBatchTasksUnderLoadAndLosesNoOutput() throws IOException {
-    exchangeFrames(400, 100);
+    loop.execute(this::countRequestsUntilDelay);
+    exchangeFrames(() -> maxTaskDelayNanos.get() > 0);
 
     assertThat(maxTaskDelayNanos.get())
         .isBetween(READING_NANOS, 2 * IterationPacer.BATCH_INTERVAL_NANOS);
@@ -46,12 +48,22 @@ class PacedLoopTest {
 
   @Test
   void delaysNothingUnderALightLoad() throws IOException {
-    exchangeFrames(1000, 1);
+    exchangeFrames(() -> true);
 
     assertThat(maxTaskDelayNanos.get()).isZero();
   }
 
-  private void exchangeFrames(int roundCount, int framesPerRound) throws IOException {
+  /** Stands for callers whose rate does not depend on the responses. */
+  private void countRequestsUntilDelay() {
+    for (int i = 0; i < 100; i++) {
+      loop.getPacer().countRequest();
+    }
+    if (maxTaskDelayNanos.get() == 0) {
+      loop.execute(this::countRequestsUntilDelay);
+    }
+  }
+
+  private void exchangeFrames(BooleanSupplier canEnd) throws IOException {
     int port;
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = probe.getLocalPort();
@@ -60,15 +72,17 @@ class PacedLoopTest {
     loop.submit(() -> loop.getNetwork().listen(new Address("127.0.0.1", port), Echo::new)).join();
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.setTcpNoDelay(true);
-      for (int round = 0; round < roundCount; round++) {
-        ByteBuffer requests = ByteBuffer.allocate(framesPerRound * FRAME_BYTES);
-        while (requests.hasRemaining()) {
-          requests.putInt(FRAME_BYTES - Integer.BYTES).put((byte) 1).putInt(requests.position());
-        }
-        socket.getOutputStream().write(requests.array());
-        byte[] responses = new byte[requests.capacity()];
-        new DataInputStream(socket.getInputStream()).readFully(responses);
-        assertThat(responses).isEqualTo(requests.array());
+      for (int round = 0, endRound = 1000; round < endRound; round++) {
+        endRound += canEnd.getAsBoolean() ? 0 : 1;
+        ByteBuffer request =
+            ByteBuffer.allocate(FRAME_BYTES)
+                .putInt(FRAME_BYTES - Integer.BYTES)
+                .put((byte) 1)
+                .putInt(round);
+        socket.getOutputStream().write(request.array());
+        byte[] response = new byte[request.capacity()];
+        new DataInputStream(socket.getInputStream()).readFully(response);
+        assertThat(response).isEqualTo(request.array());
       }
     }
   }
