@@ -11,7 +11,7 @@ import io.tenure.runtime.StateStore;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.storage.log.DiskLogStore;
-import io.tenure.storage.state.RocksStateStore;
+import io.tenure.storage.state.StateStores;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -86,7 +86,7 @@ final class NodeDirectory implements NodeStorage {
 
   @Override
   public StateStore openStateStore(NodeContext context) throws IOException {
-    return RocksStateStore.open(getStatePath(), context.clusterId(), context.settings());
+    return StateStores.openStore(getStatePath(), context.clusterId(), context.settings());
   }
 
   @Override

@@ -31,6 +31,7 @@ enum ThreadPriority {
           "feed-",
           "archive-",
           "state-writer",
+          "state-collector",
           "state-flusher");
   private static final List<String> LOWEST_PREFIXES =
       List.of("rocksdb:low", "rocksdb:bottom", "state-collector", "state-digester", "huge-pages");

@@ -3,10 +3,10 @@ package io.tenure.storage.log;
 import java.io.IOException;
 
 /** A write found no space. Unlike a failed sync, it can be retried. */
-final class DiskFullException extends IOException {
+public final class DiskFullException extends IOException {
   private static final long serialVersionUID = 1;
 
-  DiskFullException(IOException cause) {
+  public DiskFullException(IOException cause) {
     super(cause.getMessage(), cause);
   }
 }

@@ -17,11 +17,16 @@ final class EncodedBatch implements StateStore.Batch {
   private static final int DELETE_RANGE_TAG = 0xF;
   private static final int MAX_RETAINED_BYTES = 32 << 20;
 
+  private final Consumer<byte[]> putListener;
   private ByteWriter writer = new ByteWriter();
   private int operationCount;
 
+  EncodedBatch(Consumer<byte[]> putListener) {
+    this.putListener = putListener;
+  }
+
   /** Returns the serialized batch of the changes that {@code producer} makes. */
-  synchronized byte[] encodeChanges(Consumer<StateStore.Batch> producer) {
+  byte[] encodeChanges(Consumer<StateStore.Batch> producer) {
     operationCount = 0;
     writer.truncate(0);
     writer.writeLong(0);
@@ -37,6 +42,7 @@ final class EncodedBatch implements StateStore.Batch {
 
   @Override
   public void put(byte[] key, byte[] value, int valueOffset, int valueLength) {
+    putListener.accept(key);
     startOperation(PUT_TAG, key);
     writer.writeVarInt(valueLength);
     writer.writeRaw(value, valueOffset, valueLength);

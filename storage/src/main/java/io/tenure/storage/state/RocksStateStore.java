@@ -1,6 +1,5 @@
 package io.tenure.storage.state;
 
-import io.tenure.core.NodeSettings;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Directory;
@@ -45,14 +44,14 @@ import org.rocksdb.util.Environment;
  * <p>A crash keeps a prefix of the batches because there is one column family: a batch goes to a
  * single memtable, and memtables are flushed in order.
  */
-public final class RocksStateStore implements StateStore {
+final class RocksStateStore implements StateStore {
   private static final String HEADER_FILE_NAME = "TENURE";
   private static final int MAGIC = 0x544E5354; // "TNST"
   private static final int WRITE_BUFFER_COUNT = 2;
-  private static final long MAX_WRITE_BUFFER_BYTES = 256 << 20;
+  private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
   /** The level below level 0 may grow to this many write buffers. */
-  private static final int BASE_LEVEL_WRITE_BUFFERS = 8;
+  private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
 
   private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 40;
   private static final long PACED_BYTES_PER_SECOND = 16 << 20;
@@ -71,14 +70,23 @@ public final class RocksStateStore implements StateStore {
   private final ReadOptions cachingReadOptions = new ReadOptions();
   private final ReadOptions uncachedReadOptions = new ReadOptions().setFillCache(false);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-  private final EncodedBatch encodedBatch = new EncodedBatch();
+  private final EncodedBatch encodedBatch;
+  private final RocksScanner scanner;
+  private final FlushBarrier flushBarrier;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
 
   private RocksStateStore(
-      RateLimiter rateLimiter, Options options, RocksDB database, long indexBudgetBytes) {
+      RateLimiter rateLimiter,
+      FlushBarrier flushBarrier,
+      Options options,
+      RocksDB database,
+      long indexBudgetBytes) {
     this.rateLimiter = rateLimiter;
+    this.flushBarrier = flushBarrier;
     this.options = options;
     this.database = database;
+    this.scanner = new RocksScanner(database);
+    this.encodedBatch = new EncodedBatch(scanner.emptyRanges::excludeKey);
     this.indexLayout = new IndexLayout(database, indexBudgetBytes);
     this.layoutUpdateBytes = options.writeBufferSize() / 2;
   }
@@ -89,8 +97,7 @@ public final class RocksStateStore implements StateStore {
    * @throws DataDamagedException if flushed data is damaged or missing
    * @throws IOException if the store has another cluster id or format version
    */
-  public static RocksStateStore open(Path path, UUID clusterId, NodeSettings settings)
-      throws IOException {
+  static RocksStateStore open(Path path, UUID clusterId, long memoryBytes) throws IOException {
     Directory directory = FileSystemDirectory.open(path);
     List<String> names = directory.listFiles();
     Path headerPath = path.resolve(HEADER_FILE_NAME);
@@ -109,19 +116,25 @@ public final class RocksStateStore implements StateStore {
     }
     loadNativeLibrary(path);
     RateLimiter rateLimiter = new RateLimiter(UNLIMITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+    FlushBarrier flushBarrier = new FlushBarrier();
     Options options =
-        createOptions(settings).setRateLimiter(rateLimiter).setCreateIfMissing(!exists);
+        createOptions(memoryBytes)
+            .setRateLimiter(rateLimiter)
+            .setListeners(List.of(flushBarrier))
+            .setCreateIfMissing(!exists);
     RocksStateStore store;
     try {
       store =
           new RocksStateStore(
               rateLimiter,
+              flushBarrier,
               options,
               RocksDB.open(options, path.toString()),
-              computeIndexBudgetBytes(settings));
+              computeIndexBudgetBytes(memoryBytes));
     } catch (RocksDBException failure) {
       options.close();
       rateLimiter.close();
+      flushBarrier.close();
       throw RocksCalls.translateFailure(failure);
     }
     try (DiskFile file = directory.openFile(HEADER_FILE_NAME)) {
@@ -149,25 +162,23 @@ public final class RocksStateStore implements StateStore {
   }
 
   /** Returns the memory for whole indexes and filters. The block cache holds partitioned ones. */
-  private static long computeIndexBudgetBytes(NodeSettings settings) {
-    return (settings.stateMemoryBytes - WRITE_BUFFER_COUNT * computeWriteBufferBytes(settings))
-        * 3
-        / 8;
+  private static long computeIndexBudgetBytes(long memoryBytes) {
+    return (memoryBytes - WRITE_BUFFER_COUNT * computeWriteBufferBytes(memoryBytes)) * 3 / 8;
   }
 
   /** By default a buffer takes about one checkpoint, so that a read probes few files of level 0. */
-  private static long computeWriteBufferBytes(NodeSettings settings) {
-    return Math.min(MAX_WRITE_BUFFER_BYTES, settings.stateMemoryBytes / 4);
+  private static long computeWriteBufferBytes(long memoryBytes) {
+    return Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes / 4);
   }
 
-  private static Options createOptions(NodeSettings settings) {
-    long writeBufferBytes = computeWriteBufferBytes(settings);
+  private static Options createOptions(long memoryBytes) {
+    long writeBufferBytes = computeWriteBufferBytes(memoryBytes);
     // The options share ownership of the cache and the filter.
     try (Cache cache =
             new LRUCache(
-                settings.stateMemoryBytes
+                memoryBytes
                     - WRITE_BUFFER_COUNT * writeBufferBytes
-                    - computeIndexBudgetBytes(settings),
+                    - computeIndexBudgetBytes(memoryBytes),
                 /* numShardBits= */ 2,
                 /* strictCapacityLimit= */ false,
                 /* highPriPoolRatio= */ 0.75);
@@ -183,9 +194,7 @@ public final class RocksStateStore implements StateStore {
       return new Options()
           .setTableFormatConfig(tables)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setEnableBlobFiles(settings.separateValueBytes > 0)
-          .setMinBlobSize(settings.separateValueBytes)
-          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+          // Release 0.1.0 could keep values in blob files, which compactions now dissolve.
           .setEnableBlobGarbageCollection(true)
           .setWriteBufferSize(writeBufferBytes)
           .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
@@ -228,13 +237,29 @@ public final class RocksStateStore implements StateStore {
   @Override
   public void writeBatch(Consumer<Batch> producer) throws IOException {
     rateLimiter.setBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
-    byte[] changes = encodedBatch.encodeChanges(producer);
-    try (WriteBatch batch = new WriteBatch(changes)) {
-      RocksCalls.runWrite(() -> database.write(writeOptions, batch));
+    byte[] changes;
+    scanner.writeLock.lock();
+    try {
+      changes = encodedBatch.encodeChanges(producer);
+      try (WriteBatch batch = new WriteBatch(changes)) {
+        RocksCalls.runWrite(() -> database.write(writeOptions, batch));
+      }
+    } finally {
+      scanner.writeLock.unlock();
     }
     if (bytesSinceLayoutUpdate.addAndGet(changes.length) > layoutUpdateBytes) {
       updateIndexLayout();
     }
+  }
+
+  /** Sets what must succeed before any batch becomes durable. */
+  void setFlushBarrier(FlushBarrier.Action action) {
+    flushBarrier.action = action;
+  }
+
+  /** Returns how many deleted or replaced entries this thread's scans have stepped over. */
+  long countSkippedEntries() {
+    return scanner.countSkippedEntries();
   }
 
   /** Returns the value of a numeric RocksDB property. */
@@ -282,7 +307,7 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public View openView() {
-    RocksView view = new RocksView(database, openViews::remove);
+    RocksView view = new RocksView(database, scanner, openViews::remove);
     openViews.add(view);
     return view;
   }
@@ -300,5 +325,6 @@ public final class RocksStateStore implements StateStore {
     writeOptions.close();
     options.close();
     rateLimiter.close();
+    flushBarrier.close();
   }
 }

@@ -4,11 +4,8 @@ import io.tenure.runtime.Invariants;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
 import java.util.function.Consumer;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
 /**
@@ -17,12 +14,14 @@ import org.rocksdb.Snapshot;
  */
 final class RocksView implements StateStore.View {
   private final RocksDB database;
+  private final RocksScanner scanner;
   private final Snapshot snapshot;
   private final Consumer<RocksView> closeListener;
   private boolean closed;
 
-  RocksView(RocksDB database, Consumer<RocksView> closeListener) {
+  RocksView(RocksDB database, RocksScanner scanner, Consumer<RocksView> closeListener) {
     this.database = database;
+    this.scanner = scanner;
     this.snapshot = database.getSnapshot();
     this.closeListener = closeListener;
   }
@@ -31,19 +30,8 @@ final class RocksView implements StateStore.View {
   public synchronized void scanRows(byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
       throws IOException {
     Invariants.checkInvariant(!closed, "the state store view is closed");
-    // A scan bypasses the block cache, so that a snapshot transfer does not evict hot rows.
-    try (Slice upperBound = new Slice(toKey);
-        ReadOptions options =
-            new ReadOptions()
-                .setSnapshot(snapshot)
-                .setIterateUpperBound(upperBound)
-                .setFillCache(false);
-        RocksIterator iterator = database.newIterator(options)) {
-      iterator.seek(fromKey);
-      while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
-        iterator.next();
-      }
-      iterator.status();
+    try {
+      scanner.scanRows(snapshot, fromKey, toKey, visitor);
     } catch (RocksDBException failure) {
       throw RocksCalls.translateFailure(failure);
     }

@@ -3,7 +3,6 @@ package io.tenure.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.NodeSettings;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.disk.FileSystemDirectory;
@@ -14,13 +13,18 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,9 +39,7 @@ final class RocksStateStoreTest {
   @TempDir Path path;
 
   private static RocksStateStore openStore(Path path) throws IOException {
-    NodeSettings settings = new NodeSettings();
-    settings.stateMemoryBytes = 16 << 20;
-    return RocksStateStore.open(path, CLUSTER_ID, settings);
+    return RocksStateStore.open(path, CLUSTER_ID, 16 << 20);
   }
 
   private static byte[] createKey(int number) {
@@ -158,6 +160,61 @@ final class RocksStateStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending", "random"})
+  void skipsFewEntriesPerScanOfQueueWithManyDeletions(String order) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    NavigableSet<Integer> items = new TreeSet<>(List.of(0));
+    int roundCount = 600;
+    try (RocksStateStore store = openStore(path)) {
+      store.writeBatch(batch -> batch.put(createKey(0), new byte[1], 0, 1));
+      long startCount = store.countSkippedEntries();
+      for (int round = 0; round < roundCount; round++) {
+        List<Integer> added = new ArrayList<>();
+        for (int i = round * 20 + 1; i <= round * 20 + 20; i++) {
+          added.add(
+              switch (order) {
+                case "ascending" -> i;
+                case "descending" -> Integer.MAX_VALUE - i;
+                default -> random.nextInt(1, Integer.MAX_VALUE);
+              });
+        }
+        try (StateStore.View olderView = store.openView()) {
+          List<String> olderKeys = items.stream().map(item -> toHex(createKey(item))).toList();
+          store.writeBatch(
+              batch -> {
+                items.tailSet(1).forEach(item -> batch.delete(createKey(item)));
+                added.forEach(item -> batch.put(createKey(item), new byte[1], 0, 1));
+              });
+          items.tailSet(1).clear();
+          items.addAll(added);
+          try (StateStore.View view = store.openView()) {
+            assertThat(List.copyOf(scanRows(view, new byte[0], MAX_KEY).keySet()))
+                .isEqualTo(items.stream().map(item -> toHex(createKey(item))).toList());
+          }
+          assertThat(List.copyOf(scanRows(olderView, new byte[0], MAX_KEY).keySet()))
+              .isEqualTo(olderKeys);
+        }
+      }
+      // Stepping over all deletions would take 12,000 entries per scan on average.
+      assertThat((store.countSkippedEntries() - startCount) / (2 * roundCount))
+          .isBetween(20L, 300L);
+    }
+  }
+
+  @Test
+  void runsBarrierBeforeFlushOfFullWriteBuffer() throws Exception {
+    CompletableFuture<List<String>> namesAtBarrier = new CompletableFuture<>();
+    try (RocksStateStore store = openStore(path)) {
+      store.setFlushBarrier(
+          () -> namesAtBarrier.complete(FileSystemDirectory.open(path).listFiles()));
+      for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
+        writeNumberedBatch(store, batchIndex);
+      }
+      assertThat(namesAtBarrier.get(1, TimeUnit.MINUTES)).noneMatch(name -> name.endsWith(".sst"));
+    }
+  }
+
   /** Writes batches until it is killed, and prints the index of each. */
   static final class WriterProcess {
     private WriterProcess() {}
@@ -242,7 +299,7 @@ final class RocksStateStoreTest {
   @Test
   void rejectsOtherCluster() throws IOException {
     openStore(path).close();
-    assertThatThrownBy(() -> RocksStateStore.open(path, new UUID(7, 7), new NodeSettings()))
+    assertThatThrownBy(() -> RocksStateStore.open(path, new UUID(7, 7), 16 << 20))
         .isExactlyInstanceOf(IOException.class)
         .hasMessageContaining(CLUSTER_ID.toString());
   }

@@ -37,6 +37,28 @@ public record Keyspace(int partition, byte number) {
     return ByteBuffer.wrap(storeKey).getChar(1);
   }
 
+  /** Returns whether {@code storeKey} is in the section {@link #KEYS} of a keyspace. */
+  public static boolean isKeyRow(byte[] storeKey) {
+    return storeKey.length >= SUFFIX_OFFSET
+        && storeKey[0] == ROW_TAG
+        && storeKey[SECTION_OFFSET] == KEYS;
+  }
+
+  /**
+   * Returns false if the value of a key row has no TTL deadline, which is the third of the
+   * variable-length numbers that it starts with.
+   */
+  public static boolean mayHaveDeadline(byte[] array, int valueOffset, int valueLength) {
+    int skippedCount = 0;
+    for (int offset = valueOffset; offset < valueOffset + valueLength; offset++) {
+      if (skippedCount == 2) {
+        return array[offset] != 0;
+      }
+      skippedCount += array[offset] >= 0 ? 1 : 0;
+    }
+    return true;
+  }
+
   public byte[] getHeaderKey() {
     return new byte[] {HEADER_TAG, (byte) (partition >> 8), (byte) partition};
   }

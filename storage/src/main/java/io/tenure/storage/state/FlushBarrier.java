@@ -1,0 +1,34 @@
+package io.tenure.storage.state;
+
+import java.io.IOException;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.FlushJobInfo;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an action before RocksDB makes any batch durable, also when it flushes by itself. */
+final class FlushBarrier extends AbstractEventListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FlushBarrier.class);
+
+  interface Action {
+    void run() throws IOException;
+  }
+
+  volatile Action action = () -> {};
+
+  FlushBarrier() {
+    super(EnabledEventCallback.ON_FLUSH_BEGIN);
+  }
+
+  /** RocksDB has selected the write buffers by now. A listener cannot make their flush fail. */
+  @Override
+  public void onFlushBegin(RocksDB database, FlushJobInfo job) {
+    try {
+      action.run();
+    } catch (IOException | RuntimeException | Error failure) {
+      LOGGER.error("The process ends, because the state store cannot sync its values", failure);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package io.tenure.storage.valuelog;
+
+import io.tenure.storage.log.DiskFullException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Reclaims the space of replaced records. A pass selects the emptiest segments, finds their live
+ * records in the index and appends them again, group by group, so that a partition's rows stay
+ * together. A segment is deleted once a flush has made the index without it durable.
+ */
+final class GarbageCollector {
+  /** One read covers records that are at most this far apart. */
+  private static final int MAX_READ_GAP_BYTES = 32 << 10;
+
+  /** A group with more live rows in the selected segments is searched again. */
+  private static final int MAX_QUEUED_MOVES = 1 << 19;
+
+  /** A pass reads the whole index, so it takes this share of the segments at once. */
+  private static final int PASSES_PER_LOG = 32;
+
+  private static final int MIN_PASS_SEGMENTS = 4;
+
+  private record Move(RowGroup group, KeyHash hash, long source) {}
+
+  /**
+   * The sizes of the log's parts.
+   *
+   * @param garbageBytes in segments that are neither dead nor selected
+   * @param unflushedBytes in dead segments that await a flush
+   */
+  private record Usage(long liveBytes, long garbageBytes, long unflushedBytes, long freeBytes) {}
+
+  private final ValueLog log;
+  private final RowIndex index;
+  private final RecordBuffer records = new RecordBuffer();
+  private final ArrayDeque<RowGroup> unsearchedGroups = new ArrayDeque<>();
+  private final ArrayDeque<Move> queuedMoves = new ArrayDeque<>();
+  private volatile Set<Segment> selectedSegments = Set.of();
+  private byte[] readBuffer = new byte[0];
+
+  GarbageCollector(ValueLog log, RowIndex index) {
+    this.log = log;
+    this.index = index;
+  }
+
+  /** Returns the garbage as a multiple of its allowance. Passes start above 1. */
+  double measurePressure() throws IOException {
+    Usage usage = measureUsage();
+    return (double) usage.garbageBytes() / computeAllowanceBytes(usage);
+  }
+
+  /** Deletes one segment or relocates one chunk. Returns false if it can do neither. */
+  synchronized boolean runStep() throws IOException {
+    for (Segment segment : log.getSegments()) {
+      if (segment.obsolete && segment.referenceCount.get() == 0) {
+        log.deleteSegment(segment);
+        return true;
+      }
+    }
+    Usage usage = measureUsage();
+    if (usage.unflushedBytes() > computeAllowanceBytes(usage) / 4) {
+      index.flushChanges(/* paced= */ false);
+      return true;
+    }
+    if (selectedSegments.isEmpty() && !startPass(usage)) {
+      return false;
+    }
+    List<Move> moves = takeMoves();
+    if (moves.isEmpty()) {
+      boolean emptiedSegment = selectedSegments.stream().anyMatch(log::isDead);
+      finishPass();
+      return emptiedSegment;
+    }
+    try {
+      relocateRows(moves);
+      return true;
+    } catch (DiskFullException _) {
+      finishPass();
+      return false;
+    }
+  }
+
+  /** Garbage may reach a third of the live bytes, or less if the disk needs the space. */
+  private long computeAllowanceBytes(Usage usage) {
+    return Math.max(
+        usage.liveBytes() / 32 + log.options.getChunkBytes(),
+        Math.min(usage.liveBytes() / 3 + 2L * log.options.segmentBytes(), usage.freeBytes() / 4));
+  }
+
+  private Usage measureUsage() throws IOException {
+    Set<Segment> selected = selectedSegments;
+    long liveBytes = 0;
+    long garbageBytes = 0;
+    long unflushedBytes = 0;
+    for (Segment segment : log.getSegments()) {
+      long segmentLiveBytes = segment.liveBytes.get();
+      liveBytes += segmentLiveBytes;
+      if (segmentLiveBytes == 0 && log.isDead(segment)) {
+        unflushedBytes += segment.obsolete ? 0 : segment.byteCount;
+      } else if (!selected.contains(segment)) {
+        garbageBytes += segment.byteCount - segmentLiveBytes;
+      }
+    }
+    return new Usage(liveBytes, garbageBytes, unflushedBytes, log.directory.getFreeBytes());
+  }
+
+  private boolean startPass(Usage usage) {
+    long allowanceBytes = computeAllowanceBytes(usage);
+    if (usage.garbageBytes() <= allowanceBytes) {
+      return false;
+    }
+    record Candidate(Segment segment, long liveBytes, long byteCount) {}
+    List<Candidate> candidates =
+        log.getSegments().stream()
+            .filter(segment -> !log.isDead(segment))
+            .map(segment -> new Candidate(segment, segment.liveBytes.get(), segment.byteCount))
+            .filter(candidate -> candidate.liveBytes() < candidate.byteCount())
+            .sorted(Comparator.comparingDouble(c -> (double) c.liveBytes() / c.byteCount()))
+            .toList();
+    long excessBytes = usage.garbageBytes() - (allowanceBytes - allowanceBytes / 8);
+    long remainingFreeBytes = usage.freeBytes() / 2;
+    int maxCount = Math.max(MIN_PASS_SEGMENTS, log.getSegments().size() / PASSES_PER_LOG);
+    Set<Segment> selected = new HashSet<>();
+    for (Candidate candidate : candidates) {
+      remainingFreeBytes -= candidate.liveBytes();
+      if (excessBytes <= 0 || selected.size() == maxCount || remainingFreeBytes < 0) {
+        break;
+      }
+      excessBytes -= candidate.byteCount() - candidate.liveBytes();
+      log.sealSegment(candidate.segment());
+      candidate.segment().referenceCount.incrementAndGet();
+      selected.add(candidate.segment());
+    }
+    selectedSegments = selected;
+    if (!selected.isEmpty()) {
+      // A chunk goes to one head, so groups with the same hint follow each other.
+      Map<Boolean, List<RowGroup>> groupsByHint =
+          index.getGroups().stream().collect(Collectors.partitioningBy(group -> group.cold));
+      groupsByHint.values().forEach(unsearchedGroups::addAll);
+    }
+    return !selected.isEmpty();
+  }
+
+  /** A segment keeps the records of a batch that was not yet committed, until a later pass. */
+  private void finishPass() {
+    selectedSegments.forEach(Segment::releaseReference);
+    selectedSegments = Set.of();
+    unsearchedGroups.clear();
+    queuedMoves.clear();
+  }
+
+  private List<Move> takeMoves() {
+    List<Move> moves = new ArrayList<>();
+    long byteCount = 0;
+    while (byteCount < log.options.getChunkBytes()) {
+      Move move = queuedMoves.peek();
+      if (move == null) {
+        RowGroup group = unsearchedGroups.peek();
+        // Rows that were taken are still at their old locations, so a search would repeat them.
+        if (group == null || (!moves.isEmpty() && moves.getLast().group().equals(group))) {
+          break;
+        }
+        searchNextGroup();
+      } else if (moves.isEmpty() || move.group().cold == moves.getFirst().group().cold) {
+        moves.add(queuedMoves.remove());
+        byteCount += Location.getRecordBytes(move.source());
+      } else {
+        break;
+      }
+    }
+    return moves;
+  }
+
+  private void searchNextGroup() {
+    BitSet segmentIds = new BitSet();
+    selectedSegments.forEach(segment -> segmentIds.set(segment.id));
+    RowGroup group = unsearchedGroups.element();
+    List<Move> moves = new ArrayList<>();
+    group.visitEntries(
+        (high, low, location) -> {
+          if (segmentIds.get(Location.getSegmentId(location)) && moves.size() < MAX_QUEUED_MOVES) {
+            moves.add(new Move(group, new KeyHash(high, low), location));
+          }
+        });
+    if (moves.size() < MAX_QUEUED_MOVES) {
+      unsearchedGroups.remove();
+    }
+    moves.sort(Comparator.comparingLong(Move::source));
+    queuedMoves.addAll(moves);
+  }
+
+  private void relocateRows(List<Move> moves) throws IOException {
+    boolean cold = moves.getFirst().group().cold;
+    long[] targets = copyRecords(moves, cold && log.exceedsPageCache());
+    ValueLog.Chunk chunk = log.appendRecords(records, /* relocated= */ true, cold);
+    index.commitChange(
+        _ -> {
+          for (int i = 0; i < targets.length; i++) {
+            Move move = moves.get(i);
+            long target = chunk.resolveLocation(targets[i]);
+            if (move.group().relocateRow(move.hash(), move.source(), target)) {
+              index.journal.addChange(move.group(), move.hash(), target);
+            }
+          }
+        });
+  }
+
+  /** Fills {@link #records}, and returns each record's location in it. */
+  private long[] copyRecords(List<Move> moves, boolean evictsPages) throws IOException {
+    records.clear();
+    long[] targets = new long[moves.size()];
+    for (int start = 0, end; start < targets.length; start = end) {
+      long first = moves.get(start).source();
+      end = start + 1;
+      while (end < targets.length
+          && canExtendRead(first, moves.get(end - 1).source(), moves.get(end).source())) {
+        end++;
+      }
+      int offset = Location.getOffset(first);
+      int length = Location.getEndOffset(moves.get(end - 1).source()) - offset;
+      if (readBuffer.length < length) {
+        readBuffer = new byte[length + length / 4];
+      }
+      Segment segment = log.getSegment(first);
+      segment.readRange(offset, readBuffer, length);
+      if (evictsPages) {
+        segment.cache.evictRange(offset, length);
+      }
+      for (int i = start; i < end; i++) {
+        long source = moves.get(i).source();
+        targets[i] = records.addRecord(source, readBuffer, Location.getOffset(source) - offset);
+      }
+    }
+    return targets;
+  }
+
+  private boolean canExtendRead(long first, long last, long next) {
+    int gapBytes = Location.getOffset(next) - Location.getEndOffset(last);
+    return Location.getSegmentId(next) == Location.getSegmentId(first)
+        && gapBytes >= 0
+        && gapBytes <= MAX_READ_GAP_BYTES
+        && Location.getEndOffset(next) - Location.getOffset(first) <= log.options.getChunkBytes();
+  }
+}

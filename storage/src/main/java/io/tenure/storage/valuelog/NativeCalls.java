@@ -1,0 +1,97 @@
+package io.tenure.storage.valuelog;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The functions of Linux's C library that the value log needs and the JDK does not offer. */
+@SuppressWarnings("restricted")
+final class NativeCalls {
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int RWF_NOWAIT = 8;
+
+  private static final MethodHandle CALLOC = linkFunction("calloc", ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle FREE = linkHandle("free", FunctionDescriptor.ofVoid(ADDRESS));
+  private static final MethodHandle OPEN = linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
+  private static final MethodHandle FADVISE =
+      linkFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle PREADV2 =
+      linkFunction("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+
+  private NativeCalls() {}
+
+  /** Unlike a shared arena's, this memory is freed without a handshake with every thread. */
+  static MemorySegment allocateZeroed(long byteCount) {
+    MemorySegment memory;
+    try {
+      memory = (MemorySegment) CALLOC.invokeExact(1L, byteCount);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call calloc", failure);
+    }
+    if (memory.address() == 0) {
+      throw new OutOfMemoryError("cannot allocate %d bytes of native memory".formatted(byteCount));
+    }
+    return memory.reinterpret(byteCount);
+  }
+
+  static void freeMemory(MemorySegment memory) {
+    try {
+      FREE.invokeExact(memory);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call free", failure);
+    }
+  }
+
+  /** Returns a read-only descriptor, or -1. */
+  static int openFile(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      return (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call open", failure);
+    }
+  }
+
+  static void closeFile(int descriptor) {
+    try {
+      int _ = (int) CLOSE.invokeExact(descriptor);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call close", failure);
+    }
+  }
+
+  static void adviseRange(int descriptor, long offset, long length, int advice) {
+    try {
+      int _ = (int) FADVISE.invokeExact(descriptor, offset, length, advice);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call posix_fadvise", failure);
+    }
+  }
+
+  /** Reads from the page cache into the buffer of one {@code iovec}. Returns the count, or -1. */
+  static long readWithoutWaiting(int descriptor, MemorySegment iovec, long offset) {
+    try {
+      return (long) PREADV2.invokeExact(descriptor, iovec.address(), 1, offset, RWF_NOWAIT);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call preadv2", failure);
+    }
+  }
+
+  private static MethodHandle linkFunction(
+      String name, MemoryLayout result, MemoryLayout... parameters) {
+    return linkHandle(name, FunctionDescriptor.of(result, parameters));
+  }
+
+  private static MethodHandle linkHandle(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

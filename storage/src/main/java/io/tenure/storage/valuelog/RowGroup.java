@@ -1,0 +1,211 @@
+package io.tenure.storage.valuelog;
+
+import io.tenure.core.state.format.Keyspace;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of the key rows of one keyspace. Only the holder of the store's commit lock changes it,
+ * and reads it without {@link #lock}.
+ */
+final class RowGroup {
+  /** The result of a lookup that would have to wait for the writer. */
+  static final long BUSY = -1;
+
+  /** The common prefix of the keys, as a number. */
+  final long id;
+
+  /** False if every row is in the index, so that a key that it lacks is absent. */
+  volatile boolean hasInlineRows;
+
+  /** The hint of the last put. */
+  volatile boolean cold;
+
+  final IndexJournal.Position journalPosition = new IndexJournal.Position();
+
+  private final ValueLog log;
+  private final StampedLock lock = new StampedLock();
+  private final List<UndoTable> undoTables = new ArrayList<>(0);
+  private HashTable table = new HashTable(0);
+  private boolean dropped;
+
+  RowGroup(long id, ValueLog log) {
+    this.id = id;
+    this.log = log;
+  }
+
+  /** Returns the first bytes of {@code key} as a number that sorts like them. */
+  static long computeId(byte[] key) {
+    long id = 0;
+    for (int i = 0; i < Keyspace.SUFFIX_OFFSET; i++) {
+      id = (id << Byte.SIZE) | (i < key.length ? key[i] & 0xFF : 0);
+    }
+    return id;
+  }
+
+  /** Returns the lowest key of the group with {@code id}. */
+  static byte[] getStartKey(long id) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+    return Arrays.copyOfRange(bytes, Long.BYTES - Keyspace.SUFFIX_OFFSET, Long.BYTES);
+  }
+
+  /** Returns the location without making it readable, or {@link #BUSY} unless {@code mayBlock}. */
+  long findLocation(KeyHash hash, boolean mayBlock) {
+    long stamp = mayBlock ? lock.readLock() : lock.tryReadLock();
+    if (stamp == 0) {
+      return BUSY;
+    }
+    try {
+      return dropped ? Location.NONE : table.getLocation(hash.high(), hash.low());
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  /**
+   * Like {@link #findLocation}, in the view of {@code undoTable} if there is one. If it finds a
+   * record, the caller must release the reference to its segment.
+   */
+  long acquireLocation(KeyHash hash, @Nullable UndoTable undoTable, boolean mayBlock) {
+    long stamp = mayBlock ? lock.readLock() : lock.tryReadLock();
+    if (stamp == 0) {
+      return BUSY;
+    }
+    try {
+      long location = undoTable == null ? Location.NONE : undoTable.getLocation(hash);
+      if (location == Location.NONE && !dropped) {
+        location = table.getLocation(hash.high(), hash.low());
+      }
+      if (location != Location.NONE) {
+        log.getSegment(location).referenceCount.incrementAndGet();
+      }
+      return location;
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  /** Visits every entry. The writer waits meanwhile. */
+  void visitEntries(HashTable.EntryVisitor visitor) {
+    long stamp = lock.readLock();
+    try {
+      if (!dropped) {
+        table.visitEntries(visitor);
+      }
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  long getEntryCount() {
+    return dropped ? 0 : table.getEntryCount();
+  }
+
+  long getTableBytes() {
+    return table.getByteCount();
+  }
+
+  /** Changes or removes a row, releases its previous record and returns that one's location. */
+  long replaceRow(KeyHash hash, long location) {
+    if (location != Location.NONE) {
+      reserveEntries(table.getEntryCount() + 1);
+    }
+    long stamp = lock.writeLock();
+    try {
+      long previous = table.setLocation(hash.high(), hash.low(), location);
+      if (previous != Location.NONE) {
+        releaseRow(hash.high(), hash.low(), previous);
+      }
+      return previous;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  /**
+   * Points a row that is still at {@code source} to its copy, and releases the record that is left
+   * over. Views follow, because the row is the same.
+   */
+  boolean relocateRow(KeyHash hash, long source, long target) {
+    boolean current = !dropped && table.getLocation(hash.high(), hash.low()) == source;
+    if (current) {
+      long stamp = lock.writeLock();
+      table.setLocation(hash.high(), hash.low(), target);
+      lock.unlockWrite(stamp);
+    }
+    log.releaseRecord(current ? source : target);
+    return current;
+  }
+
+  /** Applies a change from the index journal, before any other thread has this group. */
+  void restoreEntry(long high, long low, long location) {
+    reserveEntries(table.getEntryCount() + 1);
+    table.setLocation(high, low, location);
+  }
+
+  void reserveEntries(long count) {
+    if (!table.hasCapacity(count)) {
+      resizeTable(count);
+    }
+  }
+
+  void shrinkTable() {
+    if (table.isSparse()) {
+      resizeTable(table.getEntryCount());
+    }
+  }
+
+  /** Releases every row. The group stays empty. */
+  void dropRows() {
+    long stamp = lock.writeLock();
+    try {
+      table.visitEntries(this::releaseRow);
+      freeMemory();
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  void freeMemory() {
+    dropped = true;
+    table.freeMemory();
+  }
+
+  /** Starts to keep the current rows for a view. */
+  UndoTable addUndoTable() {
+    UndoTable undoTable = new UndoTable(this, log);
+    long stamp = lock.writeLock();
+    undoTables.add(undoTable);
+    lock.unlockWrite(stamp);
+    return undoTable;
+  }
+
+  /** Any thread may call it. */
+  void removeUndoTable(UndoTable undoTable) {
+    long stamp = lock.writeLock();
+    undoTables.remove(undoTable);
+    lock.unlockWrite(stamp);
+    undoTable.releaseRecords();
+  }
+
+  private void releaseRow(long high, long low, long location) {
+    for (int i = 0; i < undoTables.size(); i++) {
+      undoTables.get(i).keepRow(high, low, location);
+    }
+    log.releaseRecord(location);
+  }
+
+  /** Readers use the old table while it is copied. */
+  private void resizeTable(long count) {
+    HashTable previous = table;
+    HashTable resized = previous.copyTable(count);
+    long stamp = lock.writeLock();
+    table = resized;
+    lock.unlockWrite(stamp);
+    previous.freeMemory();
+  }
+}
