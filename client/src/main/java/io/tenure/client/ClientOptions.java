@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Immutable options of a client. */
 public sealed interface ClientOptions {
   /**
-   * Returns the default options for the nodes {@code HOST:PORT,HOST:PORT,...}. One reachable node
-   * is enough to find the others.
+   * Returns the default options for the nodes or gateways {@code HOST:PORT,HOST:PORT,...}, which
+   * are tried in their order. One reachable node is enough to find the others. Among gateways, the
+   * client uses the first whenever it works.
    */
   static Builder endpoints(String endpoints) {
     return new Builder(List.of()).endpoints(endpoints);
@@ -43,6 +44,17 @@ public sealed interface ClientOptions {
    */
   Builder credentials(@Nullable Credentials credentials);
 
+  /**
+   * Runs the continuations of futures and {@code onRenewed} listeners on the event loop, which
+   * saves a thread hand-off per call (journal/client-latency.md). It is off by default, because a
+   * continuation that blocks then delays the calls, renewals and loss reports of every such client.
+   * Turn it on for a service whose continuations take microseconds. A blocking call of the client
+   * in one of them throws {@link IllegalStateException}.
+   */
+  Builder inlineCallbacks(boolean enabled);
+
+  boolean hasInlineCallbacks();
+
   @Nullable Credentials getCredentials();
 
   List<String> getEndpoints();
@@ -66,6 +78,7 @@ public sealed interface ClientOptions {
     private int maxCallsInFlight = 65_536;
     private long maxBytesInFlight = 128L << 20;
 
+    private boolean inlineCallbacks;
     private @Nullable Credentials credentials;
 
     private Builder(List<String> endpoints) {
@@ -127,6 +140,18 @@ public sealed interface ClientOptions {
     }
 
     @Override
+    public Builder inlineCallbacks(boolean enabled) {
+      Builder options = copyOptions();
+      options.inlineCallbacks = enabled;
+      return options;
+    }
+
+    @Override
+    public boolean hasInlineCallbacks() {
+      return inlineCallbacks;
+    }
+
+    @Override
     public @Nullable Credentials getCredentials() {
       return credentials;
     }
@@ -164,6 +189,7 @@ public sealed interface ClientOptions {
     private Builder copyOptions() {
       Builder options = new Builder(endpoints);
       options.credentials = credentials;
+      options.inlineCallbacks = inlineCallbacks;
       options.connectTimeout = connectTimeout;
       options.callTimeout = callTimeout;
       options.idleTimeout = idleTimeout;

@@ -72,7 +72,7 @@ public final class LeaderElection {
         grant,
         lock -> {
           if (!result.complete(new Leadership(lock))) {
-            lock.close();
+            var unused = lock.releaseAsync();
           }
         },
         result::completeExceptionally);

@@ -78,11 +78,16 @@ public final class ScriptedCluster {
     }
 
     public void start(UUID clusterId) {
+      start(clusterId, id);
+    }
+
+    /** Listens at this node's address as the node {@code claimedId}. */
+    public void start(UUID clusterId, int claimedId) {
       process = machine.startProcess("node");
       mapRequests.clear();
       routeWatches.clear();
       Acceptor acceptor = new Acceptor(process.getEventLoop(), clusterId);
-      acceptor.setIdentity(new Member(id, 1));
+      acceptor.setIdentity(new Member(claimedId, 1));
       acceptor.addService(
           Role.CLIENT,
           (connection, hello) -> {

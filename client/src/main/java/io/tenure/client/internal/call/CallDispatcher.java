@@ -158,7 +158,7 @@ final class CallDispatcher {
 
   void handleRouteNotice(RouteNotice notice) {
     if (routes.applyNotice(notice)) {
-      links.getTokens().recordRecovery();
+      links.getSearchTokens().recordRecovery();
       watcher.scheduleRefresh();
       deferReroute();
     }

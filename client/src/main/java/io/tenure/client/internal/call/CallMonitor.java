@@ -76,8 +76,9 @@ final class CallMonitor {
     call.watchAllowed =
         call.watchAllowed
             || call.priority == Call.Priority.URGENT
-            || (links.getTokens().isAvailable(nowNanos)
-                && (watcher.isWatching(call.partition) || links.getTokens().tryAcquire(nowNanos)));
+            || (links.getSearchTokens().isAvailable(nowNanos)
+                && (watcher.isWatching(call.partition)
+                    || links.getSearchTokens().tryAcquire(nowNanos)));
     if (call.watchAllowed) {
       watcher.watchPartition(call.partition, nowNanos);
     }
@@ -158,7 +159,7 @@ final class CallMonitor {
     if (call.state == Call.State.PARKED) {
       return call.priority == Call.Priority.URGENT
           || call.backoff == null
-          || call.backoff.tryRetry(nowNanos, links.getTokens());
+          || call.backoff.tryRetry(nowNanos, links.getRetryTokens());
     }
     if (link == null || !isStalled(call, nowNanos)) {
       return false;

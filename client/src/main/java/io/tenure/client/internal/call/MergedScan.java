@@ -5,16 +5,20 @@ import io.tenure.client.TenureException;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
+import io.tenure.client.internal.support.ScanMemory;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows that exceed the buffer limit are dropped. The partition then keeps only the first dropped
  * key, and is read again when the merge reaches it.
  *
+ * <p>All scans share a {@link ScanMemory}. While that is full, they drop more rows and deliver
+ * shorter pages. A scan has no close, so it drops all its rows when it has been idle for long.
+ *
  * <p>The merge stops while it reads. So when one partition has no buffered row left, all that have
  * few are read together.
  */
@@ -33,6 +40,14 @@ public final class MergedScan<T> {
   private static final int MAX_BUFFERED_ROWS = 65_536;
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final long MAX_PAGE_BYTES = 4 << 20;
+
+  /** A scan may always hold this much, and does not report it to the {@link ScanMemory}. */
+  private static final long FREE_BYTES = 64 << 10;
+
+  /** An idle scan keeps its rows for this long, or for one check while the memory is scarce. */
+  private static final int MAX_IDLE_CHECKS = 30;
+
+  private static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   @SuppressWarnings("ArrayRecordComponent")
   record Row<T>(byte[] key, int valueBytes, T value) {
@@ -64,6 +79,7 @@ public final class MergedScan<T> {
   }
 
   private final ClientEngine engine;
+  private final ScanMemory memory;
   private final byte[] prefix;
   private final int pageSize;
   private final int cursorCount;
@@ -77,6 +93,9 @@ public final class MergedScan<T> {
   private byte[] lastKey;
   private long remainingCount;
   private long bufferedBytes;
+  private long reportedBytes;
+  private int idleCheckCount;
+  private @Nullable ScheduledTask idleTimer;
   private long fetchedRowCount;
   private long fetchedBytes;
   private int fetchCount;
@@ -93,6 +112,7 @@ public final class MergedScan<T> {
       OperationFactory operationFactory,
       Function<Result, Page<T>> decoder) {
     this.engine = engine;
+    this.memory = engine.getRuntime().scanMemory();
     this.prefix = Operations.encodeText("prefix", prefix);
     this.pageSize = options.getPageSize();
     this.operationFactory = operationFactory;
@@ -117,6 +137,7 @@ public final class MergedScan<T> {
   /** Completes {@code future} with the next rows, or with none at the end. */
   public void readPage(CompletableFuture<List<T>> future) {
     request = future;
+    idleCheckCount = 0;
     advanceScan();
   }
 
@@ -149,6 +170,10 @@ public final class MergedScan<T> {
         page = new ArrayList<>();
         pageBytes = 0;
       }
+      if (remainingCount == 0) {
+        dropRows();
+      }
+      reportUsage(bufferedBytes + pageBytes);
       return;
     }
     if (fetchCount == 0 && remainingCount > cursorCount) {
@@ -172,7 +197,7 @@ public final class MergedScan<T> {
   /** Returns the row count at which a fetch from every partition fills half of the buffer. */
   private int computeFetchSize() {
     long meanRowBytes = 1 + fetchedBytes / Math.max(1, fetchedRowCount);
-    return (int) Math.min(maxFetchSize, 1 + MAX_BUFFERED_BYTES / 2 / cursorCount / meanRowBytes);
+    return (int) Math.min(maxFetchSize, 1 + getBufferLimitBytes() / 2 / cursorCount / meanRowBytes);
   }
 
   /** Moves the cursors that have less than half of a fetch buffered to {@link #unreadCursors}. */
@@ -185,7 +210,55 @@ public final class MergedScan<T> {
   }
 
   private boolean isPageFull() {
-    return remainingCount == 0 || page.size() >= pageSize || pageBytes >= MAX_PAGE_BYTES;
+    return remainingCount == 0
+        || page.size() >= pageSize
+        || pageBytes >= MAX_PAGE_BYTES
+        || (pageBytes >= FREE_BYTES && pageBytes > reportedBytes + memory.getFreeBytes());
+  }
+
+  private long getBufferLimitBytes() {
+    return Math.min(
+        MAX_BUFFERED_BYTES,
+        Math.max(FREE_BYTES, reportedBytes + memory.getFreeBytes() - pageBytes));
+  }
+
+  private void reportUsage(long byteCount) {
+    long newReportedBytes = byteCount > FREE_BYTES ? byteCount : 0;
+    if (newReportedBytes != reportedBytes) {
+      memory.addUsage(newReportedBytes - reportedBytes);
+      reportedBytes = newReportedBytes;
+    }
+    if (reportedBytes > 0 && idleTimer == null) {
+      idleTimer = engine.getLoop().schedule(IDLE_CHECK_NANOS, this::checkIdleness);
+    } else if (reportedBytes == 0 && idleTimer != null) {
+      idleTimer.cancel();
+      idleTimer = null;
+    }
+  }
+
+  private void checkIdleness() {
+    idleTimer = null;
+    boolean idle = fetchCount == 0 && Objects.requireNonNull(request).isDone();
+    int maxIdleChecks = memory.getFreeBytes() < memory.getUsedBytes() ? 1 : MAX_IDLE_CHECKS;
+    if (idle && ++idleCheckCount > maxIdleChecks) {
+      dropRows();
+      reportUsage(0);
+    } else {
+      reportUsage(reportedBytes);
+    }
+  }
+
+  /** Each cursor keeps its next key, so the order of {@link #readyCursors} stays valid. */
+  private void dropRows() {
+    for (Collection<Cursor> cursors : List.of(readyCursors, unreadCursors)) {
+      for (Cursor cursor : cursors) {
+        if (!cursor.rows.isEmpty()) {
+          cursor.droppedKey = cursor.rows.element().key();
+          cursor.rows.clear();
+        }
+      }
+    }
+    bufferedBytes = 0;
   }
 
   private void takeRow(Cursor cursor) {
@@ -217,17 +290,19 @@ public final class MergedScan<T> {
     byte[] awaitedKey = cursor.droppedKey;
     cursor.droppedKey = null;
     cursor.hasMore = fetched.hasMore();
+    long limitBytes = getBufferLimitBytes();
     for (Row<T> row : fetched.rows()) {
       fetchedRowCount++;
       fetchedBytes += row.getByteCount();
       boolean awaited = awaitedKey != null && Arrays.compareUnsigned(row.key(), awaitedKey) <= 0;
-      if (bufferedBytes >= MAX_BUFFERED_BYTES && !awaited) {
+      if (bufferedBytes + row.getByteCount() > limitBytes && !awaited) {
         cursor.droppedKey = row.key();
         break;
       }
       cursor.rows.add(row);
       bufferedBytes += row.getByteCount();
     }
+    reportUsage(bufferedBytes + pageBytes);
     enqueueCursor(cursor);
   }
 

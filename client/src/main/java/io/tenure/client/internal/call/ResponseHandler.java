@@ -64,10 +64,11 @@ final class ResponseHandler {
     } else if (lastAttempt || !(call.write || call.isLongPoll())) {
       // An earlier attempt's result says nothing about the effect of a later attempt of a write,
       // or of a poll, which replaces the token of a grant from before a restart (R7).
+      links.getSearchTokens().recordSuccess();
       if (call.backoff == null) {
-        links.getTokens().recordSuccess();
+        links.getRetryTokens().recordSuccess();
       } else {
-        links.getTokens().recordRecovery();
+        links.getRetryTokens().recordRecovery();
       }
       dispatcher.completeCall(call, result);
     }

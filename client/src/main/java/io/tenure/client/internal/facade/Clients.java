@@ -16,20 +16,18 @@ public final class Clients {
 
   public static TenureClient connect(ClientOptions options) {
     return Futures.await(
-        startClient(
-            new ClientEngine(SharedRuntimes.selectRuntime(options.getCredentials()), options)));
+        startClient(new ClientEngine(SharedRuntimes.selectRuntime(options), options)));
   }
 
   /** Creates the only kind of client that a cluster serves during the restore with that id. */
   public static TenureClient connectForRestore(ClientOptions options, long restoreId) {
-    ClientEngine engine =
-        new ClientEngine(SharedRuntimes.selectRuntime(options.getCredentials()), options);
+    ClientEngine engine = new ClientEngine(SharedRuntimes.selectRuntime(options), options);
     engine.setRestoreId(restoreId);
     return Futures.await(startClient(engine));
   }
 
   public static CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
-    return connectAsync(SharedRuntimes.selectRuntime(options.getCredentials()), options);
+    return connectAsync(SharedRuntimes.selectRuntime(options), options);
   }
 
   /**

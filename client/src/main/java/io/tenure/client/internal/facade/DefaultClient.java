@@ -311,7 +311,9 @@ final class DefaultClient implements TenureClient {
     if (engine.isClosing() && LossCallbacks.isInCallback()) {
       return; // The first close may be waiting for this thread.
     }
-    engine.close().join(); // Bounded, and not interruptible: the releases must still be sent.
+    CompletableFuture<Void> closed = engine.close();
+    Futures.checkBlockingAllowed();
+    closed.join(); // Bounded, and not interruptible: the releases must still be sent.
   }
 
   @Override

@@ -127,7 +127,7 @@ final class LeaseRenewer {
     holds.remove(hold);
   }
 
-  /** Renews about every third of the period. Closing the client then ends the holds. */
+  /** Renews about every quarter of the period. Closing the client then ends the holds. */
   void startRenewing() {
     if (!renewing && !ended) {
       renewing = true;
@@ -225,7 +225,8 @@ final class LeaseRenewer {
   }
 
   private void scheduleRenewal(long minDelayNanos) {
-    long intervalNanos = (long) (periodNanos / 3.0 * loop.getRandom().nextDouble(0.85, 1.15));
+    // The local deadline is at 88% of the period, so the lease survives a stall of 62%.
+    long intervalNanos = (long) (periodNanos * loop.getRandom().nextDouble(0.22, 0.26));
     renewalTimer =
         loop.schedule(
             Math.max(minDelayNanos, lastSendNanos + intervalNanos - loop.getNanos()),

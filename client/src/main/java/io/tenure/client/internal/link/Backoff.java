@@ -1,5 +1,6 @@
 package io.tenure.client.internal.link;
 
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -8,15 +9,15 @@ import java.util.random.RandomGenerator;
  * has lasted, so that other failures cannot starve it.
  */
 public final class Backoff {
-  private static final int MAX_DOUBLINGS = 3;
-  private static final long MAX_FREE_DELAY_NANOS = RetryTokens.REFILL_NANOS << MAX_DOUBLINGS;
+  private static final int MAX_DOUBLINGS = 4;
+  private static final long MAX_FREE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   private int failureCount;
   private long firstFailureNanos;
   private long dueNanos;
   private long freeNanos;
 
-  /** Draws a delay of up to one tick after the first failure, and up to eight after the fourth. */
+  /** Draws a delay of up to one tick after the first failure, and up to 16 after the fifth. */
   public void recordFailure(long nowNanos, long minDelayNanos, RandomGenerator random) {
     if (failureCount == 0) {
       firstFailureNanos = nowNanos;
@@ -33,7 +34,7 @@ public final class Backoff {
 
   /** Returns whether the repetition may start now, and takes its token. */
   public boolean tryRetry(long nowNanos, RetryTokens tokens) {
-    return isDue(nowNanos) && (nowNanos >= freeNanos || tokens.tryAcquireForRetry(nowNanos));
+    return isDue(nowNanos) && (nowNanos >= freeNanos || tokens.tryAcquire(nowNanos));
   }
 
   int getFailureCount() {

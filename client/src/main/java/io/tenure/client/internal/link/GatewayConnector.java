@@ -47,7 +47,8 @@ final class GatewayConnector {
   GatewayConnector(NodeLinks pool, List<Address> addresses, Role role) {
     this.pool = pool;
     addresses.forEach(address -> gateways.add(new EndpointLink(pool, address, role, this)));
-    if (addresses.size() == 1) { // The address may be that of a load balancer.
+    if (addresses.size() == 1
+        && role == Role.CLIENT) { // The address may be that of a load balancer.
       gateways.add(new EndpointLink(pool, addresses.get(0), role, this));
     }
     current = gateways.get(0);
@@ -224,7 +225,6 @@ final class GatewayConnector {
       gatewayReturn.recordDeparture(nowNanos);
     }
     previous.closeConnection();
-    pool.getTokens().recordRecovery();
     disconnectUsers();
     Map<Connection, ConnectionHandler> streams = new LinkedHashMap<>(splicedStreams);
     splicedStreams.clear();

@@ -171,7 +171,7 @@ public abstract class Link implements ConnectionHandler {
       if (welcome == null || probePending) {
         probeTicks = silentTicks >= timeoutTicks ? silentTicks : NO_PROBE;
       } else if (silentTicks >= timeoutTicks * (free ? 1 : getProbeTimeoutCount(priority))
-          && (free || pool.getTokens().tryAcquire(nowNanos))) {
+          && (free || pool.getSearchTokens().tryAcquire(nowNanos))) {
         sendProbe(nowNanos);
         probeTicks = silentTicks;
       }
@@ -210,7 +210,7 @@ public abstract class Link implements ConnectionHandler {
   boolean openConnection(long nowNanos, boolean free) {
     lastUseNanos = nowNanos;
     if (connection == null
-        && (free ? backoff.isDue(nowNanos) : backoff.tryRetry(nowNanos, pool.getTokens()))) {
+        && (free ? backoff.isDue(nowNanos) : backoff.tryRetry(nowNanos, pool.getRetryTokens()))) {
       probeNanos = nowNanos;
       socketAddress = address;
       connection = createConnection(nowNanos);
@@ -299,7 +299,7 @@ public abstract class Link implements ConnectionHandler {
           > 0) { // A handshake alone is no success: the peer may close again.
         backoff.reset();
         failureCode = ErrorCode.UNAVAILABLE;
-        pool.getTokens().recordRecovery();
+        pool.getRetryTokens().recordRecovery();
       }
       switch (type) {
         case FrameTypes.MAP_UPDATE -> {

@@ -1,7 +1,9 @@
 package io.tenure.client.internal.link;
 
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.ClockRange;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples of one node process's monotonic clock, and the bounds that follow from them (R21). The
@@ -12,9 +14,11 @@ public final class NodeClock {
   private static final long MAX_RATE_ERROR_PERCENT = 12;
 
   /**
-   * A little more than the default read lease, so that the current lease began after the sample.
+   * The default read lease is renewed after 50 ms, so the current one began after the sample. The
+   * estimate from a sample of twice this age still ends within that lease on a clock that is 10%
+   * fast.
    */
-  private static final long MIN_RANGE_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(110);
+  private static final long MIN_RANGE_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
   /** The upper estimate from an older sample lies beyond a lease that is due for renewal. */
   private static final long MAX_RANGE_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -24,10 +28,14 @@ public final class NodeClock {
     long requestNanos;
     long receiveNanos;
 
+    /** The unslewed clock, at {@link #requestNanos} or before. Set for range samples only. */
+    long unslewedNanos;
+
     void copyFrom(Sample other) {
       nodeNanos = other.nodeNanos;
       requestNanos = other.requestNanos;
       receiveNanos = other.receiveNanos;
+      unslewedNanos = other.unslewedNanos;
     }
 
     long getRoundTripNanos() {
@@ -41,13 +49,19 @@ public final class NodeClock {
   /** Replaces {@link #rangeSample} once it is old enough. */
   private final Sample nextRangeSample = new Sample();
 
+  private final @Nullable UnslewedTime unslewedTime;
   private boolean hasNextRangeSample;
   private long lastRequestNanos;
 
   public NodeClock(long nodeNanos, long requestNanos, long nowNanos) {
+    this(nodeNanos, requestNanos, nowNanos, null);
+  }
+
+  NodeClock(long nodeNanos, long requestNanos, long nowNanos, @Nullable UnslewedTime unslewedTime) {
+    this.unslewedTime = unslewedTime;
     lastRequestNanos = requestNanos;
     addSample(nodeNanos, requestNanos, nowNanos);
-    rangeSample.copyFrom(latestSample);
+    rangeSample.copyFrom(nextRangeSample);
   }
 
   /** Replaces the lower bound even by a lower one, because the node may have been frozen. */
@@ -60,6 +74,8 @@ public final class NodeClock {
     if (!hasNextRangeSample
         || 2 * latestSample.getRoundTripNanos() < nextRangeSample.getRoundTripNanos()) {
       nextRangeSample.copyFrom(latestSample);
+      nextRangeSample.unslewedNanos =
+          unslewedTime == null ? 0 : unslewedTime.getLowerBound(requestNanos);
       hasNextRangeSample = true;
     }
   }
@@ -86,6 +102,12 @@ public final class NodeClock {
   public ClockRange createRange(long nowNanos) {
     advanceRangeSample(nowNanos);
     long elapsedNanos = nowNanos - rangeSample.requestNanos;
+    if (unslewedTime != null && elapsedNanos > MAX_RANGE_SAMPLE_AGE_NANOS) {
+      long unslewedNanos = unslewedTime.getNanos() - rangeSample.unslewedNanos;
+      long driftNanos = unslewedNanos - Limits.discountDrift(unslewedNanos);
+      return new ClockRange(
+          rangeSample.nodeNanos, rangeSample.nodeNanos + unslewedNanos + driftNanos);
+    }
     return new ClockRange(
         rangeSample.nodeNanos,
         rangeSample.nodeNanos + elapsedNanos + getMaxErrorNanos(elapsedNanos));
@@ -100,7 +122,7 @@ public final class NodeClock {
     }
   }
 
-  private static long getMaxErrorNanos(long elapsedNanos) {
+  static long getMaxErrorNanos(long elapsedNanos) {
     return (elapsedNanos / 100 + 1) * MAX_RATE_ERROR_PERCENT;
   }
 }

@@ -294,7 +294,9 @@ public final class NodeLink extends Link {
   @Override
   void handleClock(long peerNanos, long requestNanos, long nowNanos, boolean handshake) {
     if (handshake) {
-      clock = new NodeClock(peerNanos, requestNanos, nowNanos);
+      clock =
+          new NodeClock(
+              peerNanos, requestNanos, nowNanos, connector == null ? pool.getUnslewedTime() : null);
       if (nowNanos - requestNanos > MAX_HANDSHAKE_NANOS) {
         sendProbe(loop.getNanos());
         return;

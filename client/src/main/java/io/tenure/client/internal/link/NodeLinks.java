@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +38,14 @@ public final class NodeLinks {
 
   private final ClientRuntime runtime;
   private final EventLoop loop;
+  private final @Nullable UnslewedTime unslewedTime;
   private final ClientCounters counters;
   private final LinkListener listener;
   private final long idleTimeoutNanos;
   private final List<Address> endpoints;
   private final DelayEstimator delayEstimator = new DelayEstimator();
-  private final RetryTokens tokens = new RetryTokens();
+  private final RetryTokens retryTokens = new RetryTokens();
+  private final RetryTokens searchTokens = new RetryTokens();
   private final Map<Address, EndpointLink> endpointLinks = new LinkedHashMap<>();
   private final Set<NodeLink> retainedLinks = new LinkedHashSet<>();
   private @Nullable NodeLink[] linksByNodeId = new NodeLink[0];
@@ -71,6 +74,8 @@ public final class NodeLinks {
       LinkListener listener) {
     this.runtime = runtime;
     this.loop = runtime.loop();
+    LongSupplier unslewedClock = runtime.unslewedClock();
+    this.unslewedTime = unslewedClock == null ? null : new UnslewedTime(loop, unslewedClock);
     this.counters = counters;
     this.listener = listener;
     this.idleTimeoutNanos = options.getIdleTimeout().toNanos();
@@ -85,8 +90,14 @@ public final class NodeLinks {
     return delayEstimator;
   }
 
-  public RetryTokens getTokens() {
-    return tokens;
+  /** Returns the budget of retries and reconnects. */
+  public RetryTokens getRetryTokens() {
+    return retryTokens;
+  }
+
+  /** Returns the budget of route watches, map polls and probes. */
+  public RetryTokens getSearchTokens() {
+    return searchTokens;
   }
 
   public UUID getClusterId() {
@@ -357,6 +368,10 @@ public final class NodeLinks {
     return receivedBytes;
   }
 
+  @Nullable UnslewedTime getUnslewedTime() {
+    return unslewedTime;
+  }
+
   EventLoop getLoop() {
     return loop;
   }
@@ -411,17 +426,16 @@ public final class NodeLinks {
     if (forwarder != null && forwarder.listAddresses().stream().anyMatch(addresses::contains)) {
       return true;
     }
-    if (addresses.isEmpty() || !tokens.tryAcquireForRetry(nowNanos)) {
+    if (addresses.isEmpty() || !retryTokens.tryAcquire(nowNanos)) {
       return false;
     }
     GatewayConnector previous = forwarder;
     List<Address> rotated = new ArrayList<>(addresses);
     Collections.rotate(rotated, loop.getRandom().nextInt(rotated.size()));
     forwarder =
-        new GatewayConnector(
-            this,
-            rotated.subList(0, Math.min(2, rotated.size())),
-            gateway != null ? Role.CLIENT : Role.FORWARDING);
+        gateway != null
+            ? new GatewayConnector(this, rotated, Role.CLIENT)
+            : new GatewayConnector(this, rotated.subList(0, 1), Role.FORWARDING);
     if (previous != null) {
       loop.defer(previous::close);
     }

@@ -3,8 +3,9 @@ package io.tenure.client.internal.link;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One client's budget for every packet that a failure or a delay causes: retries, reconnects, route
- * watches and probes. Renewals, releases and resends to a new epoch or connection are free. See
+ * A budget for packets that a failure or a delay causes. A client has one for retries and
+ * reconnects, and one for route watches, map polls and probes, so that neither kind starves the
+ * other. Renewals, releases and resends to a new epoch or connection are free. See
  * journal/client-recovery.md.
  */
 public final class RetryTokens {
@@ -18,14 +19,12 @@ public final class RetryTokens {
   private double tokenCount = MAX_TOKENS;
   private long refillNanos;
 
-  /** Takes a token for a search: a route watch, a map poll or a probe. */
   public boolean tryAcquire(long nowNanos) {
-    return tryAcquireAbove(0, nowNanos);
-  }
-
-  /** Takes a token for a repetition. Half of the tokens stay for the searches, which can end it. */
-  boolean tryAcquireForRetry(long nowNanos) {
-    return tryAcquireAbove(MAX_TOKENS / 2, nowNanos);
+    if (!isAvailable(nowNanos)) {
+      return false;
+    }
+    tokenCount--;
+    return true;
   }
 
   public void recordSuccess() {
@@ -44,24 +43,11 @@ public final class RetryTokens {
   }
 
   public boolean isAvailable(long nowNanos) {
-    refillTokens(nowNanos);
-    return tokenCount >= 1;
-  }
-
-  private void refillTokens(long nowNanos) {
     long elapsedNanos = nowNanos - refillNanos;
     if (elapsedNanos >= REFILL_NANOS) {
       tokenCount = Math.min(MAX_TOKENS, tokenCount + (double) elapsedNanos / REFILL_NANOS);
       refillNanos = nowNanos;
     }
-  }
-
-  private boolean tryAcquireAbove(double reserveCount, long nowNanos) {
-    refillTokens(nowNanos);
-    if (tokenCount < reserveCount + 1) {
-      return false;
-    }
-    tokenCount--;
-    return true;
+    return tokenCount >= 1;
   }
 }

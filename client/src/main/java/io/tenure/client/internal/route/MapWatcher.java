@@ -101,7 +101,7 @@ public final class MapWatcher {
       link =
           fallbackLink == null
                   || (nowNanos - fallbackChangeNanos >= getFallbackNanos(fallbackLink)
-                      && links.getTokens().tryAcquire(nowNanos))
+                      && links.getSearchTokens().tryAcquire(nowNanos))
               ? selectFallback(nowNanos)
               : fallbackLink;
     } else if (link != fallbackLink
@@ -173,7 +173,7 @@ public final class MapWatcher {
     // An unanswered poll's delta may be queued in a congested network.
     if (refreshLink != null
         && refreshLink.isMapRequested()
-        && !links.getTokens().tryAcquire(nowNanos)) {
+        && !links.getSearchTokens().tryAcquire(nowNanos)) {
       return;
     }
     Link gateway = links.findGatewayLink();

@@ -4,6 +4,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads, clock and network on which clients run.
@@ -12,13 +13,46 @@ import java.util.function.LongSupplier;
  * @param lossExecutor starts a loss callback without queueing it behind other user code;
  *     thread-safe
  * @param nanoTimeOffsets {@link System#nanoTime} less the loop's clock, which also counts suspend
+ * @param unslewedClock a clock that counts suspend and that NTP does not adjust, or null (R21)
  */
 public record ClientRuntime(
     EventLoop loop,
     Network network,
     Executor callbackExecutor,
     Executor lossExecutor,
-    LongSupplier nanoTimeOffsets) {
+    LongSupplier nanoTimeOffsets,
+    @Nullable LongSupplier unslewedClock,
+    ScanMemory scanMemory) {
+  private static final long DEFAULT_SCAN_BYTES = 64 << 20;
+
+  /** Creates the runtime of a simulation. */
+  public ClientRuntime(
+      EventLoop loop,
+      Network network,
+      Executor callbackExecutor,
+      Executor lossExecutor,
+      LongSupplier nanoTimeOffsets) {
+    this(
+        loop,
+        network,
+        callbackExecutor,
+        lossExecutor,
+        nanoTimeOffsets,
+        null,
+        new ScanMemory(DEFAULT_SCAN_BYTES));
+  }
+
+  public ClientRuntime withNetwork(Network newNetwork) {
+    return new ClientRuntime(
+        loop,
+        newNetwork,
+        callbackExecutor,
+        lossExecutor,
+        nanoTimeOffsets,
+        unslewedClock,
+        scanMemory);
+  }
+
   public long nanoTimeOffset() {
     return nanoTimeOffsets.getAsLong();
   }

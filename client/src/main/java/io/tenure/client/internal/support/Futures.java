@@ -19,6 +19,12 @@ public final class Futures {
    * cancels it.
    */
   public static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    if (!future.isDone() && SharedRuntimes.isOnEventLoop()) {
+      IllegalStateException failure = createBlockingFailure();
+      if (future.completeExceptionally(failure)) {
+        throw failure;
+      }
+    }
     try {
       return future.get();
     } catch (InterruptedException exception) {
@@ -39,6 +45,19 @@ public final class Futures {
           ? failure
           : new IllegalStateException(exception);
     }
+  }
+
+  /** Throws if this thread must not wait for an event loop. */
+  public static void checkBlockingAllowed() {
+    if (SharedRuntimes.isOnEventLoop()) {
+      throw createBlockingFailure();
+    }
+  }
+
+  private static IllegalStateException createBlockingFailure() {
+    return new IllegalStateException(
+        "a callback of a client with inlineCallbacks made a blocking call, which may still take"
+            + " effect; use the call's Async form");
   }
 
   /** Returns the cause that a dependent stage has wrapped, or else {@code failure}. */

@@ -1,11 +1,12 @@
 package io.tenure.client.internal.support;
 
-import io.tenure.client.Credentials;
+import io.tenure.client.ClientOptions;
 import io.tenure.transport.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +27,13 @@ public final class SharedRuntimes {
   private static final Executor CALLBACK_THREADS =
       Executors.newCachedThreadPool(SharedRuntimes::createCallbackThread);
 
-  private static final List<ClientRuntime> runtimes = new ArrayList<>();
-  private static int nextIndex;
+  private static final ScanMemory SCAN_MEMORY =
+      new ScanMemory(Runtime.getRuntime().maxMemory() / 8);
+  private static final ThreadLocal<Boolean> ON_EVENT_LOOP = ThreadLocal.withInitial(() -> false);
+  private static final LoopGroup DEFAULT_LOOPS = new LoopGroup("tenure-client-", false);
+
+  /** Separate, so that a blocking inline callback cannot delay another kind of client. */
+  private static final LoopGroup INLINE_LOOPS = new LoopGroup("tenure-inline-", true);
 
   private SharedRuntimes() {}
 
@@ -35,37 +41,66 @@ public final class SharedRuntimes {
     return CALLBACK_THREADS;
   }
 
+  /** Returns whether this thread is an event loop, which inline callbacks must not block. */
+  static boolean isOnEventLoop() {
+    return ON_EVENT_LOOP.get();
+  }
+
   /** Returns the runtimes in rotation. */
-  public static synchronized ClientRuntime selectRuntime(@Nullable Credentials credentials) {
-    int index = nextIndex;
-    nextIndex = (index + 1) % LOOP_COUNT;
-    if (index == runtimes.size()) {
-      NettyEventLoop loop =
-          NettyEventLoop.start(
-              "tenure-client-" + index,
-              CLOCK::getNanos,
-              exception ->
-                  LOG.error("Uncaught exception on client event loop {}", index, exception));
-      runtimes.add(
-          new ClientRuntime(
-              loop,
-              loop.getNetwork(),
-              new CallbackQueue(loop, CALLBACK_THREADS),
-              CALLBACK_THREADS,
-              CLOCK::getOriginNanos));
-    }
-    ClientRuntime shared = runtimes.get(index);
-    return new ClientRuntime(
-        shared.loop(),
-        TlsCredentials.createNetwork((NettyEventLoop) shared.loop(), credentials),
-        shared.callbackExecutor(),
-        shared.lossExecutor(),
-        shared.nanoTimeOffsets());
+  public static ClientRuntime selectRuntime(ClientOptions options) {
+    ClientRuntime shared =
+        (options.hasInlineCallbacks() ? INLINE_LOOPS : DEFAULT_LOOPS).selectRuntime();
+    return shared.withNetwork(
+        TlsCredentials.createNetwork((NettyEventLoop) shared.loop(), options.getCredentials()));
   }
 
   private static Thread createCallbackThread(Runnable task) {
     Thread thread = new Thread(task, "tenure-callback");
     thread.setDaemon(true);
     return thread;
+  }
+
+  private static final class LoopGroup {
+    private final String threadNamePrefix;
+    private final boolean inline;
+    private final List<ClientRuntime> runtimes = new ArrayList<>();
+    private int nextIndex;
+
+    LoopGroup(String threadNamePrefix, boolean inline) {
+      this.threadNamePrefix = threadNamePrefix;
+      this.inline = inline;
+    }
+
+    synchronized ClientRuntime selectRuntime() {
+      int index = nextIndex;
+      nextIndex = (index + 1) % LOOP_COUNT;
+      if (index == runtimes.size()) {
+        runtimes.add(startRuntime(threadNamePrefix + index));
+      }
+      return runtimes.get(index);
+    }
+
+    private ClientRuntime startRuntime(String threadName) {
+      NettyEventLoop loop =
+          NettyEventLoop.start(
+              threadName,
+              CLOCK::getNanos,
+              exception -> LOG.error("Uncaught exception on event loop {}", threadName, exception));
+      loop.execute(() -> ON_EVENT_LOOP.set(true));
+      return new ClientRuntime(
+          loop,
+          loop.getNetwork(),
+          inline ? loop::defer : new CallbackQueue(loop, CALLBACK_THREADS),
+          CALLBACK_THREADS,
+          CLOCK::getOriginNanos,
+          createUnslewedClock(),
+          SCAN_MEMORY);
+    }
+
+    /** Adds the time suspended, by which the origin falls. */
+    private static @Nullable LongSupplier createUnslewedClock() {
+      UnslewedClock clock = UnslewedClock.createClock();
+      return clock == null ? null : () -> clock.getNanos() - CLOCK.getOriginNanos();
+    }
   }
 }

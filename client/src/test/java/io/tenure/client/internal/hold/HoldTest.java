@@ -65,7 +65,7 @@ class HoldTest {
   }
 
   @Test
-  void renewsEveryThirdOfThePeriodThroughFailover() {
+  void renewsEveryQuarterOfThePeriodThroughFailover() {
     Lock lock = acquireLock(LockOptions.defaults());
     List<Long> deadlines = new ArrayList<>();
     lock.onRenewed(deadlines::add);
@@ -74,7 +74,7 @@ class HoldTest {
     simulation.runFor(ofSeconds(100));
 
     assertThat(lock.isHeld()).isTrue();
-    assertThat(deadlines).hasSizeBetween(25, 32).isSorted().endsWith(lock.deadlineNanos());
+    assertThat(deadlines).hasSizeBetween(36, 43).isSorted().endsWith(lock.deadlineNanos());
     assertThat(lossTimes).isEmpty();
   }
 

@@ -12,14 +12,20 @@ import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.ScriptedCluster;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.ScanMemory;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import io.tenure.runtime.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +124,37 @@ class ScanTest {
     maxReplyRowCount = 64;
     assertThat(readKeys(client.scan("key-"))).isEqualTo(List.copyOf(keys));
     assertThat(sentRowCount).isLessThan(2 * keys.size());
+  }
+
+  @Test
+  void sharesOneMemoryLimitAmongScansAndFreesThatOfIdleOnes() {
+    value = new byte[256 << 10];
+    ScanMemory memory = new ScanMemory(8 << 20);
+    EventLoop loop = cluster.clientProcess.getEventLoop();
+    ClientRuntime runtime =
+        new ClientRuntime(
+            loop, cluster.clientProcess.getNetwork(), loop, loop, () -> 0, null, memory);
+    client = cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
+    List<Scan> scans =
+        Stream.generate(() -> client.scan("key-", ScanOptions.defaults().pageSize(1)))
+            .limit(6)
+            .toList();
+
+    var firstPages = scans.stream().map(Scan::nextPageAsync).toList();
+    cluster.simulation.runUntil(
+        () -> {
+          // Each scan may exceed the limit by the row that it waits for and the one in its page.
+          assertThat(memory.getUsedBytes()).isLessThan((8 << 20) + 6L * 2 * value.length);
+          return firstPages.stream().allMatch(CompletableFuture::isDone);
+        },
+        ofSeconds(10));
+    assertThat(memory.getUsedBytes()).isGreaterThan(4 << 20);
+    cluster.simulation.runFor(ofSeconds(32));
+
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(firstPages.get(0).join()).extracting(KeyValue::key).containsExactly(keys.first());
+    assertThat(readKeys(scans.get(0))).containsExactlyElementsOf(keys.tailSet(keys.first(), false));
+    assertThat(memory.getUsedBytes()).isZero();
   }
 
   @Test

@@ -162,6 +162,19 @@ class RoutingTest {
   }
 
   @Test
+  void sendsNothingToAnotherNodeAtThePrimarysAddress() {
+    TenureClient client = cluster.connect();
+    cluster.nodes.get(0).process.kill();
+    cluster.nodes.get(0).start(new UUID(1, 1), /* claimedId= */ 5);
+    simulation.runFor(ofMillis(10));
+
+    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("target node id is 0");
+    assertThat(cluster.attempts).isEmpty();
+  }
+
+  @Test
   void failsAtOnceWhenEveryEndpointRefuses() {
     Throwable failure =
         cluster.awaitFailure(cluster.connectAsync(ClientOptions.endpoints("node-0:2,node-1:2")));

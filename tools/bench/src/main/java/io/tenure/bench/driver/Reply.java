@@ -23,6 +23,8 @@ public record Reply(
     REJECTED,
     /** A failure with no effect, because a queue is full. */
     OVERLOADED,
+    /** A failure with no effect that every repetition would have too, such as a denied access. */
+    PERMANENT,
     /** Any other failure with no effect. */
     REFUSED,
     /** A failure that may have had an effect. */

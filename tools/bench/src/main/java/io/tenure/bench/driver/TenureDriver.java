@@ -5,7 +5,10 @@ import io.tenure.client.TenureClient;
 import io.tenure.history.HistoryRecorder;
 import org.jspecify.annotations.Nullable;
 
-/** The driver of Tenure itself, on its public Java client with the default options. */
+/**
+ * The driver of Tenure itself, on its public Java client. Callbacks run on the event loop, unless a
+ * recorder may block them.
+ */
 public final class TenureDriver implements Driver {
   private final @Nullable HistoryRecorder recorder;
 
@@ -28,6 +31,7 @@ public final class TenureDriver implements Driver {
         TenureClient.connect(
             ClientOptions.endpoints(connection.endpoints())
                 .callTimeout(connection.callTimeout())
+                .inlineCallbacks(recorder == null)
                 .credentials(connection.credentials())),
         clientId,
         recorder);

@@ -6,7 +6,6 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
-import io.tenure.client.OverloadedException;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
@@ -168,9 +167,17 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
       case CONDITION_FAILED, LOCK_HELD, STALE_TOKEN -> Reply.REJECTED;
       case REFUSED ->
           Reply.ofFailure(
-              cause instanceof OverloadedException ? Reply.Status.OVERLOADED : Reply.Status.REFUSED,
-              String.valueOf(cause.getMessage()));
+              classifyRefusal((TenureException) cause), String.valueOf(cause.getMessage()));
       default -> Reply.ofFailure(Reply.Status.UNKNOWN, String.valueOf(cause.getMessage()));
+    };
+  }
+
+  private static Reply.Status classifyRefusal(TenureException refusal) {
+    return switch (refusal.getCode()) {
+      case OVERLOADED -> Reply.Status.OVERLOADED;
+      case NOT_AUTHORIZED, WRONG_CLUSTER, UNSUPPORTED_VERSION, INVALID_ARGUMENT ->
+          Reply.Status.PERMANENT;
+      default -> Reply.Status.REFUSED;
     };
   }
 

@@ -32,6 +32,7 @@ public final class BulkRunner {
   private long backoffEndNanos;
   private long lastProgressNanos = EpochClock.getNanos();
   private String lastError = "no reply";
+  private @Nullable String permanentError;
   private @Nullable Throwable callbackFailure;
 
   private BulkRunner(int callCount, int maxWindow) {
@@ -43,7 +44,7 @@ public final class BulkRunner {
   /**
    * Runs {@code call} for each index below {@code callCount} until it gets an answer.
    *
-   * @throws IOException if no call succeeds for 40 s
+   * @throws IOException after a permanent failure, or if no call succeeds for 40 s
    */
   public static void runCalls(
       String step,
@@ -90,6 +91,9 @@ public final class BulkRunner {
     if (callbackFailure != null) {
       throw new IllegalStateException(step + " failed", callbackFailure);
     }
+    if (permanentError != null) {
+      throw new IOException("%s failed: %s".formatted(step, permanentError));
+    }
     long nowNanos = EpochClock.getNanos();
     if (nowNanos - lastProgressNanos > TimeUnit.SECONDS.toNanos(NO_PROGRESS_TIMEOUT_SECONDS)) {
       throw new IOException(
@@ -112,6 +116,8 @@ public final class BulkRunner {
     long nowNanos = EpochClock.getNanos();
     if (reply == null) {
       callbackFailure = failure;
+    } else if (reply.status() == Reply.Status.PERMANENT) {
+      permanentError = reply.error();
     } else if (reply.isFailure()) {
       retryIndexes.add(index);
       lastError = reply.error();

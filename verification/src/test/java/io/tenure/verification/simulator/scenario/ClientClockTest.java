@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.KeyValue;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureClient;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.ScanMemory;
 import io.tenure.core.Counters;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Request;
+import io.tenure.runtime.EventLoop;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -48,7 +52,43 @@ class ClientClockTest {
   }
 
   @Test
+  void getsLocalAnswersForRareReadsWithAnUnslewedClock() {
+    TenureClient rareReader = connectWithUnslewedClock();
+    countConfirmedReads();
+    long startCount = cluster.getCount(Counters.Event.READS_DELAYED);
+    for (int index = 0; index < 20_000; index++) { // The other client keeps the lease renewed.
+      cluster.awaitResult((index % 500 == 499 ? rareReader : client).getAsync(KEY));
+      cluster.runFor(ofMillis(2));
+    }
+    assertThat(cluster.getCount(Counters.Event.READS_DELAYED) - startCount).isLessThan(4);
+  }
+
+  @Test
   void neverUnderestimatesNodeClockWithSlowClockAndDelayedResponses() {
+    assertNodeClockIsNeverUnderestimated(client);
+  }
+
+  @Test
+  void neverUnderestimatesNodeClockWithAnUnslewedClock() {
+    assertNodeClockIsNeverUnderestimated(connectWithUnslewedClock());
+  }
+
+  private TenureClient connectWithUnslewedClock() {
+    EventLoop loop = host.getProcess().getEventLoop();
+    return cluster.awaitResult(
+        Clients.connectAsync(
+            new ClientRuntime(
+                loop,
+                host.getProcess().getNetwork(),
+                loop,
+                loop,
+                () -> 0,
+                cluster::getNanos,
+                new ScanMemory(0)),
+            cluster.createClientOptions()));
+  }
+
+  private void assertNodeClockIsNeverUnderestimated(TenureClient reader) {
     host.setClockSlew(-SimulatedClient.MAX_CLOCK_SLEW);
     cluster.getNetwork().setDelay(ofMillis(0), ofMillis(0));
     cluster.getNetwork().setExtraDelay(primary.getMachine(), host.getMachine(), ofMillis(20));
@@ -63,7 +103,7 @@ class ClientClockTest {
               }
             });
     for (int index = 0; index < 100; index++) {
-      cluster.awaitResult(client.getAsync(KEY));
+      cluster.awaitResult(reader.getAsync(KEY));
       cluster.runFor(ofMillis(5L * index));
     }
 

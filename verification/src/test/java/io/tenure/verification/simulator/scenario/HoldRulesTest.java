@@ -164,6 +164,20 @@ class HoldRulesTest extends ScriptedPartition {
   }
 
   @Test
+  void keepsALeaseThroughStallsOf60PercentOfItsPeriod() {
+    Lock lock = startMachine(LockOptions.ttl(PERIOD));
+    for (int count = 0; count < 20; count++) {
+      FrameRules.Rule stall =
+          rules.holdFrames(FrameRules.selectFrames(holderHost, nodeA, FrameTypes.REQUEST));
+      cluster.runUntil(stall::hasMatched);
+      cluster.runFor(ofSeconds(6));
+      stall.remove();
+      cluster.runFor(ofSeconds(3));
+    }
+    assertThat(lock.isHeld()).isTrue();
+  }
+
+  @Test
   void leavesTheQueueAfterAnOutageThatOutlastsTheCallTimeout() {
     cluster.awaitResult(client.acquireLockAsync("lock", LONG_WAITING));
     CompletableFuture<Lock> wait = enqueueWaiter(holder, LONG_WAITING.waitUpTo(ofSeconds(2)));

@@ -117,6 +117,10 @@ final class OrderVariants {
                 "elapsedNanos = nowNanos - rangeSample.requestNanos",
                 "elapsedNanos = nowNanos - rangeSample.receiveNanos"),
         new BrokenVariant(
+                "Unslewed upper estimate counts from the sample's arrival",
+                "ClientClockTest.neverUnderestimatesNodeClockWithAnUnslewedClock")
+            .replaceSource(CLOCK, "getLowerBound(requestNanos)", "getLowerBound(nowNanos)"),
+        new BrokenVariant(
                 "Upper estimate is the sample",
                 "ClientClockTest.readsNoStaleValueFromDeposedPrimaryThatWasFrozen")
             .replaceSource(

@@ -89,7 +89,12 @@ final class HttpCalls implements AutoCloseable {
           return Reply.REJECTED;
         } else if (first && status != 500 && status != 503 && status != 504) {
           return Reply.ofFailure(
-              status == 429 ? Reply.Status.OVERLOADED : Reply.Status.REFUSED, failure);
+              switch (status) {
+                case 429 -> Reply.Status.OVERLOADED;
+                case 401, 403 -> Reply.Status.PERMANENT;
+                default -> Reply.Status.REFUSED;
+              },
+              failure);
         }
       } catch (IOException exception) {
         failure = exception.toString();
