@@ -18,6 +18,7 @@ import io.tenure.cli.data.ScanCommand;
 import io.tenure.cli.data.TransactionCommand;
 import io.tenure.cli.security.SecurityCommand;
 import io.tenure.cli.server.DevCommand;
+import io.tenure.cli.server.GatewayCommand;
 import io.tenure.cli.server.HostCommand;
 import io.tenure.cli.server.InitCommand;
 import io.tenure.cli.server.ManagerCommand;
@@ -82,6 +83,7 @@ public final class TenureCommand {
           HostCommand.class,
           NodeCommand.class,
           ManagerCommand.class,
+          GatewayCommand.class,
           SecurityCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

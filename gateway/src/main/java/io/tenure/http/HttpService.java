@@ -1,5 +1,6 @@
 package io.tenure.http;
 
+import io.tenure.gateway.GatewayProcess;
 import io.tenure.http.api.FeedApi;
 import io.tenure.http.api.GatewayClients;
 import io.tenure.http.api.KeyApi;
@@ -7,6 +8,7 @@ import io.tenure.http.api.LeaseApi;
 import io.tenure.http.api.ListingApi;
 import io.tenure.http.api.LockApi;
 import io.tenure.http.monitor.ConsumerMonitor;
+import io.tenure.http.monitor.GatewayMonitor;
 import io.tenure.http.monitor.ManagerMonitor;
 import io.tenure.http.monitor.NodeMonitor;
 import io.tenure.http.monitor.StatusApi;
@@ -26,7 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Assembles the HTTP server of a node or a manager. */
+/** Assembles the HTTP server of a node, a manager or a gateway. */
 public final class HttpService {
   private static final int MANAGER_HEADER_BYTES = 8 << 10;
   private static final int NODE_HEADER_BYTES = 16 << 10;
@@ -57,6 +59,21 @@ public final class HttpService {
         .listen(http.listenAddress());
   }
 
+  /** Serves the API, metrics and probes until the JVM exits. */
+  public static void serveGateway(HttpConfig http, GatewayProcess process, Address mainAddress) {
+    GatewayClients clients =
+        new GatewayClients(process.getEndpoints().getFirst(), process.findSecurity());
+    GatewayMonitor monitor = new GatewayMonitor(process);
+    new HttpServer(
+            Stream.concat(listApiRoutes(clients).stream(), monitor.listRoutes().stream()).toList(),
+            process.findSecurity(),
+            listHosts(http, mainAddress),
+            () -> NODE_HEADER_BYTES + HEADER_BYTES_PER_PARTITION * process.getPartitionCount(),
+            monitor,
+            BootClock::getNanos)
+        .listen(http.listenAddress());
+  }
+
   /** Serves metrics and probes until the JVM exits. */
   public static void serveManager(HttpConfig http, ManagerProcess process, ManagerConfig config) {
     ManagerMonitor monitor = new ManagerMonitor(process, config.dataDirectory());
@@ -73,19 +90,26 @@ public final class HttpService {
   private static List<Route> listNodeRoutes(
       NodeMonitor monitor, ConsumerMonitor consumers, GatewayClients clients, NodeConfig config) {
     return Stream.of(
+            listApiRoutes(clients),
+            new StatusApi(monitor, config).listRoutes(),
+            consumers.listRoutes(),
+            monitor.listRoutes(),
+            List.of(
+                createResourceRoute("/", "status.html", "text/html").withAccess(Route.Access.ADMIN),
+                createResourceRoute("/status.js", "status.js", "text/javascript"),
+                createResourceRoute("/status.css", "status.css", "text/css")))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Route> listApiRoutes(GatewayClients clients) {
+    return Stream.of(
             new KeyApi(clients).listRoutes(),
             new LockApi(clients).listRoutes(),
             new LeaseApi(clients).listRoutes(),
             new ListingApi(clients).listRoutes(),
             new FeedApi(clients).listRoutes(),
-            new StatusApi(monitor, config).listRoutes(),
-            consumers.listRoutes(),
-            monitor.listRoutes(),
-            List.of(
-                createResourceRoute("/openapi.yaml", "openapi.yaml", "application/yaml"),
-                createResourceRoute("/", "status.html", "text/html").withAccess(Route.Access.ADMIN),
-                createResourceRoute("/status.js", "status.js", "text/javascript"),
-                createResourceRoute("/status.css", "status.css", "text/css")))
+            List.of(createResourceRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))
         .flatMap(List::stream)
         .toList();
   }

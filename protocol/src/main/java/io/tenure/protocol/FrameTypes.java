@@ -62,6 +62,8 @@ public final class FrameTypes {
   public static final int CHANNEL_CLOSE = 102;
   public static final int BIND_CREDENTIAL = 103;
   public static final int DRAIN = 104;
+  public static final int DELEGATION_REQUEST = 105;
+  public static final int DELEGATION = 106;
 
   private FrameTypes() {}
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -38,7 +39,9 @@ public final class TlsContexts {
       SslContext client,
       @Nullable SslContext server,
       Set<X500Principal> authorities,
-      Instant certificateExpiry) {}
+      Instant certificateExpiry,
+      X509TrustManager trustManager,
+      KeyStore.@Nullable PrivateKeyEntry ownKey) {}
 
   private final ReloadingFiles<Contexts> files;
   private final AtomicLong lastReloadNanos = new AtomicLong(System.nanoTime());
@@ -83,6 +86,19 @@ public final class TlsContexts {
     return files.getValue().certificateExpiry;
   }
 
+  /** Returns the loaded certificate chain with its key. */
+  public KeyStore.PrivateKeyEntry getOwnKey() {
+    return Objects.requireNonNull(files.getValue().ownKey, "these contexts have no certificate");
+  }
+
+  /** Checks a client's certificate as a handshake would. */
+  public void checkClientCertificate(X509Certificate certificate) throws CertificateException {
+    files
+        .getValue()
+        .trustManager
+        .checkClientTrusted(new X509Certificate[] {certificate}, "UNKNOWN");
+  }
+
   public boolean isTrustedAuthority(X500Principal issuer) {
     return files.getValue().authorities.contains(issuer);
   }
@@ -121,6 +137,8 @@ public final class TlsContexts {
               .protocols(PROTOCOL)
               .trustManager(trust)
               .endpointIdentificationAlgorithm("HTTPS");
+      X509TrustManager trustManager = (X509TrustManager) trust.getTrustManagers()[0];
+      KeyStore.PrivateKeyEntry ownKey = null;
       SslContext server = null;
       Instant certificateExpiry = Instant.MAX;
       if (paths.size() > 1) {
@@ -129,11 +147,12 @@ public final class TlsContexts {
             certificateFile.parseCertificates().toArray(X509Certificate[]::new);
         PrivateKey key = certificateFile.parsePrivateKey();
         client.keyManager(key, chain);
+        ownKey = new KeyStore.PrivateKeyEntry(key, chain);
         certificateExpiry = chain[0].getNotAfter().toInstant();
         if (serverCheck != null) {
           serverCheck.accept(chain[0]);
           chain[0].checkValidity();
-          X509TrustManager trustManager = (X509TrustManager) trust.getTrustManagers()[0];
+
           trustManager.checkServerTrusted(chain, "UNKNOWN");
           trustManager.checkClientTrusted(chain, "UNKNOWN");
           server =
@@ -151,7 +170,9 @@ public final class TlsContexts {
           authorities.stream()
               .map(X509Certificate::getSubjectX500Principal)
               .collect(Collectors.toSet()),
-          certificateExpiry);
+          certificateExpiry,
+          trustManager,
+          ownKey);
     } catch (IOException | GeneralSecurityException exception) {
       throw new IllegalArgumentException(
           "the certificates in %s are not valid: %s".formatted(paths, exception.getMessage()),

@@ -35,6 +35,7 @@ public final class ClusterFile {
   public int nodesPerHost = 1;
   public int nodePort = 7400;
   public int managerPort = 7800;
+  public int gatewayPort = 7450;
   public @Nullable String securityDir;
   public boolean insecure;
   public Map<String, String> settings = Map.of();
@@ -47,10 +48,15 @@ public final class ClusterFile {
     public @Nullable String address;
     public String zone = "";
     public boolean manager;
+    public boolean gateway;
+
+    /** Null selects {@code nodes_per_host}, or none on a host with a gateway. */
     public @Nullable Integer nodes;
+
     public @Nullable String dataDir;
     public @Nullable Integer nodePort;
     public @Nullable Integer managerPort;
+    public @Nullable Integer gatewayPort;
 
     /** The memory that the host's processes share. Null selects all of the machine's. */
     @JsonDeserialize(using = StrictYaml.SizeDeserializer.class)
@@ -98,7 +104,7 @@ public final class ClusterFile {
   }
 
   int countNodes(Host host) {
-    return Objects.requireNonNullElse(host.nodes, nodesPerHost);
+    return Objects.requireNonNullElse(host.nodes, host.gateway ? 0 : nodesPerHost);
   }
 
   public List<Address> listManagerAddresses() {
@@ -107,6 +113,14 @@ public final class ClusterFile {
 
   Address getManagerAddress(Host host) {
     return host.createAddress(Objects.requireNonNullElse(host.managerPort, managerPort));
+  }
+
+  Address getGatewayAddress(Host host) {
+    return host.createAddress(Objects.requireNonNullElse(host.gatewayPort, gatewayPort));
+  }
+
+  List<Address> listNodeAddresses() {
+    return hosts.stream().map(this::listNodeAddresses).flatMap(List::stream).toList();
   }
 
   List<Address> listNodeAddresses(Host host) {
@@ -129,7 +143,9 @@ public final class ClusterFile {
           names.add(host.name.toLowerCase(Locale.ROOT)), "host " + host.name + " appears twice");
       Stream.concat(
               listNodeAddresses(host).stream(),
-              host.manager ? Stream.of(getManagerAddress(host)) : Stream.empty())
+              Stream.concat(
+                  host.manager ? Stream.of(getManagerAddress(host)) : Stream.empty(),
+                  host.gateway ? Stream.of(getGatewayAddress(host)) : Stream.empty()))
           .forEach(
               address ->
                   checkArgument(
@@ -159,7 +175,16 @@ public final class ClusterFile {
         "host name '%s' must be 1 to 60 letters, digits, dots, underscores or hyphens"
             .formatted(host.name));
     String suffix = " of host " + host.name;
-    Limits.checkRange("nodes" + suffix, countNodes(host), host.manager ? 0 : 1, MAX_NODES_PER_HOST);
+    Limits.checkRange(
+        "nodes" + suffix,
+        countNodes(host),
+        host.manager || host.gateway ? 0 : 1,
+        MAX_NODES_PER_HOST);
+    Limits.checkRange(
+        "gateway_port" + suffix,
+        Objects.requireNonNullElse(host.gatewayPort, gatewayPort),
+        1,
+        MAX_PORT);
     Limits.checkRange(
         "node_port" + suffix, Objects.requireNonNullElse(host.nodePort, nodePort), 1, MAX_PORT);
     Limits.checkRange(

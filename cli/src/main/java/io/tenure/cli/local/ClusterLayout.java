@@ -15,12 +15,19 @@ import java.util.stream.Stream;
 
 /**
  * The size and loopback ports of a local cluster. Node {@code i} listens on {@code basePort + i},
- * and manager {@code i} on {@code basePort + 400 + i}. Each serves HTTP 500 ports higher.
+ * and manager {@code i} on {@code basePort + 400 + i}. Gateway {@code i} listens on {@code basePort
+ * + 450 + i}. Each serves HTTP 500 ports higher.
  */
 public record ClusterLayout(int nodeCount, int managerCount, int partitionCount, int basePort) {
   public static final ClusterLayout DEFAULT = new ClusterLayout(3, 3, 64, 7400);
 
   private static final int MANAGER_PORT_OFFSET = 400;
+  private static final int GATEWAY_PORT_OFFSET = 450;
+  private static final int MAX_GATEWAYS = 50;
+
+  /** A layout on free ports has room for this many. */
+  private static final int RESERVED_GATEWAYS = 3;
+
   private static final int RESERVED_PORT_COUNT = 1000;
 
   /** Keeps the reservations of {@link #createOnFreePorts} from being garbage-collected. */
@@ -43,7 +50,7 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
         new ClusterLayout(nodeCount, managerCount, partitionCount, DEFAULT.basePort);
     PortReservation reservation =
         PortReservation.reservePorts(
-            template.listAllAddresses().stream()
+            template.listAllAddresses(RESERVED_GATEWAYS).stream()
                 .mapToInt(address -> address.port() - template.basePort)
                 .toArray());
     RESERVATIONS.add(reservation);
@@ -63,12 +70,19 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
     return listNodeAddresses().stream().map(HttpConfig::getDefaultAddress).toList();
   }
 
-  void checkPortsAvailable() {
-    listAllAddresses().forEach(Ports::checkAvailable);
+  public List<Address> listGatewayAddresses(int gatewayCount) {
+    Limits.checkRange("--gateways", gatewayCount, 0, MAX_GATEWAYS);
+    return listAddresses(basePort + GATEWAY_PORT_OFFSET, gatewayCount);
   }
 
-  private List<Address> listAllAddresses() {
-    return Stream.concat(listNodeAddresses().stream(), listManagerAddresses().stream())
+  void checkPortsAvailable(int gatewayCount) {
+    listAllAddresses(gatewayCount).forEach(Ports::checkAvailable);
+  }
+
+  private List<Address> listAllAddresses(int gatewayCount) {
+    return Stream.of(
+            listNodeAddresses(), listManagerAddresses(), listGatewayAddresses(gatewayCount))
+        .flatMap(List::stream)
         .flatMap(address -> Stream.of(address, HttpConfig.getDefaultAddress(address)))
         .toList();
   }

@@ -29,6 +29,22 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
             arguments));
   }
 
+  List<LocalProcess> createGateways() {
+    if (!host.gateway) {
+      return List.of();
+    }
+    return List.of(
+        new LocalProcess(
+            dataDirectory.resolve("gateway"),
+            file.getGatewayAddress(host),
+            LocalCluster.GATEWAY_JAVA_OPTIONS,
+            List.of(
+                "gateway",
+                "run",
+                formatSecurityOption(),
+                "--endpoints=" + LocalCluster.joinAddresses(file.listNodeAddresses()))));
+  }
+
   List<LocalProcess> createNodes() {
     List<Address> addresses = file.listNodeAddresses(host);
     return IntStream.range(0, addresses.size())
@@ -40,9 +56,10 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
     MemoryPlan memory =
         MemoryPlan.divideMemory(
             Objects.requireNonNullElse(
-                host.memory,
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                    .getTotalMemorySize()),
+                    host.memory,
+                    ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize())
+                - (host.gateway ? MemoryPlan.GATEWAY_BYTES : 0),
             file.countNodes(host),
             host.manager);
     List<String> javaOptions = new ArrayList<>(LocalCluster.NODE_JAVA_OPTIONS);

@@ -27,6 +27,7 @@ public final class HostSupervisor implements AutoCloseable {
   private final DataDirectory directory;
   private final List<LocalProcess> managers;
   private final List<LocalProcess> nodes;
+  private final List<LocalProcess> gateways;
   private final Consumer<String> eventSink;
   private final List<Restarter> restarters = new ArrayList<>();
   private boolean closed;
@@ -41,9 +42,13 @@ public final class HostSupervisor implements AutoCloseable {
         new HostProcesses(file, host, file.getDataDirectory(host).normalize());
     this.managers = processes.createManagers();
     this.nodes = processes.createNodes();
+    this.gateways = processes.createGateways();
     this.eventSink = eventSink;
     this.directory = DataDirectory.lockDirectory(processes.dataDirectory());
-    Stream.concat(managers.stream(), nodes.stream()).map(Restarter::new).forEach(restarters::add);
+    Stream.of(managers, nodes, gateways)
+        .flatMap(List::stream)
+        .map(Restarter::new)
+        .forEach(restarters::add);
   }
 
   /**
@@ -92,7 +97,7 @@ public final class HostSupervisor implements AutoCloseable {
 
   /** Stops the nodes first, because their handovers need the managers. */
   private void stopProcesses() {
-    for (List<LocalProcess> processes : List.of(nodes, managers)) {
+    for (List<LocalProcess> processes : List.of(gateways, nodes, managers)) {
       LocalProcess.terminateAll(processes, STOP_TIMEOUT);
       processes.forEach(LocalProcess::kill);
     }

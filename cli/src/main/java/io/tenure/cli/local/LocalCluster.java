@@ -18,6 +18,7 @@ import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.DataDirectory;
 import io.tenure.server.raft.AlreadyInitializedException;
 import io.tenure.server.raft.GroupClient;
+import io.tenure.server.security.CertificateKind;
 import io.tenure.server.settings.SettingsBinder;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
@@ -59,11 +60,20 @@ public final class LocalCluster implements AutoCloseable {
           "-XX:InitialRAMPercentage=2",
           "-Xmx1536m");
 
+  static final List<String> GATEWAY_JAVA_OPTIONS =
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+AlwaysPreTouch",
+          "-Xms256m",
+          "-Xmx1g");
+
   private final DataDirectory directory;
   private final ClusterLayout layout;
   private final @Nullable SecurityDirectory security;
   private final List<LocalProcess> managers = new ArrayList<>();
   private final List<LocalProcess> nodes = new ArrayList<>();
+  private final List<LocalProcess> gateways = new ArrayList<>();
   private boolean closed;
 
   private LocalCluster(
@@ -169,6 +179,34 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Adds {@code count} gateways. Call it once, before {@link #start}. */
+  public void addGateways(int count) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of("gateway", "run", "--endpoints=" + getEndpoints()));
+    if (security != null && count > 0) {
+      arguments.add("--security-dir=" + security.path());
+      String name = CertificateKind.GATEWAY.toString();
+      if (!Files.exists(security.getCertificateFile(name))) { // Release 0.1.0 created none.
+        security.issueServerCertificate(
+            CertificateKind.GATEWAY,
+            name,
+            List.of(),
+            Instant.now().plus(CERTIFICATE_VALIDITY),
+            security.getCertificateFile(name));
+      }
+    }
+    for (Address address : layout.listGatewayAddresses(count)) {
+      LocalProcess gateway =
+          new LocalProcess(
+              directory.getPath().resolve("gateway-" + gateways.size()),
+              address,
+              GATEWAY_JAVA_OPTIONS,
+              arguments);
+      gateway.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
+      gateways.add(gateway);
+    }
+  }
+
   /** Starts every process, initializes a new cluster, and waits until every partition serves. */
   public void start() throws IOException {
     start(new ClusterSettings(layout.partitionCount(), layout.nodeCount()));
@@ -178,7 +216,7 @@ public final class LocalCluster implements AutoCloseable {
   public void start(ClusterSettings settings) throws IOException {
     // A process that was started from its command file outlives a killed owner of the directory.
     stopProcesses();
-    layout.checkPortsAvailable();
+    layout.checkPortsAvailable(gateways.size());
     directory.replaceFile(LAYOUT_FILE, new ObjectMapper().writeValueAsBytes(layout));
     CompletableFuture<LocalProcess> firstExit = new CompletableFuture<>();
     for (LocalProcess process : getProcesses()) {
@@ -192,7 +230,10 @@ public final class LocalCluster implements AutoCloseable {
         throw exception;
       }
     }
-    awaitServing(START_TIMEOUT, firstExit);
+    awaitServing(getEndpoints(), START_TIMEOUT, firstExit);
+    for (LocalProcess gateway : gateways) {
+      awaitServing(gateway.getAddress().toString(), START_TIMEOUT, firstExit);
+    }
     if (firstExit.isDone()) {
       LocalProcess process = firstExit.join();
 
@@ -204,15 +245,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every partition has answered a read. */
   public void awaitServing(Duration timeout) throws IOException {
-    awaitServing(timeout, new CompletableFuture<>());
+    awaitServing(getEndpoints(), timeout, new CompletableFuture<>());
   }
 
-  private void awaitServing(Duration timeout, CompletableFuture<?> cancellation)
+  private void awaitServing(String endpoints, Duration timeout, CompletableFuture<?> cancellation)
       throws IOException {
     long startNanos = System.nanoTime();
     Set<String> pendingKeys = createKeyPerPartition();
     ClientOptions options =
-        createClientOptions()
+        createClientOptions(endpoints)
             .connectTimeout(PROBE_TIMEOUT)
             .callTimeout(PROBE_TIMEOUT)
             .maxCallsInFlight(Limits.MAX_PARTITIONS);
@@ -257,7 +298,12 @@ public final class LocalCluster implements AutoCloseable {
    * Creates the options of a client of this cluster, which is the admin if the cluster is secure.
    */
   public ClientOptions createClientOptions() {
-    return ClientOptions.endpoints(getEndpoints())
+    return createClientOptions(getEndpoints());
+  }
+
+  /** Like {@link #createClientOptions()}, for other endpoints of this cluster. */
+  public ClientOptions createClientOptions(String endpoints) {
+    return ClientOptions.endpoints(endpoints)
         .credentials(
             security == null
                 ? null
@@ -274,7 +320,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<LocalProcess> getProcesses() {
-    return Stream.concat(managers.stream(), nodes.stream()).toList();
+    return Stream.of(managers, nodes, gateways).flatMap(List::stream).toList();
+  }
+
+  public List<LocalProcess> getGateways() {
+    return List.copyOf(gateways);
+  }
+
+  /** Returns the gateways' addresses in the form that a client takes. */
+  public String getGatewayEndpoints() {
+    return joinAddresses(layout.listGatewayAddresses(gateways.size()));
   }
 
   /** Stops every process and waits for that. The data stays. */

@@ -7,6 +7,9 @@ package io.tenure.cli.local;
 record MemoryPlan(long heapBytes, long stateMemoryBytes) {
   static final long MANAGER_HEAP_BYTES = 512L << 20;
 
+  /** A heap of 1 GiB, and the direct buffers of its queued frames. */
+  static final long GATEWAY_BYTES = 1536L << 20;
+
   private static final long MANAGER_BYTES = MANAGER_HEAP_BYTES + (128L << 20);
   private static final long MIN_NODE_BYTES = 512L << 20;
 

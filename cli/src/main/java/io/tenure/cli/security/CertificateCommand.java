@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 final class CertificateCommand extends IssuingCommand {
   @Parameters(
       paramLabel = "NAME",
-      description = "The principal of a client, or a label for nodes or managers.")
+      description = "The principal of a client, or a label for servers.")
   String name;
 
   @Option(
@@ -36,7 +36,7 @@ final class CertificateCommand extends IssuingCommand {
       names = "--hosts",
       split = ",",
       paramLabel = "HOST",
-      description = "The DNS names or IP addresses of the nodes or managers.")
+      description = "The DNS names or IP addresses of the nodes, managers or gateways.")
   List<String> hosts = new ArrayList<>();
 
   @Option(

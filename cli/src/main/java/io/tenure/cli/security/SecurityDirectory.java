@@ -57,14 +57,15 @@ public record SecurityDirectory(Path path) {
   }
 
   /**
-   * Creates the authority, the certificates of nodes, managers and the first admin, and last the
-   * access file.
+   * Creates the authority, the certificates of nodes, managers, gateways and the first admin, and
+   * last the access file.
    */
   public void initialize(List<String> hosts, Instant expiry) throws IOException {
     CertifiedKey authority = CertificateAuthority.createAuthority();
     Map<Path, CertifiedKey> keysByFile = new LinkedHashMap<>();
     keysByFile.put(path.resolve(AUTHORITY_KEY_FILE), authority);
-    for (CertificateKind kind : List.of(CertificateKind.NODE, CertificateKind.MANAGER)) {
+    for (CertificateKind kind :
+        List.of(CertificateKind.NODE, CertificateKind.MANAGER, CertificateKind.GATEWAY)) {
       keysByFile.put(
           getCertificateFile(kind.toString()),
           createCertificate(authority, kind, kind.toString(), hosts, expiry));
@@ -91,8 +92,8 @@ public record SecurityDirectory(Path path) {
   }
 
   /**
-   * Writes a certificate for a node or manager to {@code outputFile}, and returns its serial
-   * number.
+   * Writes a certificate for a node, manager or gateway to {@code outputFile}, and returns its
+   * serial number.
    */
   public String issueServerCertificate(
       CertificateKind kind, String name, List<String> hosts, Instant expiry, Path outputFile)

@@ -9,7 +9,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "init",
     description =
-        "Create a certificate authority, and certificates for nodes, managers and an admin.")
+        "Create a certificate authority, and certificates for nodes, managers, gateways and an"
+            + " admin.")
 final class SecurityInitCommand extends IssuingCommand {
   @Option(
       names = "--hosts",
@@ -17,7 +18,8 @@ final class SecurityInitCommand extends IssuingCommand {
       split = ",",
       paramLabel = "HOST",
       description =
-          "The DNS names or IP addresses of all nodes and managers; *.example.com is allowed.")
+          "The DNS names or IP addresses of all nodes, managers and gateways; *.example.com is"
+              + " allowed.")
   List<String> hosts;
 
   @Override
@@ -27,12 +29,13 @@ final class SecurityInitCommand extends IssuingCommand {
     return """
     created in %s:
       ca-key.pem   issues certificates; keep it off the servers
-      ca.pem       for every node, manager and client
-      access.yaml  for every node and manager
+      ca.pem       for every server and client
+      access.yaml  for every node, manager and gateway
       node.pem     for every node
       manager.pem  for every manager
+      gateway.pem  for every gateway
       admin.pem    for the operator, as --certificate-file
-    node.pem, manager.pem and admin.pem expire at %s\
+    node.pem, manager.pem, gateway.pem and admin.pem expire at %s\
     """
         .formatted(path, expiry);
   }

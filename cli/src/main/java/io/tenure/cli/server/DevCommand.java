@@ -41,6 +41,12 @@ public final class DevCommand implements Callable<Integer> {
   @Nullable Integer managerCount;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "The number of gateways. Gateway i listens on PORT + 450 + i. Default: 0.")
+  int gatewayCount;
+
+  @Option(
       names = "--partitions",
       paramLabel = "N",
       description = "The number of partitions. Default: 64.")
@@ -103,6 +109,7 @@ public final class DevCommand implements Callable<Integer> {
 
   private void runCluster(LocalCluster cluster, ClusterLayout layout)
       throws IOException, InterruptedException {
+    cluster.addGateways(gatewayCount);
     PrintWriter errorWriter = spec.commandLine().getErr();
     errorWriter.printf("Starting a cluster in %s; Ctrl-C stops it.%n", dataDirectory);
     cluster.start(
@@ -126,7 +133,10 @@ public final class DevCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "ready endpoints=%s partitions=%d%n", cluster.getEndpoints(), layout.partitionCount());
+            "ready endpoints=%s partitions=%d%s%n",
+            cluster.getEndpoints(),
+            layout.partitionCount(),
+            gatewayCount == 0 ? "" : " gateways=" + cluster.getGatewayEndpoints());
     for (LocalProcess process : cluster.getProcesses()) {
       var _ = process.getExitCode().thenAcceptAsync(exitCode -> reportExit(process, exitCode));
     }

@@ -14,7 +14,8 @@ import picocli.CommandLine.Spec;
 /** {@code tenure host run}. */
 @Command(
     name = "run",
-    description = "Run a host's nodes and manager until SIGTERM, and restart those that exit.",
+    description =
+        "Run a host's nodes, manager and gateway until SIGTERM, and restart those that exit.",
     sortOptions = false)
 final class HostRunCommand implements Callable<Integer> {
   @Option(

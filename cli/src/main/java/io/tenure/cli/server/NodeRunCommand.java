@@ -1,6 +1,7 @@
 package io.tenure.cli.server;
 
 import io.tenure.core.NodeSettings;
+import io.tenure.gateway.Forwarder;
 import io.tenure.http.HttpConfig;
 import io.tenure.http.HttpService;
 import io.tenure.runtime.Address;
@@ -109,7 +110,11 @@ final class NodeRunCommand implements Callable<Integer> {
     LogQueue.installQueues();
     HugePages.startCollapsingHeap();
     NativeLibraries.loadLibraries();
-    NodeProcess process = NodeProcess.start(config, securityOptions.toConfig());
+    NodeProcess process =
+        NodeProcess.start(
+            config,
+            securityOptions.toConfig(),
+            parts -> Forwarder.attachToNode(parts.assembly().node(), parts.context()));
     ThreadScheduler.startScheduling(process);
     return ForegroundServer.runUntilTerminated(
         process,

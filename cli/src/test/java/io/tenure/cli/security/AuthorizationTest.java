@@ -28,9 +28,11 @@ import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.feed.FeedSubscribe;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
@@ -40,9 +42,13 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.BootClock;
+import io.tenure.transport.PemFile;
 import io.tenure.transport.TlsContexts;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -285,16 +291,30 @@ class AuthorizationTest {
     TlsContexts node =
         TlsContexts.loadForClient(
             cluster.security.getCaFile(), cluster.security.getCertificateFile("node"));
-    try (TenureClient delegated = cluster.connect(TlsCredentials.createDelegated(node, "shop"));
+    cluster.security.issueClientCertificate(
+        "shop",
+        List.of(),
+        SecureCluster.DISTANT_EXPIRY,
+        cluster.security.getCertificateFile("shop-http"));
+    try (TenureClient delegated = cluster.connect(createVouchedCredentials(node, "shop-http"));
         Lease lease = shop.grantLease("shop/", LeaseOptions.defaults())) {
       assertThat(delegated.getLeaseInfo(lease.id())).isPresent();
       assertNotAuthorized(() -> delegated.get("bank/{t}/balance"));
     }
-    assertNotAuthorized(() -> cluster.connect(TlsCredentials.createDelegated(node, "unknown")));
+    assertNotAuthorized(() -> cluster.connect(createVouchedCredentials(node, "manager")));
     TlsContexts client =
         TlsContexts.loadForClient(
             cluster.security.getCaFile(), cluster.security.getCertificateFile("admin"));
-    assertNotAuthorized(() -> cluster.connect(TlsCredentials.createDelegated(client, "shop")));
+    assertNotAuthorized(() -> cluster.connect(createVouchedCredentials(client, "shop-http")));
+  }
+
+  private Credentials createVouchedCredentials(TlsContexts presenter, String certificateName)
+      throws IOException {
+    Path file = cluster.security.getCertificateFile(certificateName);
+    X509Certificate holder =
+        new PemFile(file, Files.readAllBytes(file)).parseCertificates().getFirst();
+    return TlsCredentials.createForServer(
+        presenter, new Authenticate("", Delegation.createUnsigned(holder)));
   }
 
   @Test

@@ -45,8 +45,13 @@ final class SecureCluster implements AutoCloseable {
   final TenureClient admin;
 
   SecureCluster(Path directory) throws IOException {
+    this(directory, 0);
+  }
+
+  SecureCluster(Path directory, int gatewayCount) throws IOException {
     ClusterLayout layout = ClusterLayout.createOnFreePorts(3, 1, 8);
     processes = LocalCluster.open(directory, layout, Map.of(), List.of(), /* secure= */ true);
+    processes.addGateways(gatewayCount);
     processes.start();
     security = processes.findSecurityDirectory();
     admin = TenureClient.connect(processes.createClientOptions());
@@ -77,7 +82,7 @@ final class SecureCluster implements AutoCloseable {
   }
 
   Role getOperatorRole(LocalProcess process) {
-    return processes.getNodes().contains(process) ? Role.CLIENT : Role.BOOTSTRAP;
+    return processes.getManagers().contains(process) ? Role.BOOTSTRAP : Role.CLIENT;
   }
 
   Path issueCertificate(String name, String role, Instant expiry) throws IOException {

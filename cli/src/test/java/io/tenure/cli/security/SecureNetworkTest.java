@@ -234,7 +234,7 @@ class SecureNetworkTest {
             TlsContexts.loadForClient(security.getCaFile(), security.getCertificateFile("admin")),
             _ -> null);
     for (Message frame :
-        List.of(new Authenticate("x".repeat(600), ""), new AdminMessage(1, new byte[1]))) {
+        List.of(new Authenticate("x".repeat(5000), null), new AdminMessage(1, new byte[1]))) {
       sendFrames(network, frame);
       assertThat(clientEvents.take()).isEqualTo(CloseReason.RESET);
     }

@@ -20,9 +20,12 @@ import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,8 @@ public final class Node {
   private final ReplicaLogs logs;
   private final Checkpointer checkpointer;
   private final Acceptor acceptor;
+  private final Map<Role, Function<ClusterMap, Acceptor.Service>> pendingServices =
+      new EnumMap<>(Role.class);
   private @Nullable Services services;
   private @Nullable Runnable onStopped;
   private volatile int partitionCount;
@@ -78,6 +83,15 @@ public final class Node {
     onStopped = onDone;
     manager.announceShutdown();
     services.replicas.beginShutdown();
+  }
+
+  /** Serves {@code role} from the registration on. {@code factory} gets the node's current map. */
+  public void addService(Role role, Function<ClusterMap, Acceptor.Service> factory) {
+    if (services == null) {
+      pendingServices.put(role, factory);
+    } else {
+      acceptor.addService(role, factory.apply(services.replicas.getMap()));
+    }
   }
 
   /** Returns the replicas, or null until the node has registered. */
@@ -157,6 +171,7 @@ public final class Node {
       started.replicas.start(acceptor);
       acceptor.addService(Role.CLIENT, started.gateway);
       acceptor.addService(Role.GATEWAY, new ChannelService(context.loop(), acceptor));
+      pendingServices.forEach(Node.this::addService);
       acceptor.addService(Role.FEED, RestoreGuard.guardService(map, started.feed));
       handleTick();
     }

@@ -5,12 +5,15 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.OperationClient;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.http.server.Exchange;
+import io.tenure.protocol.access.Delegation;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.transport.TlsContexts;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,11 +38,11 @@ public final class GatewayClients {
 
   /** Returns the client with the node's own identity. */
   public TenureClient getNodeClient() {
-    return getOrConnectClient("");
+    return getOrConnectClient(Authenticate.BY_CERTIFICATE);
   }
 
   TenureClient getClient(Exchange exchange) {
-    return getOrConnectClient(exchange.getPrincipal().getName());
+    return getOrConnectClient(exchange.getCredential());
   }
 
   OperationClient getOperationClient(Exchange exchange) {
@@ -58,13 +61,14 @@ public final class GatewayClients {
         expectedType);
   }
 
-  private TenureClient getOrConnectClient(String principalName) {
+  private TenureClient getOrConnectClient(Authenticate credential) {
+    Delegation delegation = credential.delegation();
     return clientsByPrincipal
         .compute(
-            principalName,
-            (name, client) ->
+            delegation == null ? credential.token() : Arrays.toString(delegation.certificate()),
+            (_, client) ->
                 client == null || client.isCompletedExceptionally()
-                    ? TenureClient.connectAsync(createOptions(name))
+                    ? TenureClient.connectAsync(createOptions(credential))
                         .thenApply(GatewayClients::requireConfirmedReads)
                     : client)
         .join();
@@ -76,16 +80,13 @@ public final class GatewayClients {
     return client;
   }
 
-  private ClientOptions createOptions(String principalName) {
+  private ClientOptions createOptions(Authenticate credential) {
     ClientOptions options =
         ClientOptions.endpoints(nodeAddress.toString()).callTimeout(CALL_TIMEOUT);
     if (security == null) {
       return options;
     }
     TlsContexts contexts = security.getTlsContexts();
-    return options.credentials(
-        principalName.isEmpty()
-            ? TlsCredentials.createForNode(contexts)
-            : TlsCredentials.createDelegated(contexts, principalName));
+    return options.credentials(TlsCredentials.createForServer(contexts, credential));
   }
 }

@@ -44,6 +44,13 @@ final class MetricList {
                 .build());
   }
 
+  void addCounter(String name, long count) {
+    snapshots.metricSnapshot(
+        describeMetric(CounterSnapshot.builder(), name)
+            .dataPoint(CounterDataPointSnapshot.builder().value((double) count).build())
+            .build());
+  }
+
   void addFlag(String name, boolean value, String... labels) {
     addGauge(name, value ? 1 : 0, labels);
   }
@@ -74,15 +81,7 @@ final class MetricList {
 
   /** Adds a counter for each event, and a histogram for each latency. */
   void addCounters(CounterValues counters) {
-    counters
-        .counts()
-        .forEach(
-            (event, count) ->
-                snapshots.metricSnapshot(
-                    describeMetric(CounterSnapshot.builder(), Json.formatConstant(event))
-                        .dataPoint(
-                            CounterDataPointSnapshot.builder().value(count.doubleValue()).build())
-                        .build()));
+    counters.counts().forEach((event, count) -> addCounter(Json.formatConstant(event), count));
     counters
         .bucketCounts()
         .forEach(

@@ -29,7 +29,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** The health, readiness and metrics of a node or manager. It does no work between requests. */
+/**
+ * The health, readiness and metrics of a node, manager or gateway. It does no work between
+ * requests.
+ */
 public abstract class ProcessMonitor implements HttpServer.Listener {
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -37,10 +40,10 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
 
   private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
   private final @Nullable ServerSecurity security;
-  private final Path dataDirectory;
+  private final @Nullable Path dataDirectory;
   private @Nullable PrometheusMeterRegistry registry;
 
-  ProcessMonitor(@Nullable ServerSecurity security, Path dataDirectory) {
+  ProcessMonitor(@Nullable ServerSecurity security, @Nullable Path dataDirectory) {
     this.security = security;
     this.dataDirectory = dataDirectory;
   }
@@ -139,8 +142,10 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
   private MetricSnapshots collectMetrics() {
     MetricList metrics = new MetricList();
     metrics.addFlag("ready", findReadinessError() == null);
-    metrics.addGauge("disk_free_bytes", dataDirectory.toFile().getUsableSpace());
-    metrics.addGauge("disk_size_bytes", dataDirectory.toFile().getTotalSpace());
+    if (dataDirectory != null) {
+      metrics.addGauge("disk_free_bytes", dataDirectory.toFile().getUsableSpace());
+      metrics.addGauge("disk_size_bytes", dataDirectory.toFile().getTotalSpace());
+    }
     metrics.addGauge(
         "certificate_expiry_timestamp_seconds",
         security == null

@@ -3,9 +3,9 @@ package io.tenure.http.server;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Principal;
-import io.tenure.server.security.AuthenticationException;
-import io.tenure.server.security.PeerCredential;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.server.security.ServerSecurity;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
@@ -18,30 +18,33 @@ import org.jspecify.annotations.Nullable;
 final class Authenticator {
   private Authenticator() {}
 
-  /**
-   * Returns a function that yields the caller's current principal, and throws once its credential
-   * is no longer valid.
-   */
-  static Supplier<Principal> readCredential(
+  /** Reads what the request presents, and throws unless it identifies a client. */
+  static HttpCredential readCredential(
       @Nullable ServerSecurity security, Channel channel, @Nullable String authorization) {
     if (security == null) {
-      return () -> Principal.UNRESTRICTED;
+      return new HttpCredential(Authenticate.BY_CERTIFICATE, () -> Principal.UNRESTRICTED);
     }
     X509Certificate certificate = findCertificate(channel);
     String token = authorization == null ? "" : parseToken(authorization);
-    return () -> {
-      try {
-        Principal principal = security.authenticate(PeerCredential.create(certificate, token, ""));
-        if (!principal.canConnectAs(Role.CLIENT)) {
-          throw new ApiException(
-              ApiError.NOT_AUTHORIZED,
-              "principal '%s' is not a client".formatted(principal.getName()));
-        }
-        return principal;
-      } catch (AuthenticationException exception) {
-        throw new ApiException(ApiError.NOT_AUTHENTICATED, exception.getMessage());
+    Supplier<Principal> principal =
+        () -> authenticate(security, certificate, new Authenticate(token, null));
+    var _ = principal.get();
+    return new HttpCredential(security.findForwardedCredential(certificate, token), principal);
+  }
+
+  private static Principal authenticate(
+      ServerSecurity security, @Nullable X509Certificate certificate, Authenticate frame) {
+    try {
+      Principal principal = security.authenticate(security.verifyCredential(certificate, frame));
+      if (!principal.canConnectAs(Role.FEED)) {
+        throw new ApiException(
+            ApiError.NOT_AUTHORIZED,
+            "principal '%s' is not a client".formatted(principal.getName()));
       }
-    };
+      return principal;
+    } catch (AuthenticationException exception) {
+      throw new ApiException(ApiError.NOT_AUTHENTICATED, exception.getMessage());
+    }
   }
 
   /** A browser sends the token as the password of the Basic scheme. */

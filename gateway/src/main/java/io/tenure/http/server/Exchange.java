@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Sha256;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -32,6 +33,7 @@ public final class Exchange {
   private final RequestTarget target;
   private final HttpHeaders headers;
   private final Principal principal;
+  private final @Nullable Authenticate credential;
   private final long receivedNanos = System.nanoTime();
   private final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
   private byte[] body = new byte[0];
@@ -44,7 +46,9 @@ public final class Exchange {
       RequestTarget target,
       HttpHeaders headers,
       Principal principal,
+      @Nullable Authenticate credential,
       long startNanos) {
+    this.credential = credential;
     this.connection = connection;
     this.route = route;
     this.target = target;
@@ -55,6 +59,17 @@ public final class Exchange {
 
   public Principal getPrincipal() {
     return principal;
+  }
+
+  /** Returns the credential with which the nodes run this request's calls. */
+  public Authenticate getCredential() {
+    if (credential == null) {
+      throw new ApiException(
+          ApiError.NOT_AUTHENTICATED,
+          "a gateway cannot pass on an HTTP caller's certificate; send an access token, or call a"
+              + " node");
+    }
+    return credential;
   }
 
   public String getPathParameter() {

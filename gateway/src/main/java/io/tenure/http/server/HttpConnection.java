@@ -21,10 +21,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Principal;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private volatile long deadlineNanos;
   private boolean keepAlive;
   private @Nullable Exchange exchange;
-  private @Nullable Supplier<Principal> credential;
+  private @Nullable HttpCredential credential;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
   HttpConnection(HttpServer server, Channel channel, ArrivalBound arrivalBound) {
@@ -149,7 +146,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (nowNanos - deadlineNanos > 0) {
         channel.close();
       } else if (credential != null) {
-        var _ = credential.get();
+        var _ = credential.principal().get();
       }
     } catch (ApiException exception) {
       channel.close();
@@ -185,14 +182,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     keepAlive = HttpUtil.isKeepAlive(request) && request.protocolVersion().isKeepAliveDefault();
     Principal principal;
     if (route != null && route.access() == Route.Access.OPEN) {
-      principal =
-          new Principal("anonymous", Set.of(), /* admin= */ false, /* metrics= */ false, Map.of());
+      principal = Principal.ANONYMOUS;
       keepAlive = false;
     } else {
       credential =
           Authenticator.readCredential(
               server.findSecurity(), channel, request.headers().get("Authorization"));
-      principal = credential.get();
+      principal = credential.principal().get();
       server.markAuthenticated(this);
       setTimeout(TRANSFER_TIMEOUT);
     }
@@ -216,6 +212,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             target,
             request.headers(),
             principal,
+            credential == null ? null : credential.forwarded(),
             Objects.requireNonNull(requestStartNanos));
     state = State.READING_BODY;
     if (HttpUtil.is100ContinueExpected(request)) {

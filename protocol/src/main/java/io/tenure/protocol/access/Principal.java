@@ -17,6 +17,10 @@ public final class Principal {
   public static final Principal UNRESTRICTED =
       new Principal("", Set.of(Role.values()), /* admin= */ true, /* metrics= */ true, Map.of());
 
+  /** A caller without a valid credential. */
+  public static final Principal ANONYMOUS =
+      new Principal("anonymous", Set.of(), /* admin= */ false, /* metrics= */ false, Map.of());
+
   private final String name;
   private final Set<Role> connectionRoles;
   private final boolean admin;

@@ -25,6 +25,7 @@ public final class Channel implements VirtualConnection {
   private static final int MAX_FINAL_BYTES = 4 << 10;
 
   final long id;
+  final int credentialIndex;
 
   private final Multiplexer multiplexer;
   private final Principal principal;
@@ -40,7 +41,8 @@ public final class Channel implements VirtualConnection {
   private int maxInboundFrameBytes = MAX_FRAME_BYTES;
   private boolean open = true;
 
-  Channel(Multiplexer multiplexer, long id, Principal principal) {
+  Channel(Multiplexer multiplexer, long id, int credentialIndex, Principal principal) {
+    this.credentialIndex = credentialIndex;
     this.multiplexer = multiplexer;
     this.id = id;
     this.principal = principal;

@@ -1,9 +1,13 @@
 package io.tenure.protocol.channel;
 
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.handshake.Acceptor;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
@@ -11,12 +15,22 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's end of gateways' connections. Each channel goes through the node's ordinary handshake,
- * so the node sees one connection for each caller of a gateway.
+ * so the node sees one connection for each caller of a gateway, with that caller's principal.
  */
 public final class ChannelService implements Acceptor.Service {
+  private static final long RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_CREDENTIALS = 1 << 16;
+
   private final EventLoop loop;
   private final Acceptor acceptor;
 
@@ -27,19 +41,45 @@ public final class ChannelService implements Acceptor.Service {
 
   @Override
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
+    if (connection instanceof Channel) {
+      throw new MalformedDataException("a channel cannot carry channels");
+    }
     return new GatewaySession(connection);
+  }
+
+  /** A caller's credential, and the principal with which its open channels run. */
+  private static final class Binding {
+    SecurePeer.CredentialCheck check;
+    @Nullable Principal principal;
+    String refusal = "";
+
+    Binding(SecurePeer.CredentialCheck check) {
+      this.check = check;
+    }
+
+    /** Returns whether the open channels have lost their principal or its permissions. */
+    boolean recheck() {
+      Principal previous = principal;
+      try {
+        principal = check.authenticate();
+      } catch (AuthenticationException exception) {
+        principal = null;
+        refusal = String.valueOf(exception.getMessage());
+      }
+      return previous != null && !previous.equals(principal);
+    }
   }
 
   private final class GatewaySession implements ConnectionHandler {
     private final Connection connection;
     private final Multiplexer multiplexer;
+    private final Map<Integer, Binding> bindings = new HashMap<>();
+    private boolean recheckScheduled;
 
     GatewaySession(Connection connection) {
-      if (connection instanceof Channel) {
-        throw new MalformedDataException("a channel cannot carry channels");
-      }
       this.connection = connection;
       this.multiplexer = new Multiplexer(loop, connection);
+      connection.prioritizeInput(); // It carries the calls of many clients.
     }
 
     @Override
@@ -48,14 +88,8 @@ public final class ChannelService implements Acceptor.Service {
         return;
       }
       switch (type) {
-        case FrameTypes.CHANNEL_OPEN -> {
-          Channel channel =
-              multiplexer.acceptChannel(
-                  ChannelOpen.decode(body),
-                  Principal.getPeer(connection),
-                  Multiplexer.MAX_CHANNELS);
-          channel.setHandler(acceptor.startHandshake(channel));
-        }
+        case FrameTypes.CHANNEL_OPEN -> acceptChannel(ChannelOpen.decode(body));
+        case FrameTypes.BIND_CREDENTIAL -> bindCredential(BindCredential.decode(body));
         case FrameTypes.CLOCK_PROBE ->
             connection.send(new ClockProbe(ClockProbe.decode(body).clientNanos(), loop.getNanos()));
         default ->
@@ -71,7 +105,92 @@ public final class ChannelService implements Acceptor.Service {
 
     @Override
     public void onClose(CloseReason reason, String detail) {
+      bindings.clear();
       multiplexer.handleClose(reason, detail);
+    }
+
+    private void acceptChannel(ChannelOpen open) {
+      Principal principal = Principal.getPeer(connection);
+      String refusal = "";
+      if (open.credentialIndex() != ChannelOpen.OWN_CREDENTIAL) {
+        Binding binding = bindings.get(open.credentialIndex());
+        if (binding == null) {
+          throw new MalformedDataException(
+              "credential index %d is not bound".formatted(open.credentialIndex()));
+        }
+        if (binding.recheck()) {
+          closeChannels(Set.of(open.credentialIndex()));
+        }
+        principal = binding.principal;
+        refusal = binding.refusal;
+      }
+      Channel channel =
+          multiplexer.acceptChannel(
+              open,
+              Objects.requireNonNullElse(principal, Principal.ANONYMOUS),
+              Multiplexer.MAX_CHANNELS);
+      if (principal == null) {
+        channel.send(new Refusal(ErrorCode.NOT_AUTHORIZED, refusal));
+        channel.close();
+      } else {
+        channel.setHandler(acceptor.startHandshake(channel));
+      }
+    }
+
+    private void bindCredential(BindCredential frame) {
+      int index = frame.credentialIndex();
+      if (!(connection instanceof SecurePeer peer) || index < 1 || index >= MAX_CREDENTIALS) {
+        throw new MalformedDataException(
+            "credential index is %d; expected 1 to %d, on a TLS connection"
+                .formatted(index, MAX_CREDENTIALS - 1));
+      }
+      if (frame.credential().isEmpty()) {
+        if (bindings.remove(index) != null) {
+          closeChannels(Set.of(index));
+        }
+        return;
+      }
+      SecurePeer.CredentialCheck check = verifyCredential(peer, frame.credential());
+      Binding binding = bindings.computeIfAbsent(index, unused -> new Binding(check));
+      binding.check = check;
+      scheduleRecheck();
+    }
+
+    private SecurePeer.CredentialCheck verifyCredential(SecurePeer peer, Authenticate credential) {
+      try {
+        return peer.verifyForwardedCredential(credential);
+      } catch (AuthenticationException exception) {
+        return () -> {
+          throw exception;
+        };
+      }
+    }
+
+    private void scheduleRecheck() {
+      if (!recheckScheduled && !bindings.isEmpty()) {
+        recheckScheduled = true;
+        loop.schedule(RECHECK_INTERVAL_NANOS, this::recheckBindings);
+      }
+    }
+
+    private void recheckBindings() {
+      recheckScheduled = false;
+      Set<Integer> changedIndexes = new HashSet<>();
+      bindings.forEach(
+          (index, binding) -> {
+            if (binding.recheck()) {
+              changedIndexes.add(index);
+            }
+          });
+      if (!changedIndexes.isEmpty()) {
+        closeChannels(changedIndexes);
+      }
+      scheduleRecheck();
+    }
+
+    /** Sends no refusal: the caller opens another channel, and is judged then. */
+    private void closeChannels(Set<Integer> credentialIndexes) {
+      multiplexer.abortChannels(credentialIndexes, "the credential or its permissions changed");
     }
   }
 }

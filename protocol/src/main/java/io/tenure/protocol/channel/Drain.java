@@ -7,7 +7,7 @@ import io.tenure.runtime.Message;
 
 /**
  * Asks a client to move to another gateway. The sender serves the connection until the client
- * closes it, for at most {@code timeoutMillis}.
+ * closes it, for at most {@code timeoutMillis} unless that is 0.
  */
 public record Drain(long timeoutMillis) implements Message {
   @Override

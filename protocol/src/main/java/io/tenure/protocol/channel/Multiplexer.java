@@ -53,7 +53,11 @@ public final class Multiplexer {
       int targetNodeId, int credentialIndex, boolean urgent, ConnectionHandler handler) {
     int index = usedIndexes.nextClearBit(0);
     Channel channel =
-        new Channel(this, ++lastSerialNumber << INDEX_BITS | index, Principal.UNRESTRICTED);
+        new Channel(
+            this,
+            ++lastSerialNumber << INDEX_BITS | index,
+            credentialIndex,
+            Principal.UNRESTRICTED);
     channel.setHandler(handler);
     if (closed || index >= MAX_CHANNELS) {
       String detail =
@@ -81,7 +85,7 @@ public final class Multiplexer {
           "channel index %d is in use or exceeds the limit of %d channels per connection"
               .formatted(index, maxChannelCount));
     }
-    Channel channel = new Channel(this, open.channelId(), principal);
+    Channel channel = new Channel(this, open.channelId(), open.credentialIndex(), principal);
     addChannel(index, channel);
     return channel;
   }
@@ -120,6 +124,14 @@ public final class Multiplexer {
     for (Channel channel : channels) {
       if (channel != null) {
         channel.handleClose(reason, detail);
+      }
+    }
+  }
+
+  void abortChannels(Set<Integer> credentialIndexes, String detail) {
+    for (Channel channel : channels) {
+      if (channel != null && credentialIndexes.contains(channel.credentialIndex)) {
+        channel.abort(CloseReason.RESET, detail);
       }
     }
   }

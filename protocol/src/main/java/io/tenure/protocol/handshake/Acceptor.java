@@ -44,6 +44,15 @@ public final class Acceptor {
     default @Nullable Refusal findRefusal() {
       return null;
     }
+
+    default EndpointKind getEndpointKind() {
+      return EndpointKind.SERVER;
+    }
+
+    /** Returns whether the service passes the hello to its target node, which answers it. */
+    default boolean forwardsHandshake() {
+      return false;
+    }
   }
 
   private final EventLoop loop;
@@ -142,7 +151,8 @@ public final class Acceptor {
       return new Refusal(
           ErrorCode.UNAVAILABLE, "this server is starting or does not serve role " + hello.role());
     }
-    if (hello.targetNodeId() != PartitionConfig.NO_NODE
+    if (!service.forwardsHandshake()
+        && hello.targetNodeId() != PartitionConfig.NO_NODE
         && hello.targetNodeId() != identity.nodeId()) {
       return new Refusal(
           ErrorCode.UNAVAILABLE,
@@ -161,8 +171,16 @@ public final class Acceptor {
       return refusal;
     }
     connection.setMaxInboundFrameBytes(Connection.MAX_FRAME_BYTES);
-    connection.send(
-        new Welcome(clusterId, identity, loop.getNanos(), agreed.maxVersion(), agreed.features()));
+    if (!service.forwardsHandshake()) {
+      connection.send(
+          new Welcome(
+              clusterId,
+              identity,
+              loop.getNanos(),
+              agreed.maxVersion(),
+              agreed.features(),
+              service.getEndpointKind()));
+    }
     ConnectionHandler handler =
         new RefusingHandler(connection, service.acceptConnection(connection, hello));
     connection.setHandler(table == null ? handler : table.addConnection(connection, handler));

@@ -4,6 +4,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
+import java.nio.ByteBuffer;
 
 /**
  * One attempt of a client call (R10).
@@ -35,6 +36,7 @@ public record Request(
   public static final long MIN_KEYED_SEQUENCE = 1L << 62;
 
   private static final WriteOrder[] ORDERS = WriteOrder.values();
+  private static final int VARIABLE_FIELDS_BEFORE_OPERATION = 6;
 
   /** Creates an attempt without a predecessor or clock samples. */
   public Request(
@@ -133,6 +135,30 @@ public record Request(
         reader.readVarLong(),
         CallOrigin.decode(reader),
         ClockRange.decode(reader));
+  }
+
+  /**
+   * Overwrites the clock range of an encoded request, unless it asks for a confirmed reply. The
+   * position of {@code encodedRequest} does not change.
+   */
+  public static void replaceClockRange(ByteReader encodedRequest, ClockRange range) {
+    byte[] array = encodedRequest.getArray();
+    ByteReader reader =
+        new ByteReader(array, encodedRequest.getOffset(), encodedRequest.getRemaining());
+    reader.skip(Long.BYTES);
+    for (int field = 0; field < VARIABLE_FIELDS_BEFORE_OPERATION; field++) {
+      reader.readVarLong();
+    }
+    reader.skip(reader.readInt());
+    reader.readByte();
+    reader.readVarLong();
+    CallOrigin.decode(reader);
+    int offset = reader.getOffset();
+    if (!ClockRange.decode(reader).equals(ClockRange.NONE)) {
+      ByteBuffer.wrap(array)
+          .putLong(offset, range.sampleNanos())
+          .putLong(offset + Long.BYTES, range.upperEstimateNanos());
+    }
   }
 
   /** Returns the response with {@code result} to an encoded request, whatever its operation. */

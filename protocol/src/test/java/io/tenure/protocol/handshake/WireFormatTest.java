@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.access.Delegation;
+import io.tenure.protocol.access.DelegationRequest;
 import io.tenure.protocol.channel.BindCredential;
 import io.tenure.protocol.channel.ChannelClose;
 import io.tenure.protocol.channel.ChannelOpen;
@@ -79,6 +81,7 @@ class WireFormatTest {
   private static final UUID CLUSTER_ID = new UUID(0x0102030405060708L, 0x090A0B0C0D0E0F10L);
   private static final byte[] KEY = {'k', 'e', 'y'};
   private static final byte[] VALUE = {0, (byte) 0xFF};
+  private static final Delegation DELEGATION = new Delegation(KEY, "subject", 300, VALUE);
   private static final Member MEMBER = new Member(1, 2);
   private static final ReleaseSecret SECRET = new ReleaseSecret(7);
   private static final LockStatus LOCK = new LockStatus(KEY, "holder", 1, 2, 300, 4);
@@ -127,7 +130,7 @@ class WireFormatTest {
         new Hello(CLUSTER_ID, Role.CLIENT, MEMBER, new WireSupport(2, 3, 5), 6, 7), Hello::decode);
     addFrame(new Welcome(CLUSTER_ID, MEMBER, 300, 2, 5), Welcome::decode);
     addFrame(new Refusal(ErrorCode.WRONG_CLUSTER, "reason"), Refusal::decode);
-    addFrame(new Authenticate("token", "principal"), Authenticate::decode);
+    addFrame(new Authenticate("token", DELEGATION), Authenticate::decode);
     addFrame(new MapRequest(300), MapRequest::decode);
     NodeInfo node =
         new NodeInfo(
@@ -165,6 +168,8 @@ class WireFormatTest {
         });
     addFrame(new BindCredential(2, Authenticate.BY_CERTIFICATE), BindCredential::decode);
     addFrame(new Drain(300), Drain::decode);
+    addFrame(new DelegationRequest(), reader -> new DelegationRequest());
+    addFrame(DELEGATION, Delegation::decode);
   }
 
   private void addRequests() {

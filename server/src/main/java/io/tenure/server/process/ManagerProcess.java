@@ -58,7 +58,7 @@ public final class ManagerProcess extends ServerProcess {
   }
 
   @Override
-  void serveUntilStopped(
+  protected void serveUntilStopped(
       ServerRuntime runtime, CompletableFuture<?> stopRequest, List<Closeable> resources)
       throws IOException {
     NettyEventLoop loop = runtime.getLoop();

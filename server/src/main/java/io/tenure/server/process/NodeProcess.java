@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,14 +31,19 @@ public final class NodeProcess extends ServerProcess {
 
   private final NodeConfig config;
   private final NodeDirectory directory;
+  private final Consumer<Parts> startListener;
   private volatile @Nullable Parts parts;
 
   /** What monitoring may read, on {@code loop} only. */
   public record Parts(NettyEventLoop loop, NodeContext context, NodeAssembly assembly) {}
 
   private NodeProcess(
-      NodeConfig config, @Nullable ServerSecurity security, NodeDirectory directory) {
+      NodeConfig config,
+      @Nullable ServerSecurity security,
+      NodeDirectory directory,
+      Consumer<Parts> startListener) {
     super(security);
+    this.startListener = startListener;
     this.config = config;
     this.directory = directory;
   }
@@ -50,11 +56,18 @@ public final class NodeProcess extends ServerProcess {
   /** Locks the data directory and starts in the background; see {@link #getTermination}. */
   public static NodeProcess start(NodeConfig config, SecurityConfig securityConfig)
       throws IOException {
+    return start(config, securityConfig, _ -> {});
+  }
+
+  /** Starts a node that runs {@code startListener} on its loop after each start of its stores. */
+  public static NodeProcess start(
+      NodeConfig config, SecurityConfig securityConfig, Consumer<Parts> startListener)
+      throws IOException {
     ServerSecurity security =
         securityConfig.loadSecurity(CertificateKind.NODE, config.listenAddress());
     Ports.checkAvailable(config.listenAddress());
     NodeDirectory directory = openDirectory(config);
-    NodeProcess process = new NodeProcess(config, security, directory);
+    NodeProcess process = new NodeProcess(config, security, directory, startListener);
     process.startThread(config.name(), directory.getDataDirectory());
     return process;
   }
@@ -65,7 +78,7 @@ public final class NodeProcess extends ServerProcess {
   }
 
   @Override
-  void serveUntilStopped(
+  protected void serveUntilStopped(
       ServerRuntime runtime, CompletableFuture<?> stopRequest, List<Closeable> resources)
       throws IOException {
     NettyEventLoop loop = runtime.getLoop();
@@ -85,7 +98,9 @@ public final class NodeProcess extends ServerProcess {
         loop.submit(() -> NodeAssembly.startNode(context, config, directory, resources));
     runtime.awaitAny(assembly);
     loop.execute(() -> assembly.join().managerLink().setSecurityStatus(this::getSecurityStatus));
-    parts = new Parts(loop, context, assembly.join());
+    Parts started = new Parts(loop, context, assembly.join());
+    loop.execute(() -> startListener.accept(started));
+    parts = started;
     LOG.info(
         "{} of cluster {} is listening on {} with data in {}",
         config.name(),

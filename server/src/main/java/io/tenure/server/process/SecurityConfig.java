@@ -48,7 +48,8 @@ public record SecurityConfig(@Nullable Path directory, boolean insecure) {
   }
 
   /** Returns the security of a process that listens on {@code address}, or null for plaintext. */
-  @Nullable ServerSecurity loadSecurity(CertificateKind kind, Address address) throws IOException {
+  public @Nullable ServerSecurity loadSecurity(CertificateKind kind, Address address)
+      throws IOException {
     checkListenAddress(address);
     return directory == null ? null : new ServerSecurity(directory, kind);
   }

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The life cycle of a node or manager: one thread starts it, waits, and releases its resources.
- * Several can share a JVM; whether a failure halts the JVM is up to the caller.
+ * The life cycle of a node, manager or gateway: one thread starts it, waits, and releases its
+ * resources. Several can share a JVM; whether a failure halts the JVM is up to the caller.
  */
 public abstract class ServerProcess implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
@@ -23,7 +23,7 @@ public abstract class ServerProcess implements AutoCloseable {
   private final @Nullable ServerSecurity security;
   private volatile boolean aborted;
 
-  ServerProcess(@Nullable ServerSecurity security) {
+  protected ServerProcess(@Nullable ServerSecurity security) {
     this.security = security;
   }
 
@@ -59,7 +59,7 @@ public abstract class ServerProcess implements AutoCloseable {
     return security == null ? SecurityStatus.getDefaultInstance() : security.getStatus();
   }
 
-  final boolean isAborted() {
+  protected final boolean isAborted() {
     return aborted;
   }
 
@@ -75,7 +75,7 @@ public abstract class ServerProcess implements AutoCloseable {
    *
    * @param resources receives what must be closed, last first, once {@code runtime} has stopped
    */
-  abstract void serveUntilStopped(
+  protected abstract void serveUntilStopped(
       ServerRuntime runtime, CompletableFuture<?> stopRequest, List<Closeable> resources)
       throws IOException;
 
@@ -84,7 +84,7 @@ public abstract class ServerProcess implements AutoCloseable {
     return false;
   }
 
-  final void startThread(String serverName, DataDirectory dataDirectory) {
+  protected final void startThread(String serverName, Closeable dataDirectory) {
     Thread.ofPlatform()
         .name(serverName)
         .daemon()

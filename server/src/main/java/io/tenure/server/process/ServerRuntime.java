@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The event loop and worker threads of one server. The first uncaught exception on any of them
  * stops all of them: no further task starts and no further frame is sent.
  */
-final class ServerRuntime implements Worker.Factory, AutoCloseable {
+public final class ServerRuntime implements Worker.Factory, AutoCloseable {
   /** The name prefixes of the workers that requests wait for. */
   private static final List<String> REQUEST_PATH_WORKERS = List.of("journal-sync", "state-reader");
 
@@ -38,12 +38,12 @@ final class ServerRuntime implements Worker.Factory, AutoCloseable {
     loop.execute(loop::enablePacing);
   }
 
-  NettyEventLoop getLoop() {
+  public NettyEventLoop getLoop() {
     return loop;
   }
 
   /** Creates the process's network, which is plaintext if {@code security} is null. */
-  Network createNetwork(@Nullable ServerSecurity security) {
+  public Network createNetwork(@Nullable ServerSecurity security) {
     return security == null ? loop.getNetwork() : security.createNetwork(loop, this);
   }
 
@@ -73,7 +73,7 @@ final class ServerRuntime implements Worker.Factory, AutoCloseable {
    *
    * @throws CompletionException if that future or this runtime fails
    */
-  void awaitAny(CompletableFuture<?>... futures) {
+  public void awaitAny(CompletableFuture<?>... futures) {
     CompletableFuture.anyOf(failure, CompletableFuture.anyOf(futures)).join();
   }
 

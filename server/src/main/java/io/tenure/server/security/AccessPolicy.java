@@ -2,6 +2,7 @@ package io.tenure.server.security;
 
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import java.math.BigInteger;
@@ -15,18 +16,19 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Maps credentials to principals, as one version of the access file defines them. Immutable. */
 public final class AccessPolicy {
-  private static final Set<Role> CLIENT_ROLES = Set.of(Role.CLIENT, Role.FEED);
+  private static final Set<Role> CLIENT_ROLES = Set.of(Role.CLIENT, Role.FEED, Role.FORWARDING);
   private static final Set<Role> ADMIN_CERTIFICATE_ROLES =
-      Set.of(Role.CLIENT, Role.FEED, Role.BOOTSTRAP);
+      Set.of(Role.CLIENT, Role.FEED, Role.FORWARDING, Role.BOOTSTRAP);
 
   // No client's name has a colon.
   private static final Principal NODE =
       new Principal(
           "tenure:node",
-          Set.of(Role.CLIENT, Role.FEED, Role.REPLICATION, Role.TRANSFER, Role.NODE),
+          Set.of(Role.CLIENT, Role.FEED, Role.REPLICATION, Role.TRANSFER, Role.NODE, Role.GATEWAY),
           /* admin= */ true,
           /* metrics= */ true,
           Map.of());
@@ -36,6 +38,15 @@ public final class AccessPolicy {
       new Principal(
           "tenure:manager",
           Set.of(Role.MANAGER, Role.NODE),
+          /* admin= */ false,
+          /* metrics= */ false,
+          Map.of());
+
+  /** It has no prefix, so its own connections get only the map. */
+  private static final Principal GATEWAY =
+      new Principal(
+          "tenure:gateway",
+          Set.of(Role.CLIENT, Role.GATEWAY),
           /* admin= */ false,
           /* metrics= */ false,
           Map.of());
@@ -91,18 +102,11 @@ public final class AccessPolicy {
    */
   Principal authenticate(PeerCredential credential, Instant now) throws AuthenticationException {
     CertificateIdentity certificate = credential.certificate();
-    if (certificate != null && now.isAfter(certificate.expiry())) {
-      throw new AuthenticationException(certificate + " expired at " + certificate.expiry());
-    }
-    if (certificate != null && revokedSerialNumbers.contains(certificate.serialNumber())) {
-      throw new AuthenticationException(certificate + " is revoked");
-    }
-    if (!credential.delegatedPrincipal().isEmpty()) {
-      if (certificate == null || certificate.kind() != CertificateKind.NODE) {
-        throw new AuthenticationException(
-            "only a node's certificate may act on behalf of another principal");
-      }
-      return getClient(credential.delegatedPrincipal()).withToken;
+    checkCertificate(certificate, now);
+    CertificateIdentity delegator = credential.delegator();
+    if (delegator != null) {
+      checkCertificate(delegator, now);
+      return getClient(delegator.name()).withToken;
     }
     if (!credential.tokenHash().isEmpty()) {
       Token token = tokensByHash.get(credential.tokenHash());
@@ -124,7 +128,18 @@ public final class AccessPolicy {
       case CLIENT -> getClient(certificate.name()).withCertificate;
       case NODE -> NODE;
       case MANAGER -> MANAGER;
+      case GATEWAY -> GATEWAY;
     };
+  }
+
+  private void checkCertificate(@Nullable CertificateIdentity certificate, Instant now)
+      throws AuthenticationException {
+    if (certificate != null && now.isAfter(certificate.expiry())) {
+      throw new AuthenticationException(certificate + " expired at " + certificate.expiry());
+    }
+    if (certificate != null && revokedSerialNumbers.contains(certificate.serialNumber())) {
+      throw new AuthenticationException(certificate + " is revoked");
+    }
   }
 
   private Client getClient(String name) throws AuthenticationException {

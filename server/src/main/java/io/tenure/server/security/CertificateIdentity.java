@@ -49,6 +49,12 @@ public record CertificateIdentity(
     }
   }
 
+  CertificateIdentity limitExpiry(Instant limit) {
+    return limit.isBefore(expiry)
+        ? new CertificateIdentity(kind, name, serialNumber, issuer, limit)
+        : this;
+  }
+
   /** Returns the attribute's value, or the empty string unless it appears exactly once. */
   private static String getAttribute(List<Rdn> subject, String type) {
     List<Rdn> matches = subject.stream().filter(rdn -> rdn.getType().equals(type)).toList();

@@ -6,7 +6,8 @@ import java.util.Locale;
 public enum CertificateKind {
   CLIENT,
   NODE,
-  MANAGER;
+  MANAGER,
+  GATEWAY;
 
   @Override
   public String toString() {

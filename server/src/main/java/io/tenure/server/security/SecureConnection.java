@@ -1,12 +1,13 @@
 package io.tenure.server.security;
 
-import io.tenure.protocol.access.AuthenticatedConnection;
+import io.tenure.protocol.access.AuthenticationException;
+import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.access.Principal;
-import io.tenure.runtime.ByteReader;
+import io.tenure.protocol.channel.SecurePeer;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
-import io.tenure.runtime.ConnectionHandler;
-import io.tenure.runtime.Message;
+import io.tenure.runtime.ConnectionFilter;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Set;
@@ -17,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * A TLS connection of a server, which stays open only while its peer's credential identifies the
  * same principal.
  */
-final class SecureConnection implements AuthenticatedConnection, ConnectionHandler {
-  private final Connection connection;
+final class SecureConnection extends ConnectionFilter implements SecurePeer {
+  private final ServerSecurity security;
   private final Set<SecureConnection> openConnections;
   private final Consumer<String> tlsFailureListener;
-  private @Nullable ConnectionHandler handler;
+  private String token = "";
 
   // Null on an outbound connection until the first check after its handshake.
   private @Nullable PeerCredential credential;
@@ -30,16 +31,18 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
   /** Wraps {@code connection}, and stays in {@code openConnections} until it is closed. */
   SecureConnection(
       Connection connection,
+      ServerSecurity security,
       Set<SecureConnection> openConnections,
       Consumer<String> tlsFailureListener) {
-    this.connection = connection;
+    super(connection);
+    this.security = security;
     this.openConnections = openConnections;
     this.tlsFailureListener = tlsFailureListener;
     openConnections.add(this);
-    connection.setHandler(this);
   }
 
-  void setPeer(PeerCredential credential, Principal principal) {
+  void setPeer(String token, PeerCredential credential, Principal principal) {
+    this.token = token;
     this.credential = credential;
     this.principal = principal;
   }
@@ -48,15 +51,15 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
    * Sends no refusal: the peer connects again, possibly with a renewed certificate, and is judged
    * then.
    */
-  void closeIfOutdated(ServerSecurity security) {
+  void closeIfOutdated() {
     String reason;
     try {
       if (credential == null) {
-        X509Certificate certificate = connection.getPeerCertificate();
+        X509Certificate certificate = getPeerCertificate();
         if (certificate == null) {
           return;
         }
-        credential = PeerCredential.create(certificate, "", "");
+        credential = security.verifyCredential(certificate, Authenticate.BY_CERTIFICATE);
       }
       Principal current = security.authenticate(credential);
       if (principal == null || current.equals(principal)) {
@@ -67,7 +70,7 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
     } catch (AuthenticationException exception) {
       reason = String.valueOf(exception.getMessage());
     }
-    connection.close();
+    super.close();
     onClose(CloseReason.TLS_FAILURE, reason);
   }
 
@@ -77,64 +80,31 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
   }
 
   @Override
-  public @Nullable X509Certificate getPeerCertificate() {
-    return connection.getPeerCertificate();
+  public String getToken() {
+    return token;
   }
 
   @Override
-  public void send(Message message) {
-    connection.send(message);
+  public @Nullable Authenticate findForwardedCredential() {
+    return security.findForwardedCredential(getPeerCertificate(), token);
   }
 
   @Override
-  public boolean isOpen() {
-    return connection.isOpen();
+  public void checkDelegation(Delegation delegation) throws AuthenticationException {
+    security.checkOwnDelegation(Objects.requireNonNull(getPeerCertificate()), delegation);
   }
 
   @Override
-  public long getQueuedBytes() {
-    return connection.getQueuedBytes();
-  }
-
-  @Override
-  public void setReading(boolean reading) {
-    connection.setReading(reading);
-  }
-
-  @Override
-  public void setMaxInboundFrameBytes(int maxFrameBytes) {
-    connection.setMaxInboundFrameBytes(maxFrameBytes);
-  }
-
-  @Override
-  public void prioritizeInput() {
-    connection.prioritizeInput();
-  }
-
-  @Override
-  public void offloadSocket() {
-    connection.offloadSocket();
-  }
-
-  @Override
-  public void setHandler(ConnectionHandler handler) {
-    this.handler = handler;
+  public CredentialCheck verifyForwardedCredential(Authenticate forwarded)
+      throws AuthenticationException {
+    PeerCredential verified = security.verifyCredential(getPeerCertificate(), forwarded);
+    return () -> security.authenticate(verified);
   }
 
   @Override
   public void close() {
     openConnections.remove(this);
-    connection.close();
-  }
-
-  @Override
-  public void onFrame(int type, ByteReader body) {
-    Objects.requireNonNull(handler).onFrame(type, body);
-  }
-
-  @Override
-  public void onWritable() {
-    Objects.requireNonNull(handler).onWritable();
+    super.close();
   }
 
   @Override
@@ -143,7 +113,7 @@ final class SecureConnection implements AuthenticatedConnection, ConnectionHandl
       if (reason == CloseReason.TLS_FAILURE) {
         tlsFailureListener.accept(detail);
       }
-      Objects.requireNonNull(handler).onClose(reason, detail);
+      super.onClose(reason, detail);
     }
   }
 }

@@ -2,8 +2,10 @@ package io.tenure.server.security;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.handshake.Authenticate;
+import io.tenure.protocol.handshake.AuthenticatingNetwork;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -32,9 +34,9 @@ import org.slf4j.LoggerFactory;
  * A server's network: mutual TLS on the connections that it opens, and TLS with authentication on
  * those that it accepts.
  */
-final class SecureNetwork implements Network {
+final class SecureNetwork implements AuthenticatingNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(SecureNetwork.class);
-  private static final int MAX_AUTHENTICATE_BYTES = 512;
+  private static final int MAX_AUTHENTICATE_BYTES = 4096;
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_WARNINGS_PER_INTERVAL = 32;
@@ -56,13 +58,19 @@ final class SecureNetwork implements Network {
 
   @Override
   public Connection connect(Address address, ConnectionHandler handler) {
+    return connect(address, Authenticate.BY_CERTIFICATE, handler);
+  }
+
+  @Override
+  public Connection connect(Address address, Authenticate credential, ConnectionHandler handler) {
     SecureConnection connection =
         new SecureConnection(
             tlsNetwork.connect(address, handler),
+            security,
             openConnections,
             detail -> logWarning("Cannot connect to %s: %s".formatted(address, detail)));
     connection.setHandler(handler);
-    connection.send(Authenticate.BY_CERTIFICATE);
+    connection.send(credential);
     return connection;
   }
 
@@ -101,20 +109,18 @@ final class SecureNetwork implements Network {
   }
 
   private void closeOutdatedConnections() {
-    List.copyOf(openConnections).forEach(connection -> connection.closeIfOutdated(security));
+    List.copyOf(openConnections).forEach(SecureConnection::closeIfOutdated);
     scheduleReload();
   }
 
   private void admitConnection(
       Connection connection, Authenticate frame, Function<Connection, ConnectionHandler> acceptor) {
     try {
-      PeerCredential credential =
-          PeerCredential.create(
-              connection.getPeerCertificate(), frame.token(), frame.delegatedPrincipal());
+      PeerCredential credential = security.verifyCredential(connection.getPeerCertificate(), frame);
       Principal principal = security.authenticate(credential);
       SecureConnection admitted =
-          new SecureConnection(connection, openConnections, this::logRefusal);
-      admitted.setPeer(credential, principal);
+          new SecureConnection(connection, security, openConnections, this::logRefusal);
+      admitted.setPeer(frame.token(), credential, principal);
       admitted.setMaxInboundFrameBytes(Connection.MAX_FRAME_BYTES);
       admitted.setHandler(acceptor.apply(admitted));
     } catch (AuthenticationException exception) {
@@ -127,10 +133,13 @@ final class SecureNetwork implements Network {
 
   private @Nullable String findServerRejection(X509Certificate certificate) {
     try {
-      PeerCredential credential = PeerCredential.create(certificate, "", "");
+      PeerCredential credential =
+          security.verifyCredential(certificate, Authenticate.BY_CERTIFICATE);
       security.authenticate(credential);
       CertificateIdentity identity = Objects.requireNonNull(credential.certificate());
-      return identity.kind() == CertificateKind.CLIENT ? "the server presented " + identity : null;
+      return identity.kind() == CertificateKind.NODE || identity.kind() == CertificateKind.MANAGER
+          ? null
+          : "the server presented " + identity;
     } catch (AuthenticationException exception) {
       return exception.getMessage();
     }

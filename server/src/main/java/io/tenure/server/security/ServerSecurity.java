@@ -1,7 +1,10 @@
 package io.tenure.server.security;
 
 import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.protocol.access.AuthenticationException;
+import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.Worker;
 import io.tenure.transport.NettyEventLoop;
@@ -9,15 +12,19 @@ import io.tenure.transport.ReloadingFiles;
 import io.tenure.transport.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The certificates and the access policy of one node or manager. Thread-safe. */
+/** The certificates and the access policy of one node, manager or gateway. Thread-safe. */
 public final class ServerSecurity {
   public static final String CA_FILE = "ca.pem";
   public static final String ACCESS_FILE = "access.yaml";
@@ -29,16 +36,15 @@ public final class ServerSecurity {
 
   private record LoadedPolicy(AccessPolicy policy, String fileHash) {}
 
+  private final CertificateKind kind;
   private final TlsContexts contexts;
   private final ReloadingFiles<LoadedPolicy> access;
   private volatile SecurityStatus status;
   private volatile Instant nextWarningTime = Instant.MIN;
 
-  /**
-   * Loads {@link #CA_FILE}, {@link #ACCESS_FILE}, and {@code node.pem} or {@code manager.pem} from
-   * {@code directory}.
-   */
+  /** Loads {@link #CA_FILE}, {@link #ACCESS_FILE}, and {@code KIND.pem} from {@code directory}. */
   public ServerSecurity(Path directory, CertificateKind kind) throws IOException {
+    this.kind = kind;
     Path certificateFile = directory.resolve(kind + ".pem");
     contexts =
         TlsContexts.loadForServer(
@@ -72,14 +78,63 @@ public final class ServerSecurity {
     return contexts;
   }
 
+  /**
+   * Does the expensive checks of what a peer presented.
+   *
+   * @param certificate the certificate that the TLS handshake verified, if any
+   */
+  public PeerCredential verifyCredential(@Nullable X509Certificate certificate, Authenticate frame)
+      throws AuthenticationException {
+    Delegation delegation = frame.delegation();
+    try {
+      return new PeerCredential(
+          certificate == null ? null : CertificateIdentity.parse(certificate),
+          frame.token().isEmpty() ? "" : AccessTokens.hashToken(frame.token()),
+          delegation == null
+              ? null
+              : Delegations.verifyDelegation(delegation, certificate, contexts, Instant.now()));
+    } catch (IllegalArgumentException exception) {
+      throw new AuthenticationException(String.valueOf(exception.getMessage()));
+    }
+  }
+
   /** Returns the principal that {@code credential} identifies now. It does not block. */
   public Principal authenticate(PeerCredential credential) throws AuthenticationException {
-    CertificateIdentity certificate = credential.certificate();
+    checkIssuer(credential.certificate());
+    checkIssuer(credential.delegator());
+    return access.getValue().policy().authenticate(credential, Instant.now());
+  }
+
+  /**
+   * Returns what this process presents to nodes for an authenticated caller, or null if it needs a
+   * delegation.
+   */
+  public @Nullable Authenticate findForwardedCredential(
+      @Nullable X509Certificate certificate, String token) {
+    if (!token.isEmpty()) {
+      return new Authenticate(token, null);
+    }
+    return kind == CertificateKind.NODE
+        ? new Authenticate("", Delegation.createUnsigned(Objects.requireNonNull(certificate)))
+        : null;
+  }
+
+  /** Throws unless {@code delegation} lets this process act for {@code holder}. */
+  void checkOwnDelegation(X509Certificate holder, Delegation delegation)
+      throws AuthenticationException {
+    if (!Arrays.equals(delegation.certificate(), Delegation.createUnsigned(holder).certificate())) {
+      throw new AuthenticationException("the delegation is not from the connection's certificate");
+    }
+    verifyCredential(
+        (X509Certificate) contexts.getOwnKey().getCertificate(), new Authenticate("", delegation));
+  }
+
+  private void checkIssuer(@Nullable CertificateIdentity certificate)
+      throws AuthenticationException {
     if (certificate != null && !contexts.isTrustedAuthority(certificate.issuer())) {
       throw new AuthenticationException(
           "the issuer of %s is not in the server's %s".formatted(certificate, CA_FILE));
     }
-    return access.getValue().policy().authenticate(credential, Instant.now());
   }
 
   /**

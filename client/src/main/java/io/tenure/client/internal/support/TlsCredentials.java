@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class TlsCredentials implements Credentials {
   private final TlsContexts contexts;
   private final Authenticate firstFrame;
+  private final DelegationSigner signer;
 
   private TlsCredentials(TlsContexts contexts, Authenticate firstFrame) {
     this.contexts = contexts;
     this.firstFrame = firstFrame;
+    this.signer = new DelegationSigner(contexts);
   }
 
   /** Loads the files. White space and a byte order mark around {@code token} are ignored. */
@@ -36,26 +38,16 @@ public final class TlsCredentials implements Credentials {
     }
     try {
       return new TlsCredentials(
-          TlsContexts.loadForClient(caFile, certificateFile), new Authenticate(strippedToken, ""));
+          TlsContexts.loadForClient(caFile, certificateFile),
+          new Authenticate(strippedToken, null));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  /**
-   * Returns credentials with which a node acts as the client {@code principalName}, whom it has
-   * authenticated.
-   */
-  public static Credentials createDelegated(TlsContexts nodeContexts, String principalName) {
-    if (principalName.isEmpty()) {
-      throw new IllegalArgumentException("principalName is empty");
-    }
-    return new TlsCredentials(nodeContexts, new Authenticate("", principalName));
-  }
-
-  /** Returns a node's own credentials, which have admin permission. */
-  public static Credentials createForNode(TlsContexts nodeContexts) {
-    return new TlsCredentials(nodeContexts, Authenticate.BY_CERTIFICATE);
+  /** Returns credentials with which a server presents {@code credential} over its own TLS. */
+  public static Credentials createForServer(TlsContexts serverContexts, Authenticate credential) {
+    return new TlsCredentials(serverContexts, credential);
   }
 
   /**
@@ -73,7 +65,7 @@ public final class TlsCredentials implements Credentials {
       public Connection connect(Address address, ConnectionHandler handler) {
         Connection connection = network.connect(address, handler);
         connection.send(tls.firstFrame);
-        return connection;
+        return tls.firstFrame.isEmpty() ? tls.signer.attachTo(connection, handler) : connection;
       }
 
       @Override

@@ -1,4 +1,4 @@
-package io.tenure.server.security;
+package io.tenure.protocol.access;
 
 /**
  * A credential is missing, unknown, expired or revoked. The message holds no secret, and is meant
@@ -7,7 +7,7 @@ package io.tenure.server.security;
 public final class AuthenticationException extends Exception {
   private static final long serialVersionUID = 1;
 
-  AuthenticationException(String message) {
+  public AuthenticationException(String message) {
     super(message, null, false, false);
   }
 }

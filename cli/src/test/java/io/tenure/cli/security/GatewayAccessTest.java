@@ -1,0 +1,319 @@
+package io.tenure.cli.security;
+
+import static io.tenure.cli.security.SecureCluster.DISTANT_EXPIRY;
+import static io.tenure.cli.security.SecureCluster.assertNotAuthorized;
+import static io.tenure.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tenure.client.ClientOptions;
+import io.tenure.client.Credentials;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.TenureClient;
+import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.http.HttpConfig;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.access.Delegation;
+import io.tenure.protocol.channel.BindCredential;
+import io.tenure.protocol.channel.Multiplexer;
+import io.tenure.protocol.handshake.Authenticate;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Refusal;
+import io.tenure.protocol.map.Member;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.Network;
+import io.tenure.transport.NettyEventLoop;
+import io.tenure.transport.PemFile;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway never widens access: the nodes judge each call by its own caller's credential. */
+@Timeout(120)
+class GatewayAccessTest {
+  private static final List<String> SHOP = List.of("shop/");
+
+  private static SecureCluster cluster;
+  private static String shopToken;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new SecureCluster(directory, 1);
+    shopToken =
+        cluster.createPrincipal(
+            "shop", role -> role.read = role.write = role.lock = role.feed = SHOP);
+    cluster.admin.put("bank/balance", "confidential");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest(name = "byCertificate={0}")
+  @ValueSource(booleans = {true, false})
+  void runsEachCallWithItsCallersPermissions(boolean byCertificate) throws Exception {
+    Credentials credentials =
+        byCertificate
+            ? cluster.loadCertificate(issueShopCertificate("till"))
+            : cluster.loadToken(shopToken);
+    try (TenureClient shop = connectToGateway(credentials);
+        TenureClient admin = connectToGateway(loadOwnCertificate("admin"))) {
+      long version = shop.put("shop/" + byCertificate, "1");
+      assertThat(admin.get("bank/balance")).isPresent();
+      assertNotAuthorized(() -> shop.get("bank/balance"));
+      assertThat(readFeed(shop, "shop/" + byCertificate)).containsExactly(version);
+      assertNotAuthorized(() -> readFeed(shop, "bank/"));
+    }
+  }
+
+  @Test
+  void runsEachHttpRequestWithItsOwnToken() throws Exception {
+    String bankToken = cluster.createPrincipal("bank", role -> role.read = List.of("bank/"));
+    try (HttpClient http = createHttpClient()) {
+      for (int round = 0; round < 2; round++) {
+        assertThat(getStatus(http, "/v1/keys/bank/balance", bankToken)).isEqualTo(200);
+        assertThat(getStatus(http, "/v1/keys/bank/balance", shopToken)).isEqualTo(403);
+        assertThat(getStatus(http, "/v1/keys?prefix=bank/", bankToken)).isEqualTo(200);
+        assertThat(getStatus(http, "/v1/keys?prefix=bank/", shopToken)).isEqualTo(403);
+      }
+      assertThat(getStatus(http, "/v1/feed?prefix=shop/&until_caught_up=true", shopToken))
+          .isEqualTo(200);
+      assertThat(getStatus(http, "/v1/keys/bank/balance", "unknown")).isEqualTo(401);
+    }
+  }
+
+  /** The test acts as a gateway whose copy of the access file is never updated. */
+  @ParameterizedTest(name = "byCertificate={0}")
+  @ValueSource(booleans = {true, false})
+  void nodeEndsTheChannelOfARevokedCredential(boolean byCertificate) throws Exception {
+    String name = "revoked-" + byCertificate;
+    Authenticate credential =
+        byCertificate
+            ? signDelegation(issueShopCertificate(name), "gateway", Duration.ofHours(1))
+            : new Authenticate(cluster.createPrincipal(name, role -> role.read = SHOP), null);
+    try (FakeGateway gateway = new FakeGateway()) {
+      assertThat(gateway.openChannel(credential)).isEqualTo("welcome");
+
+      cluster.security.updateAccess(access -> access.principals.remove(name));
+
+      assertThat(gateway.takeEvent()).contains("the credential or its permissions changed");
+      assertThat(gateway.openChannel(credential)).startsWith("NOT_AUTHORIZED");
+    }
+  }
+
+  @Test
+  void disconnectsAClientWhoseTokenIsRevoked() throws Exception {
+    String token = cluster.createPrincipal("temporary", role -> role.read = SHOP);
+    try (TenureClient client = connectToGateway(cluster.loadToken(token))) {
+      assertThat(client.get("shop/absent")).isEmpty();
+      cluster.security.updateAccess(access -> access.principals.remove("temporary"));
+      cluster.awaitReload();
+      waitUntil(() -> catchThrowable(() -> client.get("shop/absent")) != null);
+      assertNotAuthorized(() -> client.get("shop/absent"));
+    }
+  }
+
+  @Test
+  void readsNothingWithTheGatewaysOwnCertificate() throws Exception {
+    try (TenureClient client = cluster.connect(loadOwnCertificate("gateway"))) {
+      assertNotAuthorized(() -> client.get("bank/balance"));
+      assertNotAuthorized(() -> client.scan("").iterator().hasNext());
+      assertNotAuthorized(() -> client.put("bank/balance", "0"));
+      assertNotAuthorized(() -> readFeed(client, ""));
+    }
+    assertNotAuthorized(() -> connectToGateway(loadOwnCertificate("gateway")));
+  }
+
+  @Test
+  void nodeRefusesADelegationThatTheHolderDidNotGiveThisGateway() throws Exception {
+    Path admin = cluster.security.getCertificateFile("admin");
+    Delegation valid = signDelegation(admin, "gateway", Duration.ofHours(1)).delegation();
+    Delegation extended =
+        new Delegation(
+            valid.certificate(),
+            valid.gatewaySubject(),
+            valid.expiryMillis() + 1,
+            valid.signature());
+    try (FakeGateway gateway = new FakeGateway()) {
+      assertThat(gateway.openChannel(new Authenticate("", extended))).contains("is not signed by");
+      assertThat(
+              gateway.openChannel(
+                  new Authenticate("", Delegation.createUnsigned(readCertificate(admin)))))
+          .startsWith("NOT_AUTHORIZED");
+      assertThat(gateway.openChannel(signDelegation(admin, "node", Duration.ofHours(1))))
+          .contains("the delegation names");
+      assertThat(gateway.openChannel(signDelegation(admin, "gateway", Duration.ofSeconds(-1))))
+          .contains("the delegation expires at");
+      assertThat(gateway.openChannel(signDelegation(admin, "gateway", Duration.ofDays(2))))
+          .contains("the delegation expires at");
+      assertThat(
+              gateway.openChannel(
+                  signDelegation(
+                      cluster.security.getCertificateFile("node"), "gateway", Duration.ofHours(1))))
+          .contains("cannot delegate");
+      assertThat(gateway.openChannel(new Authenticate("", valid))).isEqualTo("welcome");
+    }
+  }
+
+  private static Path issueShopCertificate(String name) throws Exception {
+    Path file = cluster.issueCertificate(name, "shop", DISTANT_EXPIRY);
+    cluster.awaitReload();
+    return file;
+  }
+
+  private static Credentials loadOwnCertificate(String name) {
+    return cluster.loadCertificate(cluster.security.getCertificateFile(name));
+  }
+
+  private static TenureClient connectToGateway(Credentials credentials) {
+    return TenureClient.connect(
+        ClientOptions.endpoints(cluster.processes.getGatewayEndpoints()).credentials(credentials));
+  }
+
+  private static List<Long> readFeed(TenureClient client, String prefix) {
+    List<Long> indexes = new ArrayList<>();
+    try (FeedReader reader =
+        client.openFeed(FeedOptions.fromEarliest().prefix(prefix).untilCaughtUp())) {
+      reader.forEach(batch -> batch.changes().forEach(change -> indexes.add(change.index())));
+    }
+    return indexes;
+  }
+
+  private static X509Certificate readCertificate(Path file) throws IOException {
+    return new PemFile(file, Files.readAllBytes(file)).parseCertificates().getFirst();
+  }
+
+  private static Authenticate signDelegation(Path holderFile, String gatewayName, Duration validity)
+      throws Exception {
+    return new Authenticate(
+        "",
+        Delegation.sign(
+            readCertificate(holderFile),
+            new PemFile(holderFile, Files.readAllBytes(holderFile)).parsePrivateKey(),
+            readCertificate(cluster.security.getCertificateFile(gatewayName)),
+            Instant.now().plus(validity)));
+  }
+
+  private static HttpClient createHttpClient() throws Exception {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    store.setCertificateEntry("authority", readCertificate(cluster.security.getCaFile()));
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return HttpClient.newBuilder().sslContext(context).build();
+  }
+
+  private static int getStatus(HttpClient http, String target, String token) throws Exception {
+    Address address =
+        HttpConfig.getDefaultAddress(cluster.processes.getGateways().getFirst().getAddress());
+    return http.send(
+            HttpRequest.newBuilder(URI.create("https://" + address + target))
+                .header("Authorization", "Bearer " + token)
+                .build(),
+            HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+
+  /** One connection to a node with the gateway's certificate, and the events of its channels. */
+  private static final class FakeGateway implements ConnectionHandler, AutoCloseable {
+    private final NettyEventLoop loop = NettyEventLoop.start("test-gateway");
+    private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    private Connection connection;
+    private Multiplexer multiplexer;
+    private int lastIndex;
+
+    FakeGateway() {
+      Network network = TlsCredentials.createNetwork(loop, loadOwnCertificate("gateway"));
+      loop.execute(
+          () -> {
+            connection =
+                network.connect(cluster.processes.getNodes().getFirst().getAddress(), this);
+            connection.send(new Hello(Hello.ANY_CLUSTER, Role.GATEWAY, Member.NONE));
+            multiplexer = new Multiplexer(loop, connection);
+          });
+    }
+
+    /** Returns the node's answer to the hello of a channel with {@code credential}. */
+    String openChannel(Authenticate credential) throws InterruptedException {
+      loop.execute(
+          () -> {
+            connection.send(new BindCredential(++lastIndex, credential));
+            multiplexer
+                .openChannel(0, lastIndex, false, new ChannelEvents())
+                .send(new Hello(Hello.ANY_CLUSTER, Role.CLIENT, Member.NONE));
+          });
+      return takeEvent();
+    }
+
+    String takeEvent() throws InterruptedException {
+      return events.take();
+    }
+
+    @Override
+    public void onFrame(int type, ByteReader body) {
+      multiplexer.handleFrame(type, body);
+    }
+
+    @Override
+    public void onClose(CloseReason reason, String detail) {
+      events.add("the connection closed: " + detail);
+    }
+
+    @Override
+    public void close() {
+      loop.close();
+    }
+
+    private final class ChannelEvents implements ConnectionHandler {
+      private boolean refused;
+
+      @Override
+      public void onFrame(int type, ByteReader body) {
+        if (type == FrameTypes.REFUSAL) {
+          Refusal refusal = Refusal.decode(body);
+          refused = true;
+          events.add(refusal.code() + ": " + refusal.message());
+        } else if (type == FrameTypes.WELCOME) {
+          events.add("welcome");
+        }
+      }
+
+      @Override
+      public void onClose(CloseReason reason, String detail) {
+        if (!refused) {
+          events.add(detail);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.tenure.gateway;
+
+import io.tenure.protocol.access.AuthenticationException;
+import io.tenure.protocol.access.Delegation;
+import io.tenure.protocol.access.DelegationRequest;
+import io.tenure.protocol.channel.ChannelOpen;
+import io.tenure.protocol.channel.SecurePeer;
+import io.tenure.protocol.handshake.Authenticate;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.MalformedDataException;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credentials of a gateway's callers. The gateway has authenticated each, but the nodes verify
+ * it again and never trust a gateway's word: a token is passed on, and a certificate's holder is
+ * asked for a {@link Delegation}. Only a node may vouch for a certificate without one.
+ */
+final class CredentialTable {
+  private static final long RENEWAL_INTERVAL_NANOS = Delegation.VALIDITY.dividedBy(4).toNanos();
+  private static final long RENEWAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final NodeConnections nodes;
+  private final Map<Object, CallerCredential> credentialsByKey = new LinkedHashMap<>();
+  private final BitSet usedIndexes = new BitSet();
+
+  CredentialTable(EventLoop loop, NodeConnections nodes) {
+    this.loop = loop;
+    this.nodes = nodes;
+  }
+
+  int getSize() {
+    return credentialsByKey.size();
+  }
+
+  /**
+   * Returns the credential of an accepted connection, or null if its peer must first delegate.
+   * {@link #removeHolder} follows a result that is not null.
+   */
+  @Nullable CallerCredential addHolder(Connection connection) {
+    if (!(connection instanceof SecurePeer peer)) {
+      return CallerCredential.OWN;
+    }
+    CallerCredential credential = credentialsByKey.get(getKey(peer));
+    if (credential == null) {
+      Authenticate frame = peer.findForwardedCredential();
+      if (frame == null) {
+        return null;
+      }
+      credential = createCredential(getKey(peer), frame);
+    }
+    credential.holders.add(connection);
+    return credential;
+  }
+
+  /**
+   * Takes the answer to a {@link DelegationRequest}.
+   *
+   * @throws AuthenticationException if the nodes would refuse it
+   */
+  void addDelegation(Connection connection, Delegation delegation) throws AuthenticationException {
+    if (!(connection instanceof SecurePeer peer) || peer.findForwardedCredential() != null) {
+      throw new MalformedDataException("this connection's credential needs no delegation");
+    }
+    CallerCredential credential = credentialsByKey.get(getKey(peer));
+    long nowNanos = loop.getNanos();
+    if (credential != null && nowNanos < credential.renewalNanos - RENEWAL_RETRY_NANOS) {
+      return; // Another holder was first.
+    }
+    peer.checkDelegation(delegation);
+    Authenticate frame = new Authenticate("", delegation);
+    if (credential == null) {
+      credential = createCredential(getKey(peer), frame);
+    }
+    credential.setFrame(frame);
+    credential.renewalNanos = nowNanos + RENEWAL_INTERVAL_NANOS;
+    updateBindings(credential.getIndex(), frame);
+  }
+
+  void removeHolder(CallerCredential credential, Connection connection) {
+    if (credential.holders.remove(connection) && credential.holders.isEmpty()) {
+      credentialsByKey.remove(credential.key);
+      usedIndexes.clear(credential.getIndex());
+      updateBindings(credential.getIndex(), Authenticate.BY_CERTIFICATE);
+    }
+  }
+
+  /** Asks for the delegations that are due, each time from another holder. */
+  void requestRenewals() {
+    long nowNanos = loop.getNanos();
+    for (CallerCredential credential : credentialsByKey.values()) {
+      if (nowNanos >= credential.renewalNanos) {
+        credential.renewalNanos = nowNanos + RENEWAL_RETRY_NANOS;
+        Connection holder = credential.holders.getFirst();
+        credential.holders.addLast(holder);
+        holder.send(new DelegationRequest());
+      }
+    }
+  }
+
+  private CallerCredential createCredential(Object key, Authenticate frame) {
+    int index = usedIndexes.nextClearBit(ChannelOpen.OWN_CREDENTIAL + 1);
+    usedIndexes.set(index);
+    CallerCredential credential = new CallerCredential(key, index, frame);
+    credentialsByKey.put(key, credential);
+    return credential;
+  }
+
+  private void updateBindings(int credentialIndex, Authenticate frame) {
+    nodes.streamConnections().forEach(node -> node.updateBinding(credentialIndex, frame));
+  }
+
+  private static Object getKey(SecurePeer peer) {
+    return peer.getToken().isEmpty()
+        ? Objects.requireNonNull(peer.getPeerCertificate())
+        : peer.getToken();
+  }
+}

@@ -1,0 +1,139 @@
+package io.tenure.gateway;
+
+import io.tenure.client.internal.link.NodeClock;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.map.MapRequest;
+import io.tenure.protocol.request.ClockRange;
+import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Response;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+
+/**
+ * Joins a client's channel to a channel of a node connection. It never retries a frame, changes its
+ * target or changes a deadline, so a gateway that is paused or killed is only a slow network.
+ */
+final class ForwardedChannel implements ConnectionHandler {
+  /** Only a longer response is ever replaced by a refusal. */
+  private static final int MAX_SMALL_FRAME_BYTES = 1 << 10;
+
+  private final WorkerSession session;
+  private final Forwarder forwarder;
+  private final Channel downstream;
+  private final NodeConnection node;
+  private final Connection upstream;
+  private boolean accepted;
+  private boolean closed;
+
+  ForwardedChannel(WorkerSession session, Channel downstream, NodeConnection node) {
+    this.session = session;
+    this.forwarder = session.forwarder;
+    this.downstream = downstream;
+    this.node = node;
+    this.upstream = node.openChannel(session.getCredential(), new NodeHandler());
+  }
+
+  long getUpstreamBytes() {
+    return upstream.getQueuedBytes();
+  }
+
+  /** Handles a frame of the client. */
+  @Override
+  public void onFrame(int type, ByteReader body) {
+    node.probeIfDue();
+    if (type == FrameTypes.MAP_REQUEST && accepted) {
+      MapRequest request = MapRequest.decode(body);
+      if (forwarder.getMaps().isNewer(request)) {
+        forwarder.getMaps().addRequest(session, downstream, request);
+        return;
+      }
+      upstream.send(request);
+    } else if (type == FrameTypes.REQUEST) {
+      forwardRequest(body);
+    } else if (session.canQueue(body.getRemaining()) || upstream.isWritable()) {
+      forwarder.getRawFrame().send(upstream, type, body);
+    } else {
+      close(CloseReason.RESET, session.createRefusal("unsent frames").message());
+    }
+    if (upstream.getQueuedBytes() > 0) {
+      session.addBackloggedChannel(this);
+    }
+  }
+
+  @Override
+  public void onClose(CloseReason reason, String detail) {
+    close(reason, detail);
+  }
+
+  private void forwardRequest(ByteReader body) {
+    forwarder.getCounters().increment(GatewayCounters.Event.REQUESTS);
+    NodeClock clock = node.findClock();
+    if (clock != null && !session.canQueue(body.getRemaining())) {
+      downstream.send(
+          Request.createResponse(
+              body, session.createRefusal("a request"), clock.getLatestSampleNanos()));
+      return;
+    }
+    // For R21 the gateway is the caller. A node that forwards may freeze with the primary.
+    Request.replaceClockRange(
+        body,
+        clock == null || forwarder.isInsideNode()
+            ? ClockRange.NONE
+            : clock.createRange(forwarder.getLoop().getNanos()));
+    forwarder.getRawFrame().send(upstream, FrameTypes.REQUEST, body);
+  }
+
+  private void forwardToClient(int type, ByteReader body) {
+    int byteCount = body.getRemaining();
+    boolean isSmall = byteCount <= MAX_SMALL_FRAME_BYTES;
+    // Small responses are bounded by the requests, which are not read from an unwritable client.
+    if ((type == FrameTypes.RESPONSE && isSmall) || session.canQueue(byteCount)) {
+      forwarder.getRawFrame().send(downstream, type, body);
+    } else if (type == FrameTypes.RESPONSE) {
+      downstream.send(refuseRead(Response.decode(body)));
+    } else {
+      close(CloseReason.RESET, session.createRefusal("unread frames").message());
+    }
+    session.updateCharge();
+  }
+
+  /** A write has taken effect, so its result is delivered whatever its size. */
+  private Response refuseRead(Response response) {
+    return switch (response.result()) {
+      case Result.Found _, Result.KeyPage _, Result.LockPage _, Result.LeaseStatus _ ->
+          new Response(
+              response.sequence(),
+              response.attempt(),
+              session.createRefusal("an unread result"),
+              response.clockNanos());
+      default -> response;
+    };
+  }
+
+  private void close(CloseReason reason, String detail) {
+    if (!closed) {
+      closed = true;
+      upstream.close();
+      downstream.close(reason, detail);
+      forwarder.getMaps().removeRequest(downstream);
+      session.removeChannel(this, node.getNodeId());
+    }
+  }
+
+  private final class NodeHandler implements ConnectionHandler {
+    @Override
+    public void onFrame(int type, ByteReader body) {
+      accepted |= type == FrameTypes.WELCOME;
+      forwardToClient(type, body);
+    }
+
+    @Override
+    public void onClose(CloseReason reason, String detail) {
+      close(reason, detail);
+    }
+  }
+}

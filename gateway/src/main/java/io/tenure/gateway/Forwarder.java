@@ -1,0 +1,250 @@
+package io.tenure.gateway;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.MemoryBudget;
+import io.tenure.core.node.Node;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.channel.Drain;
+import io.tenure.protocol.channel.RawFrame;
+import io.tenure.protocol.handshake.Acceptor;
+import io.tenure.protocol.handshake.EndpointKind;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Refusal;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards clients' channels and feed streams to the nodes. A standalone {@link Gateway} runs it,
+ * and so does each node, for clients that cannot reach a primary. It performs no I/O of its own,
+ * and every method runs on its event loop.
+ */
+public final class Forwarder {
+
+  private static final int RENEWAL_CHECK_TICKS = 50;
+
+  private final EventLoop loop;
+  private final NodeConnections nodes;
+  private final MapCache maps;
+  private final CredentialTable credentials;
+  private final MemoryBudget memory;
+  private final boolean insideNode;
+  private final RawFrame rawFrame = new RawFrame();
+  private final Set<CallerConnection> callers = new LinkedHashSet<>();
+  private final Set<WorkerSession> chargedSessions = new LinkedHashSet<>();
+  private long lastCallerId;
+  private long tickCount;
+  private boolean tickScheduled;
+  private @Nullable Runnable onDrained;
+  private boolean draining;
+
+  /** The size of a forwarder's tables. */
+  public record Usage(
+      int clientCount,
+      int feedStreamCount,
+      int nodeConnectionCount,
+      int channelCount,
+      int credentialCount,
+      long queuedBytes) {}
+
+  Forwarder(
+      EventLoop loop,
+      NodeConnections nodes,
+      ClusterMap map,
+      MemoryBudget memory,
+      boolean insideNode) {
+    this.loop = loop;
+    this.nodes = nodes;
+    this.maps = new MapCache(map);
+    this.credentials = new CredentialTable(loop, nodes);
+    this.memory = memory;
+    this.insideNode = insideNode;
+  }
+
+  /** Makes a node forward for its clients, from its registration on. Call it on the node's loop. */
+  public static void attachToNode(Node node, NodeContext context) {
+    node.addService(
+        Role.FORWARDING,
+        map -> {
+          NodeConnections nodes =
+              new NodeConnections(context.loop(), context.network(), new GatewayCounters());
+          nodes.setClusterId(context.clusterId());
+          return new Forwarder(
+                  context.loop(), nodes, map, context.admission().memory(), /* insideNode= */ true)
+              .createRequestService();
+        });
+  }
+
+  /** Returns the service for connections that carry channels. */
+  Acceptor.Service createRequestService() {
+    return new ForwardingService() {
+      @Override
+      public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
+        return new WorkerSession(Forwarder.this, connection).start();
+      }
+    };
+  }
+
+  Acceptor.Service createFeedService() {
+    return new ForwardingService() {
+      @Override
+      public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
+        return new SplicedStream(Forwarder.this, connection, hello).start();
+      }
+
+      @Override
+      public boolean forwardsHandshake() {
+        return true;
+      }
+    };
+  }
+
+  /**
+   * Refuses new clients and asks the others to move. Runs {@code callback} once the last has left,
+   * or after {@code timeoutNanos}.
+   */
+  void drain(long timeoutNanos, Runnable callback) {
+    draining = true;
+    onDrained = callback;
+    askClientsToMove(TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
+    loop.schedule(timeoutNanos, () -> List.copyOf(callers).forEach(CallerConnection::close));
+    checkDrained();
+  }
+
+  /** {@code timeoutMillis} is 0 if their connections stay open. */
+  void askClientsToMove(long timeoutMillis) {
+    callers.stream()
+        .filter(WorkerSession.class::isInstance)
+        .forEach(caller -> caller.connection.send(new Drain(timeoutMillis)));
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  Usage measureUsage() {
+    int clientCount = (int) callers.stream().filter(WorkerSession.class::isInstance).count();
+    return new Usage(
+        clientCount,
+        callers.size() - clientCount,
+        (int) nodes.streamConnections().filter(node -> node.findClock() != null).count(),
+        nodes.streamConnections().mapToInt(NodeConnection::getChannelCount).sum(),
+        credentials.getSize(),
+        memory.getBuffers().getUsedBytes());
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  NodeConnections getNodes() {
+    return nodes;
+  }
+
+  MapCache getMaps() {
+    return maps;
+  }
+
+  CredentialTable getCredentials() {
+    return credentials;
+  }
+
+  GatewayCounters getCounters() {
+    return nodes.getCounters();
+  }
+
+  RawFrame getRawFrame() {
+    return rawFrame;
+  }
+
+  boolean isInsideNode() {
+    return insideNode;
+  }
+
+  @Nullable NodeInfo findNode(int nodeId) {
+    return maps.getMap().findNode(nodeId);
+  }
+
+  static String describeUnknownNode(int nodeId) {
+    return "target node id is %d; the gateway's map has no such node".formatted(nodeId);
+  }
+
+  MemoryAccount createAccount(Principal principal) {
+    return memory.createCaller(principal.getName(), ++lastCallerId).buffers();
+  }
+
+  /** Each tick measures the backlog of the charged sessions again. */
+  void setCharged(WorkerSession session, boolean charged) {
+    if (charged) {
+      chargedSessions.add(session);
+    } else {
+      chargedSessions.remove(session);
+    }
+  }
+
+  void addCaller(CallerConnection caller) {
+    callers.add(caller);
+    scheduleTick();
+  }
+
+  void removeCaller(CallerConnection caller) {
+    callers.remove(caller);
+    checkDrained();
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled) {
+      tickScheduled = true;
+      loop.schedule(NodeConnections.TICK_NANOS, this::handleTick);
+    }
+  }
+
+  private void handleTick() {
+    tickScheduled = false;
+
+    List.copyOf(chargedSessions).forEach(WorkerSession::updateCharge);
+    maps.answerRequests();
+    if (++tickCount % RENEWAL_CHECK_TICKS == 0) {
+      credentials.requestRenewals();
+    }
+    if (!callers.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  private void checkDrained() {
+    Runnable callback = onDrained;
+    if (callback != null && callers.isEmpty()) {
+      onDrained = null;
+      callback.run();
+    }
+  }
+
+  private abstract class ForwardingService implements Acceptor.Service {
+    @Override
+    public EndpointKind getEndpointKind() {
+      return EndpointKind.GATEWAY;
+    }
+
+    @Override
+    public @Nullable Refusal findRefusal() {
+      if (draining) {
+        return new Refusal(ErrorCode.UNAVAILABLE, "this gateway is stopping");
+      }
+      // A node has no poll that would end the state.
+      return nodes.isCutOff() && !insideNode
+          ? new Refusal(ErrorCode.UNAVAILABLE, "this gateway reaches no node")
+          : null;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tenure.gateway;
+
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.channel.RawFrame;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A feed reader's connection, joined to a node connection of its own. Each side is read only while
+ * the other is writable, so TCP's flow control reaches from the reader to the node.
+ */
+final class SplicedStream extends CallerConnection {
+  /** A reader sends only short requests. */
+  private static final int MAX_REQUEST_BYTES = 64 << 10;
+
+  private final Hello hello;
+  private final RawFrame frame = new RawFrame();
+  private @Nullable Connection nodeConnection;
+
+  SplicedStream(Forwarder forwarder, Connection connection, Hello hello) {
+    super(forwarder, connection);
+    this.hello = hello;
+    connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
+  }
+
+  @Override
+  void handleStart() {
+    NodeInfo node = forwarder.findNode(hello.targetNodeId());
+    if (node == null) {
+      refuse(ErrorCode.UNAVAILABLE, Forwarder.describeUnknownNode(hello.targetNodeId()));
+      return;
+    }
+    nodeConnection =
+        forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
+    nodeConnection.send(hello);
+  }
+
+  @Override
+  void handleFrame(int type, ByteReader body) {
+    copyFrame(connection, Objects.requireNonNull(nodeConnection), type, body);
+  }
+
+  @Override
+  public void onWritable() {
+    if (nodeConnection != null) {
+      nodeConnection.setReading(true);
+    }
+  }
+
+  @Override
+  void handleEnd() {
+    if (nodeConnection != null) {
+      nodeConnection.close();
+    }
+  }
+
+  private void copyFrame(Connection source, Connection target, int type, ByteReader body) {
+    frame.send(target, type, body);
+    if (!target.isWritable()) {
+      source.setReading(false);
+    }
+  }
+
+  private final class NodeHandler implements ConnectionHandler {
+    @Override
+    public void onFrame(int type, ByteReader body) {
+      copyFrame(Objects.requireNonNull(nodeConnection), connection, type, body);
+    }
+
+    @Override
+    public void onWritable() {
+      connection.setReading(true);
+    }
+
+    @Override
+    public void onClose(CloseReason reason, String detail) {
+      refuse(ErrorCode.UNAVAILABLE, "the gateway's connection to the node failed: " + detail);
+    }
+  }
+}
