@@ -16,6 +16,7 @@ import io.tenure.cli.data.LockCommand;
 import io.tenure.cli.data.PutCommand;
 import io.tenure.cli.data.ScanCommand;
 import io.tenure.cli.data.TransactionCommand;
+import io.tenure.cli.data.WatchCommand;
 import io.tenure.cli.security.SecurityCommand;
 import io.tenure.cli.server.DevCommand;
 import io.tenure.cli.server.GatewayCommand;
@@ -72,6 +73,7 @@ public final class TenureCommand {
           LockCommand.class,
           LeaseCommand.class,
           FeedCommand.class,
+          WatchCommand.class,
           ConsumerCommand.class,
           DemoCommand.class,
           DevCommand.class,

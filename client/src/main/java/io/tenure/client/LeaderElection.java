@@ -2,7 +2,6 @@ package io.tenure.client;
 
 import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -87,12 +86,7 @@ public final class LeaderElection {
 
   /** Starts to follow the leader. */
   public Observer observe() {
-    FeedReader reader =
-        client.openFeed(
-            FeedOptions.fromLatest()
-                .prefix(name)
-                .partitions(List.of(client.getPartition(name)))
-                .kinds(Change.Kind.LOCK_GRANT, Change.Kind.LOCK_RELEASE, Change.Kind.LOCK_EXPIRE));
+    FeedReader reader = client.watch(WatchOptions.lock(name));
     try {
       return new Observer(reader, getLeader());
     } catch (RuntimeException exception) {
@@ -102,8 +96,8 @@ public final class LeaderElection {
   }
 
   /**
-   * Follows the leader through the feed. It reports the latest leader, so it may skip a short term.
-   * One thread uses it at a time; any thread may close it.
+   * Follows the leader through a watch of its lock. It reports the latest leader, so it may skip a
+   * short term. One thread uses it at a time; any thread may close it.
    */
   public final class Observer implements AutoCloseable {
     private final FeedReader reader;
@@ -147,8 +141,7 @@ public final class LeaderElection {
         if (batch.isEmpty()) {
           return false;
         }
-        refreshPending =
-            batch.get().changes().stream().anyMatch(change -> change.key().equals(name));
+        refreshPending = batch.get().changes().stream().anyMatch(change -> !change.isSnapshot());
       }
     }
 

@@ -50,6 +50,17 @@ public interface TenureClient
 
   CompletableFuture<FeedReader> openFeedAsync(FeedOptions options);
 
+  /**
+   * Watches a key, a lock or a hash-tagged prefix. The first batch has the current state as
+   * snapshot rows, and no row if there is none. Every later change follows once, in order and
+   * without a batching delay, through failover. A watch needs no connection of its own.
+   *
+   * @throws UnavailableException if the partition has no primary within the call timeout
+   */
+  FeedReader watch(WatchOptions options);
+
+  CompletableFuture<FeedReader> watchAsync(WatchOptions options);
+
   /** Returns how far each of {@code cursors} is behind the feed. */
   List<FeedLag> measureLag(List<FeedCursor> cursors);
 

@@ -216,6 +216,7 @@ paths:
         - {name: kinds, in: query, description: Comma-separated kinds of change., schema: {type: string}}
         - {name: partitions, in: query, description: Comma-separated partitions., schema: {type: string}}
         - {name: until_caught_up, in: query, schema: {type: boolean, default: false}}
+        - {name: snapshot_if_expired, in: query, schema: {type: boolean, default: false}}
       responses:
         '200': {$ref: '#/components/responses/Events'}
         default: {$ref: '#/components/responses/Error'}
@@ -236,6 +237,20 @@ paths:
                 kinds: {type: string}
                 partitions: {type: string}
                 until_caught_up: {type: boolean}
+                snapshot_if_expired: {type: boolean}
+      responses:
+        '200': {$ref: '#/components/responses/Events'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: Stream the current state of a key, a lock or a hash-tagged prefix, and then each change. Pass one of the three.
+      parameters:
+        - {name: Last-Event-ID, in: header, description: A cursor. Overrides cursor., schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: lock, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: cursor, in: query, description: Resume instead of starting with the current state., schema: {type: string}}
       responses:
         '200': {$ref: '#/components/responses/Events'}
         default: {$ref: '#/components/responses/Error'}

@@ -9,6 +9,7 @@ import io.tenure.bench.report.ResultFiles;
 import io.tenure.bench.report.RunResult;
 import io.tenure.bench.report.RunSummary;
 import io.tenure.bench.report.TextReport;
+import io.tenure.bench.workload.WatcherSpec;
 import io.tenure.bench.workload.Workload;
 import io.tenure.bench.workload.WorkloadParser;
 import io.tenure.cli.common.ClientArguments;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -89,6 +91,18 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Client instances, each with its own connections. Default: the workload's (4).")
   @Nullable Integer clientCount;
+
+  @Option(
+      names = "--watchers",
+      paramLabel = "N",
+      description = "Add N watchers, each of its own key, which changes every 10 s.")
+  @Nullable Integer watcherCount;
+
+  @Option(
+      names = "--shared-watchers",
+      paramLabel = "N",
+      description = "Add N watchers of one key, which changes every second.")
+  @Nullable Integer sharedWatcherCount;
 
   @Option(
       names = "--seed",
@@ -237,6 +251,13 @@ public final class BenchCommand implements Callable<Integer> {
     workload.warmup = Objects.requireNonNullElse(warmup, workload.warmup);
     workload.rampUp = Objects.requireNonNullElse(rampUp, workload.rampUp);
     workload.clients = Objects.requireNonNullElse(clientCount, workload.clients);
+    workload.watchers = new ArrayList<>(workload.watchers);
+    if (watcherCount != null) {
+      workload.watchers.add(WatcherSpec.ofOwnKeys(watcherCount));
+    }
+    if (sharedWatcherCount != null) {
+      workload.watchers.add(WatcherSpec.ofSharedKey(sharedWatcherCount));
+    }
     return workload;
   }
 

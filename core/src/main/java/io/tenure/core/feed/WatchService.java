@@ -48,10 +48,6 @@ public final class WatchService implements CommittedLogs.Listener {
     return new WatchSession(this, connection, memory, onSent);
   }
 
-  public int getWatchCount() {
-    return partitions.stream().mapToInt(watched -> watched.watches.size()).sum();
-  }
-
   @Override
   public void onCommitted(int partition, LogRecord record) {
     WatchedPartition watched = findPartition(partition);

@@ -2,6 +2,7 @@ package io.tenure.core.node;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.feed.WatchService;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.GrantChecker;
@@ -37,6 +38,7 @@ final class ClientGateway implements Acceptor.Service {
   private final Member self;
   private final Replicas replicas;
   private final ManagerLink manager;
+  private final WatchService watches;
   private final ClusterMap map;
   private final MapRequests mapRequests;
   private final CallQueues queues;
@@ -49,7 +51,13 @@ final class ClientGateway implements Acceptor.Service {
   private final ParkedCalls parkedCalls;
   private long tickCount;
 
-  ClientGateway(NodeContext context, Member self, Replicas replicas, ManagerLink manager) {
+  ClientGateway(
+      NodeContext context,
+      Member self,
+      Replicas replicas,
+      ManagerLink manager,
+      WatchService watches) {
+    this.watches = watches;
     this.context = context;
     this.self = self;
     this.replicas = replicas;
@@ -77,6 +85,10 @@ final class ClientGateway implements Acceptor.Service {
         manager,
         connection,
         hello.restoreId());
+  }
+
+  WatchService getWatchService() {
+    return watches;
   }
 
   long getRequestCount(int partition) {

@@ -1,5 +1,6 @@
 package io.tenure.core.node;
 
+import io.tenure.core.feed.WatchSession;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.proto.AdminError;
 import io.tenure.core.manager.proto.AdminReply;
@@ -26,6 +27,7 @@ import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Sha256;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client's connection. */
 final class ClientSession implements ConnectionHandler {
@@ -39,6 +41,7 @@ final class ClientSession implements ConnectionHandler {
   private final Principal principal;
   private final OperationAuthorizer authorizer;
   private long lastRequestTick;
+  private @Nullable WatchSession watches;
   private long lastClientId;
   private long scopedClientId;
 
@@ -78,6 +81,7 @@ final class ClientSession implements ConnectionHandler {
       case FrameTypes.ROUTE_WATCH -> routeWatches.addWatch(connection, RouteWatch.decode(body));
       case FrameTypes.CLOCK_PROBE ->
           connection.send(new ClockProbe(ClockProbe.decode(body).clientNanos(), loop.getNanos()));
+      case FrameTypes.WATCH_OPEN, FrameTypes.WATCH_CLOSE -> getWatches().handleFrame(type, body);
       case FrameTypes.ADMIN -> handleAdminRequest(AdminMessage.decode(body));
       default ->
           throw new MalformedDataException(
@@ -147,6 +151,16 @@ final class ClientSession implements ConnectionHandler {
     return request.withClientId(scopedClientId);
   }
 
+  private WatchSession getWatches() {
+    if (watches == null) {
+      watches =
+          gateway
+              .getWatchService()
+              .createSession(connection, queue.caller.buffers(), queue::chargeOutput);
+    }
+    return watches;
+  }
+
   private void handleAdminRequest(AdminMessage request) {
     Consumer<byte[]> sendReply =
         reply -> connection.send(new AdminMessage(request.sequence(), reply));
@@ -180,5 +194,8 @@ final class ClientSession implements ConnectionHandler {
     queue.handleClose();
     mapRequests.removeRequest(connection);
     routeWatches.removeWatches(connection);
+    if (watches != null) {
+      watches.handleClose();
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.node;
 import io.tenure.core.NodeContext;
 import io.tenure.core.feed.ConsumerRegistrar;
 import io.tenure.core.feed.FeedService;
+import io.tenure.core.feed.WatchService;
 import io.tenure.core.log.Checkpointer;
 import io.tenure.core.log.LogReplay;
 import io.tenure.core.log.ReplicaLogs;
@@ -130,10 +131,12 @@ public final class Node {
     final Replicas replicas;
     final ClientGateway gateway;
     final FeedService feed;
+    final WatchService watches;
 
     Services(Member self, ClusterMap map) {
       replicas = new Replicas(context, self, map, manager, logs, this);
-      gateway = new ClientGateway(context, self, replicas, manager);
+      watches = new WatchService(context, replicas, logs.getStore());
+      gateway = new ClientGateway(context, self, replicas, manager, watches);
       states.setGrantChecker(gateway.getGrantChecker());
       feed =
           new FeedService(
@@ -146,11 +149,13 @@ public final class Node {
     @Override
     public void onCommitted(int partition, LogRecord record) {
       feed.onCommitted(partition, record);
+      watches.onCommitted(partition, record);
     }
 
     @Override
     public void onLogReset(int partition) {
       feed.onLogReset(partition);
+      watches.onLogReset(partition);
     }
 
     @Override

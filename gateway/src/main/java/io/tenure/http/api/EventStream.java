@@ -7,13 +7,17 @@ import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedReader;
+import io.tenure.http.server.ApiError;
+import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,11 @@ final class EventStream {
 
   /** Limits the bandwidth of events that are mostly cursor. */
   private static final long CURSOR_BYTES_PER_SECOND = 256 << 10;
+
+  /** A change is held decoded, as a JSON tree and as its bytes. */
+  private static final int EVENT_COPY_COUNT = 4;
+
+  private static final int FREE_EVENT_KIBIBYTES = 16;
 
   private final Exchange exchange;
 
@@ -48,12 +57,49 @@ final class EventStream {
           reader.poll(FIRST_POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of()),
           reader.cursor());
     }
+    copyRemainder(reader, batch -> sendChanges(batch.changes(), batch.cursor()));
+  }
+
+  /**
+   * Blocks until {@code reader} is closed. A large event takes its KiB from {@code memory} while it
+   * is written.
+   */
+  void copyWatch(FeedReader reader, Semaphore memory) {
+    sendHeartbeat();
+    copyRemainder(
+        reader,
+        batch -> {
+          int kibibytes =
+              batch.changes().stream()
+                      .mapToInt(
+                          change ->
+                              EVENT_COPY_COUNT
+                                  * (change.keyBuffer().remaining()
+                                      + change.valueBuffer().remaining()))
+                      .sum()
+                  >> 10;
+          int permitCount = kibibytes < FREE_EVENT_KIBIBYTES ? 0 : kibibytes;
+          if (!memory.tryAcquire(permitCount)) {
+            throw new ApiException(
+                ApiError.OVERLOADED,
+                "unread watch events fill an eighth of this process's heap; resume with the last"
+                    + " event id");
+          }
+          try {
+            sendChanges(batch.changes(), batch.cursor());
+          } finally {
+            memory.release(permitCount);
+          }
+        });
+  }
+
+  private void sendHeartbeat() {
+    exchange.sendEventBytes(encodeText(":\n\n"));
+  }
+
+  private void copyRemainder(FeedReader reader, Consumer<FeedBatch> sender) {
     while (!reader.isFinished()) {
-      reader
-          .poll(HEARTBEAT_INTERVAL)
-          .ifPresentOrElse(
-              batch -> sendChanges(batch.changes(), batch.cursor()),
-              () -> exchange.sendEventBytes(encodeText(":\n\n")));
+      reader.poll(HEARTBEAT_INTERVAL).ifPresentOrElse(sender, this::sendHeartbeat);
     }
     sendEvent("end", Json.createObject(), "");
   }

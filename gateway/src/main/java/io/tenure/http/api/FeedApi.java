@@ -4,6 +4,7 @@ import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.WatchOptions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -15,13 +16,16 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** The routes of the feed. */
+/** The routes of the feed and of watches. */
 public final class FeedApi {
   private static final String[] PARAMETER_NAMES = {
-    "from", "cursor", "prefix", "kinds", "partitions", "until_caught_up"
+    "from", "cursor", "prefix", "kinds", "partitions", "until_caught_up", "snapshot_if_expired"
   };
 
   /** A stuck reader buffers up to this much, and all of them together may take half of the heap. */
@@ -31,6 +35,12 @@ public final class FeedApi {
       Math.clamp(Runtime.getRuntime().maxMemory() / 2 / READER_BYTES, 4, 256);
 
   private final Semaphore permits = new Semaphore(MAX_STREAMS);
+
+  /** The KiB of large events that all watches together may be writing: an eighth of the heap. */
+  private final Semaphore watchMemory =
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 1024, 32 << 10, Integer.MAX_VALUE));
+
   private final GatewayClients clients;
 
   public FeedApi(GatewayClients clients) {
@@ -47,7 +57,8 @@ public final class FeedApi {
         Route.create(
             "POST",
             "/v1/feed",
-            exchange -> streamFeed(exchange, exchange.parseBody(PARAMETER_NAMES))));
+            exchange -> streamFeed(exchange, exchange.parseBody(PARAMETER_NAMES))),
+        Route.create("GET", "/v1/watch", this::streamWatch, "key", "lock", "prefix", "cursor"));
   }
 
   private void streamFeed(Exchange exchange, Parameters parameters) {
@@ -59,9 +70,39 @@ public final class FeedApi {
       throw new ApiException(
           ApiError.NOT_AUTHORIZED, exchange.getPrincipal().describeDenial(Permission.FEED, prefix));
     }
+    runStream(exchange, stream -> copyFeed(exchange, options, stream));
+  }
+
+  private void streamWatch(Exchange exchange) {
+    Parameters query = exchange.getQuery();
+    if (Stream.of("key", "lock", "prefix").filter(query::hasField).count() != 1) {
+      throw new IllegalArgumentException("pass exactly one of the parameters key, lock and prefix");
+    }
+    WatchOptions target =
+        query.hasField("key")
+            ? WatchOptions.key(query.getText("key"))
+            : query.hasField("lock")
+                ? WatchOptions.lock(query.getText("lock"))
+                : WatchOptions.prefix(query.getText("prefix"));
+    WatchOptions options =
+        findCursor(query, exchange.getHeader("Last-Event-ID"))
+            .map(target::resumeAfter)
+            .orElse(target);
+    runStream(
+        exchange,
+        stream -> {
+          try (FeedReader reader = clients.getClient(exchange).watch(options)) {
+            var _ = exchange.getDisconnection().thenRun(reader::close);
+            stream.copyWatch(reader, watchMemory);
+          }
+        });
+  }
+
+  private static void runStream(Exchange exchange, Consumer<EventStream> writer) {
+    String lastEventId = exchange.getHeader("Last-Event-ID");
     EventStream stream = new EventStream(exchange);
     try {
-      copyFeed(exchange, options, stream);
+      writer.accept(stream);
     } catch (RuntimeException exception) {
       ApiException failure = ApiException.from(exception);
       // An EventSource reconnects after the end of a stream, but never after an error status.
@@ -109,13 +150,21 @@ public final class FeedApi {
           options.partitions(
               parseList(parameters, "partitions", "integers such as 0,1", Integer::valueOf));
     }
+    options = parameters.getBoolean("snapshot_if_expired") ? options.snapshotIfExpired() : options;
     return parameters.getBoolean("until_caught_up") ? options.untilCaughtUp() : options;
   }
 
+  private static Optional<FeedCursor> findCursor(Parameters parameters, String lastEventId) {
+    return lastEventId.isEmpty() && !parameters.hasField("cursor")
+        ? Optional.empty()
+        : Optional.of(
+            FeedCursor.parse(lastEventId.isEmpty() ? parameters.getText("cursor") : lastEventId));
+  }
+
   private static FeedOptions parseStart(Parameters parameters, String lastEventId) {
-    if (!lastEventId.isEmpty() || parameters.hasField("cursor")) {
-      return FeedOptions.from(
-          FeedCursor.parse(lastEventId.isEmpty() ? parameters.getText("cursor") : lastEventId));
+    Optional<FeedCursor> cursor = findCursor(parameters, lastEventId);
+    if (cursor.isPresent()) {
+      return FeedOptions.from(cursor.get());
     }
     String start = parameters.getText("from", "latest");
     return switch (start) {

@@ -15,6 +15,7 @@ import io.tenure.bench.load.LockCalls;
 import io.tenure.bench.load.ProgressListener;
 import io.tenure.bench.load.RunCoordinator;
 import io.tenure.bench.load.Shard;
+import io.tenure.bench.load.WatchLoad;
 import io.tenure.bench.measure.EpochClock;
 import io.tenure.bench.measure.MetricsRecorder;
 import io.tenure.bench.measure.TimelineRow;
@@ -27,6 +28,7 @@ import io.tenure.bench.workload.KeyGenerator;
 import io.tenure.bench.workload.KeyspaceSpec;
 import io.tenure.bench.workload.RunNamespace;
 import io.tenure.bench.workload.ValueGenerator;
+import io.tenure.bench.workload.WatcherSpec;
 import io.tenure.bench.workload.Workload;
 import io.tenure.history.Fingerprints;
 import io.tenure.history.HistoryEvent;
@@ -184,6 +186,7 @@ public final class Benchmark {
         readerClients.isEmpty()
             ? ChangeStream.Position.ofSavedCursor("")
             : clients.getFirst().fetchLatestPosition();
+    List<WatchLoad> watchers = openWatchers(pool);
     long earliestStartNanos =
         Math.max(
             EpochClock.getNanos() + START_DELAY_NANOS,
@@ -194,6 +197,7 @@ public final class Benchmark {
       FeedLoad readers = new FeedLoad(context, readerClients, feedStart);
       LockCalls lockCalls = new LockCalls(context);
       List<Future<?>> writers = startWriters(context, lockCalls);
+      watchers.forEach(group -> writers.add(group.startThread(context)));
       Supplier<Losses> totalLosses =
           () -> new Losses(lockCalls.getLostLeaseCount(), pool.countReopenedConnections());
       recordTimeline(context, totalLosses, (int) -workload.warmup.toSeconds(), 0);
@@ -248,6 +252,19 @@ public final class Benchmark {
           streams,
           feedStart.cursor());
     }
+  }
+
+  private List<WatchLoad> openWatchers(ClientPool pool) {
+    List<WatchLoad> groups = new ArrayList<>();
+    for (WatcherSpec spec : workload.watchers) {
+      groups.add(
+          new WatchLoad(
+              spec,
+              shard,
+              namespace.getControlKey("watched/%d/%d/".formatted(shard.index(), groups.size())),
+              pool.connectAll(driver, shard, Math.max(1, shard.countOwned(spec.clients)))));
+    }
+    return groups;
   }
 
   private long readBackKeyspaces(List<StoreClient> clients) throws InterruptedException {

@@ -92,6 +92,9 @@ class HttpSecurityTest {
             "/v1/locks/secret",
             "/v1/grants/secret?token=1",
             "/v1/feed",
+            "/v1/watch?key=secret",
+            "/v1/watch?lock=secret",
+            "/v1/watch?prefix=%7Bsecret%7D",
             "/v1/feed?from=earliest",
             "/v1/feed?from=snapshot",
             "/",
@@ -164,6 +167,30 @@ class HttpSecurityTest {
         403, "not_authorized", "DELETE", "/v1/locks/jobs/lock?token=" + grant.get("token"), "");
     contender.expectError(
         403, "not_authorized", "DELETE", "/v1/leases/" + grant.get("lease").asText(), "");
+  }
+
+  @Test
+  void watchesKeyAndResumesUntilItsTokenIsRevoked() throws Exception {
+    ApiClient reader = withToken(createToken("watcher", "jobs"));
+    worker.expectSuccess("PUT", "/v1/keys/jobs/watched", "first");
+    String cursor;
+    try (BufferedReader events = reader.openEvents("GET", "/v1/watch?key=jobs/watched", "")) {
+      var current = ApiClient.readEvent(events);
+      assertThat(current.data().toString()).contains("first", "snapshot");
+      cursor = current.id();
+      worker.expectSuccess("PUT", "/v1/keys/jobs/watched", "second");
+      assertThat(ApiClient.readEvent(events).data().toString()).contains("second");
+    }
+    try (BufferedReader events =
+        reader.openEvents("GET", "/v1/watch?key=jobs/watched&cursor=" + cursor, "")) {
+      assertThat(ApiClient.readEvent(events).data().toString())
+          .contains("second")
+          .doesNotContain("first");
+      security.updateAccess(access -> access.principals.get("watcher").tokens.clear());
+      assertThatThrownBy(() -> events.transferTo(Writer.nullWriter()))
+          .isInstanceOf(IOException.class);
+    }
+    worker.expectError(400, "invalid_argument", "GET", "/v1/watch?prefix=jobs/", "");
   }
 
   @Test

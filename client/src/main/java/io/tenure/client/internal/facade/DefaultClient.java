@@ -25,12 +25,14 @@ import io.tenure.client.Scan;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
+import io.tenure.client.WatchOptions;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.feed.FeedEngine;
 import io.tenure.client.internal.feed.LagMeasurement;
+import io.tenure.client.internal.feed.Watches;
 import io.tenure.client.internal.hold.LeaseHold;
 import io.tenure.client.internal.hold.LockAcquisition;
 import io.tenure.client.internal.hold.LockHold;
@@ -62,12 +64,14 @@ final class DefaultClient implements TenureClient {
   private final int partitionCount;
   private final Invoker invoker;
   private final Writes writes;
+  private final Watches watches;
 
   /** Used on the event loop only. */
   private final Map<Fence, LockHold> heldLocks = new HashMap<>();
 
   DefaultClient(ClientEngine engine) {
     this.engine = engine;
+    this.watches = new Watches(engine);
     this.partitionCount = engine.getRoutes().getPartitionCount();
     this.invoker = new Invoker(engine, partitionCount);
     this.writes = new Writes(engine, invoker, new ReleasingCalls(engine, heldLocks));
@@ -268,8 +272,22 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public CompletableFuture<FeedReader> openFeedAsync(FeedOptions options) {
+    return publishReader(FeedEngine.openReader(engine, options));
+  }
+
+  @Override
+  public FeedReader watch(WatchOptions options) {
+    return await(watches.openWatch(options));
+  }
+
+  @Override
+  public CompletableFuture<FeedReader> watchAsync(WatchOptions options) {
+    return publishReader(watches.openWatch(options));
+  }
+
+  private CompletableFuture<FeedReader> publishReader(CompletableFuture<FeedReader> opened) {
     return engine.publish(
-        FeedEngine.openReader(engine, options),
+        opened,
         reader -> {
           reader.close();
           return CompletableFuture.completedFuture(null);

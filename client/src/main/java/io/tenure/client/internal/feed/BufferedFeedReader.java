@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * is full.
  */
 public final class BufferedFeedReader implements FeedReader {
-  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
   private static final int TARGET_BATCH_BYTES = 1 << 20;
 
   /** A poll, which consumes {@code nextBatch} only if its future completes with it. */
@@ -35,10 +35,11 @@ public final class BufferedFeedReader implements FeedReader {
       long startNanos,
       long timeoutNanos) {}
 
+  private final int maxBufferedBytes;
   private final EventLoop loop;
   private final Executor callbackExecutor;
   private final Runnable engineNotifier;
-  private final Queue<Delivery> deliveries = new ArrayDeque<>();
+  private final Queue<Delivery> deliveries = new ArrayDeque<>(2);
   private LazyCursor cursor;
   private @Nullable LazyBatch nextBatch;
   private @Nullable Poll lastPoll;
@@ -61,11 +62,21 @@ public final class BufferedFeedReader implements FeedReader {
    * reader closes.
    */
   BufferedFeedReader(
-      EventLoop loop, Executor callbackExecutor, PositionCursor start, Runnable engineNotifier) {
+      EventLoop loop,
+      Executor callbackExecutor,
+      PositionCursor start,
+      int maxBufferedBytes,
+      Runnable engineNotifier) {
+    this.maxBufferedBytes = maxBufferedBytes;
     this.loop = loop;
     this.callbackExecutor = callbackExecutor;
     this.cursor = new LazyCursor(start);
     this.engineNotifier = engineNotifier;
+  }
+
+  /** Replaces the start position of a watch, whose first batch is its current state. */
+  synchronized void replaceStart(PositionCursor start) {
+    cursor = new LazyCursor(start);
   }
 
   /** Replaces the start position, before the consumer has this reader. */
@@ -92,7 +103,7 @@ public final class BufferedFeedReader implements FeedReader {
       }
       deliveries.add(delivery);
       bufferedBytes += delivery.getSize();
-      full |= bufferedBytes >= MAX_BUFFERED_BYTES;
+      full |= bufferedBytes >= maxBufferedBytes;
       batchDue |= delivery.frame().plainBytes() > 0 || bufferedBytes >= TARGET_BATCH_BYTES;
     }
     dispatchPoll();
@@ -111,6 +122,14 @@ public final class BufferedFeedReader implements FeedReader {
       flushAdvances();
     }
     dispatchPoll();
+  }
+
+  synchronized long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  synchronized boolean hasWaitingPoll() {
+    return waitingPoll != null && !waitingPoll.future.isDone();
   }
 
   synchronized boolean isFull() {
@@ -157,7 +176,7 @@ public final class BufferedFeedReader implements FeedReader {
       flushAdvances();
       startUnannounced = false;
       nextBatch = new LazyBatch(cursor, taken);
-      if (full && bufferedBytes <= MAX_BUFFERED_BYTES / 2) {
+      if (full && bufferedBytes <= maxBufferedBytes / 2) {
         full = false;
         engineNotifier.run();
       }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class CursorCodec {
   private static final int FORMAT_VERSION = 2;
   private static final int ALL_KINDS = 0;
+  private static final int KEEPS_VERSION_1_IDS = 1;
+  private static final int EXACT_NAME = 2;
+
   private static final int HAS_ORDINAL = 1;
   private static final int HAS_SNAPSHOT_BOUND = 2;
   private static final int HAS_SKIP = 4;
@@ -31,7 +34,8 @@ final class CursorCodec {
     writer.writeString(filter.prefix());
     writer.writeVarInt(
         filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
-    writer.writeBoolean(cursor.keepsVersion1Ids());
+    writer.writeByte(
+        (cursor.keepsVersion1Ids() ? KEEPS_VERSION_1_IDS : 0) | (filter.exact() ? EXACT_NAME : 0));
     int skippedCount = 0;
     long previousIndex = 0;
     for (Position position : cursor.copyPositions()) {
@@ -99,7 +103,8 @@ final class CursorCodec {
     Limits.checkRange("cursor's partition count", partitionCount, 1, Limits.MAX_PARTITIONS);
     // Version 1 has no filter, so it resumes with any.
     FeedFilter filter = version == 1 ? FeedFilter.ALL : readFilter(reader);
-    boolean keepsVersion1Ids = version == 1 || reader.readBoolean();
+    int flags = version == 1 ? KEEPS_VERSION_1_IDS : reader.readByte();
+    filter = new FeedFilter(filter.prefix(), filter.kindMask(), (flags & EXACT_NAME) != 0);
     Position[] positions = new Position[partitionCount];
     long partition = -1;
     long index = 0;
@@ -121,7 +126,7 @@ final class CursorCodec {
       positions[(int) partition] =
           new Position(index, primaryEpoch, nextOrdinal, readBound(reader, header, version));
     } while (reader.getRemaining() > 0);
-    return new PositionCursor(clusterId, filter, positions, keepsVersion1Ids);
+    return new PositionCursor(clusterId, filter, positions, (flags & KEEPS_VERSION_1_IDS) != 0);
   }
 
   private static FeedFilter readFilter(ByteReader reader) {

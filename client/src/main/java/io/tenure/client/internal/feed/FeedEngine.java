@@ -2,6 +2,7 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.TenureException;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
@@ -12,6 +13,7 @@ import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +30,11 @@ import org.jspecify.annotations.Nullable;
  * The part of a feed reader that runs on the client's event loop: it opens the reader, runs its
  * timer and applies flow control.
  */
-public final class FeedEngine {
-  private static final int TICK_MILLIS = 50;
+public final class FeedEngine implements FollowerHost {
+  static final int TICK_MILLIS = 50;
   private static final int CURSOR_FLUSH_TICKS = toTicks(500);
+
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
 
   private final ClientEngine client;
   private final FeedOptions options;
@@ -56,10 +60,12 @@ public final class FeedEngine {
     this.options = options;
     this.filter = filter;
     start = createStartCursor(client, options, filter);
-    reader = new BufferedFeedReader(client.getLoop(), client::runCallback, start, this::notifyLoop);
+    reader =
+        new BufferedFeedReader(
+            client.getLoop(), client::runCallback, start, MAX_BUFFERED_BYTES, this::notifyLoop);
     snapshots = new SnapshotLoader(this, client, filter);
     followersByPartition = new PartitionFollower[start.getPartitionCount()];
-    for (int partition : start.partitions()) {
+    for (int partition : start.listReadPartitions()) {
       followersByPartition[partition] =
           new PartitionFollower(this, partition, start.getPosition(partition));
       followers.add(followersByPartition[partition]);
@@ -95,11 +101,7 @@ public final class FeedEngine {
                       ErrorCode.CURSOR_EXPIRED,
                       "the cursor has expired in %d partitions; start from a snapshot"
                           .formatted(expiredCount))
-                  : new IllegalArgumentException(
-                      "the cursor was read with %s, so resuming it with %s would skip changes; pass the same filter or a narrower one, or start from a snapshot"
-                          .formatted(
-                              Filters.formatFilter(cursor.getFilter()),
-                              Filters.formatFilter(filter)));
+                  : Filters.createWiderFilterError(cursor.getFilter(), filter);
             });
   }
 
@@ -133,13 +135,10 @@ public final class FeedEngine {
       onClientClosed();
       return;
     }
-    if (!start.getClusterId().equals(client.getClusterId())
-        || start.getPartitionCount() != client.getRoutes().getPartitionCount()) {
-      stop(
-          Errors.toException(
-              ErrorCode.WRONG_CLUSTER,
-              "the cursor belongs to cluster %s; this is cluster %s"
-                  .formatted(start.getClusterId(), client.getClusterId())));
+    try {
+      start.checkCluster(client);
+    } catch (TenureException exception) {
+      stop(exception);
       return;
     }
     client.addCloseListener(closeListener);
@@ -148,13 +147,23 @@ public final class FeedEngine {
     scheduleTick();
     unpreparedCount = followers.size();
     followers.forEach(follower -> follower.prepareStart(options));
+    if (followers.isEmpty()) {
+      onFollowerPrepared();
+      onTargetReached();
+    }
   }
 
-  void onFollowerPrepared() {
+  @Override
+  public void onFollowerPrepared() {
     if (--unpreparedCount > 0) {
       return;
     }
     @Nullable Position[] positions = start.copyPositions();
+    for (int partition : start.partitions()) {
+      if (followersByPartition[partition] == null && !start.getPosition(partition).isResolved()) {
+        positions[partition] = Position.UNREAD;
+      }
+    }
     followers.forEach(follower -> positions[follower.partition] = follower.getPosition());
     reader.setStart(start.withPositions(positions));
     // Reading starts only now: a full queue would keep the last confirmations unread.
@@ -169,8 +178,9 @@ public final class FeedEngine {
     stop(Errors.createClosedException());
   }
 
-  void onTargetReached() {
-    if (--unreachedTargetCount == 0 && options.isUntilCaughtUp()) {
+  @Override
+  public void onTargetReached() {
+    if (--unreachedTargetCount <= 0 && options.isUntilCaughtUp()) {
       stop(null);
     }
   }
@@ -196,7 +206,7 @@ public final class FeedEngine {
     if (unpreparedCount > 0 && tickCount > toTicks(timeoutMillis / 2)) {
       // The timeout may expire before a silent stream fails. The next reader would then be opened
       // with the same routes.
-      refreshMap();
+      client.refreshMap();
     }
     if (unpreparedCount > 0 && tickCount > toTicks(timeoutMillis)) {
       int partition =
@@ -216,7 +226,8 @@ public final class FeedEngine {
     reader.dispatchPoll();
   }
 
-  void addDelivery(Delivery delivery) {
+  @Override
+  public void addDelivery(Delivery delivery) {
     reader.addDelivery(delivery);
     if (reader.isFull()) {
       setReading(false);
@@ -247,12 +258,13 @@ public final class FeedEngine {
     }
   }
 
-  boolean isReading() {
+  @Override
+  public boolean isReading() {
     return reading && !stopped;
   }
 
-  /** Closes the streams. The consumer gets {@code failure} after the queued changes. */
-  void stop(@Nullable RuntimeException failure) {
+  @Override
+  public void stop(@Nullable RuntimeException failure) {
     if (stopped) {
       return;
     }
@@ -283,10 +295,6 @@ public final class FeedEngine {
    * Returns the primary, then the secondaries. All readers use one order, so that they share
    * frames.
    */
-  List<Integer> getReplicaNodeIds(int partition) {
-    return getReplicaNodeIds(client, partition);
-  }
-
   static List<Integer> getReplicaNodeIds(ClientEngine client, int partition) {
     List<Integer> nodeIds = new ArrayList<>();
     int primary = client.getRoutes().getPrimary(partition);
@@ -297,15 +305,35 @@ public final class FeedEngine {
     return nodeIds;
   }
 
-  void refreshMap() {
-    client.refreshMap();
+  @Override
+  public ClientEngine getClient() {
+    return client;
   }
 
-  void delaySearch(PartitionFollower follower) {
+  @Override
+  public void delaySearch(PartitionFollower follower) {
     delayedSearches.add(follower);
   }
 
-  NodeStream getStream(int nodeId) {
+  @Override
+  public boolean trySend(int nodeId, int partition, Message request) {
+    NodeStream stream = getStream(nodeId);
+    boolean sent = stream.trySend(request);
+    stream.partitions.set(partition, sent);
+    return sent;
+  }
+
+  @Override
+  public void leaveNode(int nodeId, int partition) {
+    getStream(nodeId).partitions.clear(partition);
+  }
+
+  @Override
+  public @Nullable String findRefusal(int nodeId) {
+    return getStream(nodeId).refusal;
+  }
+
+  private NodeStream getStream(int nodeId) {
     return streamsByNodeId.computeIfAbsent(nodeId, id -> new NodeStream(this, id));
   }
 
@@ -313,7 +341,8 @@ public final class FeedEngine {
     return followersByPartition[partition];
   }
 
-  SnapshotLoader getSnapshots() {
+  @Override
+  public SnapshotLoader getSnapshots() {
     return snapshots;
   }
 }

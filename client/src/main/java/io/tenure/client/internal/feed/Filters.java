@@ -1,10 +1,13 @@
 package io.tenure.client.internal.feed;
 
+import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.WatchOptions;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.log.EffectKind;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Converts between the public API's prefix and kinds, and the filter of streams and cursors. */
@@ -12,12 +15,24 @@ final class Filters {
   private Filters() {}
 
   static FeedFilter toFilter(FeedOptions options) {
-    return new FeedFilter(
-        options.getPrefix(),
-        FeedFilter.toKindMask(
-            Arrays.stream(EffectKind.values())
-                .filter(kind -> options.getKinds().contains(DecodedChange.toKind(kind)))
-                .toList()));
+    return new FeedFilter(options.getPrefix(), toKindMask(options.getKinds()));
+  }
+
+  static FeedFilter toFilter(WatchOptions options) {
+    return new FeedFilter(options.getName(), toKindMask(options.getKinds()), !options.isPrefix());
+  }
+
+  private static int toKindMask(Set<Change.Kind> kinds) {
+    return FeedFilter.toKindMask(
+        Arrays.stream(EffectKind.values())
+            .filter(kind -> kinds.contains(DecodedChange.toKind(kind)))
+            .toList());
+  }
+
+  static IllegalArgumentException createWiderFilterError(FeedFilter saved, FeedFilter requested) {
+    return new IllegalArgumentException(
+        "the cursor was read with %s, so resuming it with %s would skip changes; pass the same filter or a narrower one, or start from a snapshot"
+            .formatted(formatFilter(saved), formatFilter(requested)));
   }
 
   static String formatFilter(FeedFilter filter) {
@@ -29,6 +44,6 @@ final class Filters {
                 .map(kind -> DecodedChange.toKind(kind).name().toLowerCase(Locale.ROOT))
                 .distinct()
                 .collect(Collectors.joining(",", "kinds ", ""));
-    return "prefix '%s' and %s".formatted(filter.prefix(), kinds);
+    return "%s '%s' and %s".formatted(filter.exact() ? "name" : "prefix", filter.prefix(), kinds);
   }
 }

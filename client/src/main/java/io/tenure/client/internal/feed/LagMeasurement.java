@@ -2,9 +2,9 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
+import io.tenure.client.TenureException;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
-import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
 import io.tenure.protocol.log.LogPosition;
@@ -43,15 +43,10 @@ public final class LagMeasurement {
       return CompletableFuture.failedFuture(Errors.createClosedException());
     }
     List<PositionCursor> positions = cursors.stream().map(PositionCursor::of).toList();
-    for (PositionCursor cursor : positions) {
-      if (!cursor.getClusterId().equals(client.getClusterId())
-          || cursor.getPartitionCount() != client.getRoutes().getPartitionCount()) {
-        return CompletableFuture.failedFuture(
-            Errors.toException(
-                ErrorCode.WRONG_CLUSTER,
-                "a cursor belongs to cluster %s; this is cluster %s"
-                    .formatted(cursor.getClusterId(), client.getClusterId())));
-      }
+    try {
+      positions.forEach(cursor -> cursor.checkCluster(client));
+    } catch (TenureException exception) {
+      return CompletableFuture.failedFuture(exception);
     }
     LagMeasurement measurement = new LagMeasurement(client);
     return measurement
@@ -65,7 +60,7 @@ public final class LagMeasurement {
 
   /** A snapshot whose start is unresolved needs no history, so it has no request. */
   private static Stream<LagRequest> createCountRequests(PositionCursor cursor) {
-    return cursor.partitions().stream()
+    return cursor.listReadPartitions().stream()
         .filter(
             partition ->
                 cursor.getPosition(partition).isResolved()
@@ -155,7 +150,7 @@ public final class LagMeasurement {
   private FeedLag summarizeReplies(PositionCursor cursor) {
     int snapshotCount =
         (int)
-            cursor.partitions().stream()
+            cursor.listReadPartitions().stream()
                 .filter(partition -> cursor.getPosition(partition).snapshotBound() != null)
                 .count();
     long recordCount = snapshotCount;

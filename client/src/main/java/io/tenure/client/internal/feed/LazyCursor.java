@@ -28,11 +28,11 @@ final class LazyCursor {
   }
 
   /**
-   * Returns the cursor after {@code newAdvances}. A chain longer than the partition count is
-   * collapsed, at a constant amortized cost per advance.
+   * Returns the cursor after {@code newAdvances}. A chain longer than the cursor is collapsed, at a
+   * constant amortized cost per advance.
    */
   LazyCursor addAdvances(List<Advance> newAdvances) {
-    return chainedAdvanceCount > base.getPartitionCount()
+    return chainedAdvanceCount > base.getSpan()
         ? new LazyCursor(toCursor(), null, newAdvances)
         : new LazyCursor(base, this, newAdvances);
   }

@@ -43,6 +43,10 @@ final class NodeStream implements ConnectionHandler {
 
   private final FeedEngine engine;
   private @Nullable Connection connection;
+
+  /** The node's last refusal for a limit, until it serves this stream or fails otherwise. */
+  @Nullable String refusal;
+
   private boolean failed;
   private boolean welcomed;
   private int silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
@@ -81,7 +85,7 @@ final class NodeStream implements ConnectionHandler {
         // On a slow link, a large frame in transit looks like silence.
         silenceTimeoutTicks = Math.min(2 * silenceTimeoutTicks, MAX_SILENCE_TIMEOUT_TICKS);
       }
-      failConnection();
+      failConnection(null);
     } else if (idleTicks >= IDLE_TIMEOUT_TICKS) {
       silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
       closeConnection();
@@ -111,6 +115,7 @@ final class NodeStream implements ConnectionHandler {
       }
       case FrameTypes.REFUSAL -> handleRefusal(Refusal.decode(body));
       case FrameTypes.FEED_NOTICE -> {
+        refusal = null;
         FeedNotice notice = FeedNotice.decode(body);
         getFollower(notice.partition()).handleNotice(notice, nodeId);
       }
@@ -146,7 +151,10 @@ final class NodeStream implements ConnectionHandler {
 
   private void handleRefusal(Refusal refusal) {
     switch (refusal.code()) {
-      case UNAVAILABLE, OVERLOADED, INVALID_ARGUMENT -> failConnection();
+      case UNAVAILABLE, INVALID_ARGUMENT -> failConnection(null);
+      case OVERLOADED ->
+          failConnection(
+              "node %d refused the feed stream: %s".formatted(nodeId, refusal.message()));
       default -> engine.stop(Errors.toException(refusal.code(), refusal.message()));
     }
   }
@@ -161,11 +169,12 @@ final class NodeStream implements ConnectionHandler {
           new UnavailableException(
               "node %d violated the feed protocol: %s".formatted(nodeId, detail)));
     } else {
-      failConnection();
+      failConnection(null);
     }
   }
 
-  private void failConnection() {
+  private void failConnection(@Nullable String newRefusal) {
+    refusal = newRefusal;
     closeConnection();
     failed = true;
     silentTicks = 0;

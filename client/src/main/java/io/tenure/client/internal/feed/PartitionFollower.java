@@ -2,17 +2,19 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.OverloadedException;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
-import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedConfirm;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.IndexRange;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +34,14 @@ final class PartitionFollower {
   private static final int EARLIEST_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
   private static final int HISTORY_TIMEOUT_TICKS = FeedEngine.toTicks(30_000);
 
+  /** How long a limit of the nodes may keep a partition unread before the consumer is told. */
+  private static final int REFUSAL_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
+
   private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
 
   final int partition;
 
-  private final FeedEngine engine;
+  private final FollowerHost host;
 
   /** Covers everything passed to the consumer's queue. */
   private Position position;
@@ -46,14 +51,14 @@ final class PartitionFollower {
   private boolean reading;
   private boolean snapshotIfExpired;
   private long targetIndex = Long.MAX_VALUE;
-  private @Nullable NodeStream stream;
+  private int requestNodeId = PartitionConfig.NO_NODE;
   private @Nullable ReplicaSearch search;
 
   /** A page that is delivered once the position reaches its read index. */
   private @Nullable SnapshotPage pendingPage;
 
-  PartitionFollower(FeedEngine engine, int partition, Position position) {
-    this.engine = engine;
+  PartitionFollower(FollowerHost host, int partition, Position position) {
+    this.host = host;
     this.partition = partition;
     this.position = position;
   }
@@ -94,7 +99,7 @@ final class PartitionFollower {
     if (next == Phase.PREPARED && reading) {
       startReading();
     } else if (next == Phase.PREPARED) {
-      engine.onFollowerPrepared();
+      host.onFollowerPrepared();
     } else {
       sendRequest();
     }
@@ -106,10 +111,8 @@ final class PartitionFollower {
     if (position.snapshotBound() == null) {
       sendRequest();
       checkProgress();
-    } else if (engine.getSnapshots().mayHaveRows(partition)) {
-      engine.getSnapshots().requestPage(this);
     } else {
-      deliverPage(new SnapshotPage(position.index(), FeedChanges.EMPTY, 0, null));
+      host.getSnapshots().requestPage(this);
     }
   }
 
@@ -130,7 +133,7 @@ final class PartitionFollower {
     leaveStream();
     pendingPage = null;
     Advance advance = moveTo(position.withBound(page.nextBound()), page.rowCount());
-    engine.addDelivery(new Delivery(List.of(advance), page.rows(), /* snapshot= */ true));
+    host.addDelivery(new Delivery(List.of(advance), page.rows(), /* snapshot= */ true));
     startReading();
   }
 
@@ -147,10 +150,10 @@ final class PartitionFollower {
   void checkProgress() {
     if (pendingPage != null && position.index() == pendingPage.readIndex()) {
       deliverPage(pendingPage);
-      engine.getSnapshots().releasePage();
+      host.getSnapshots().releasePage();
     } else if (position.index() >= targetIndex && position.snapshotBound() == null) {
       targetIndex = Long.MAX_VALUE;
-      engine.onTargetReached();
+      host.onTargetReached();
     }
   }
 
@@ -194,12 +197,12 @@ final class PartitionFollower {
 
   void tryNextReplica(int delayTicks) {
     if (delayTicks == 0) {
-      engine.refreshMap();
+      host.getClient().refreshMap();
       sendRequest();
     } else {
       leaveStream();
       getSearch().setDelayTicks(delayTicks);
-      engine.delaySearch(this);
+      host.delaySearch(this);
     }
   }
 
@@ -208,11 +211,11 @@ final class PartitionFollower {
     if (getSearch().countDownDelay()) {
       sendRequest();
     } else {
-      engine.delaySearch(this);
+      host.delaySearch(this);
     }
   }
 
-  private void sendRequest() {
+  void sendRequest() {
     leaveStream();
     Message request =
         switch (phase) {
@@ -223,12 +226,10 @@ final class PartitionFollower {
                   pendingPage == null ? FeedSubscribe.UNBOUNDED : pendingPage.readIndex());
         };
     ReplicaSearch round = getSearch();
-    round.addCandidates(engine.getReplicaNodeIds(partition));
+    round.addCandidates(FeedEngine.getReplicaNodeIds(host.getClient(), partition));
     for (int nodeId = round.takeCandidate(); nodeId >= 0; nodeId = round.takeCandidate()) {
-      NodeStream candidate = engine.getStream(nodeId);
-      if (candidate.trySend(request)) {
-        candidate.partitions.set(partition);
-        stream = candidate;
+      if (host.trySend(nodeId, partition, request)) {
+        requestNodeId = nodeId;
         return;
       }
     }
@@ -242,6 +243,12 @@ final class PartitionFollower {
   private void endRound(ReplicaSearch round) {
     boolean historyMissing = round.isHistoryMissingOnInSyncSet();
     List<Integer> unresolvedNodeIds = round.getUnresolvedNodeIds();
+    String refusal =
+        unresolvedNodeIds.stream()
+            .map(host::findRefusal)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     if (historyMissing
         && (unresolvedNodeIds.isEmpty()
             || (phase == Phase.FINDING_EARLIEST
@@ -251,14 +258,16 @@ final class PartitionFollower {
           position.getCoveredIndex(),
           "no replica retains records before index " + (round.getRetainedAfterIndex() + 1));
     } else if (historyMissing && round.getHistoryMissingTicks() >= HISTORY_TIMEOUT_TICKS) {
-      engine.stop(
+      host.stop(
           new UnavailableException(
               "partition %d: no in-sync replica retains index %d, and nodes %s are unavailable; retry when they are back, or start from a snapshot"
                   .formatted(partition, position.index() + 1, unresolvedNodeIds)));
+    } else if (refusal != null && round.getRefusedTicks() >= REFUSAL_TIMEOUT_TICKS) {
+      host.stop(new OverloadedException("partition %d: %s".formatted(partition, refusal)));
     } else {
-      round.endRound(historyMissing);
-      engine.refreshMap();
-      engine.delaySearch(this);
+      round.endRound(historyMissing, refusal != null);
+      host.getClient().refreshMap();
+      host.delaySearch(this);
     }
   }
 
@@ -274,14 +283,14 @@ final class PartitionFollower {
           reason);
       if (pendingPage != null) {
         pendingPage = null;
-        engine.getSnapshots().releasePage();
+        host.getSnapshots().releasePage();
       }
       position =
           Position.UNRESOLVED_LOG.withBound(
               SnapshotBound.BEFORE_LOCKS.withCoveredIndex(coveredIndex));
       enterPhase(Phase.CONFIRMING);
     } else {
-      engine.stop(
+      host.stop(
           Errors.toException(
               ErrorCode.CURSOR_EXPIRED,
               "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get only the rows that changed since"
@@ -296,10 +305,10 @@ final class PartitionFollower {
     return search;
   }
 
-  private void leaveStream() {
-    if (stream != null) {
-      stream.partitions.clear(partition);
-      stream = null;
+  void leaveStream() {
+    if (requestNodeId != PartitionConfig.NO_NODE) {
+      host.leaveNode(requestNodeId, partition);
+      requestNodeId = PartitionConfig.NO_NODE;
     }
   }
 }

@@ -20,6 +20,9 @@ record Position(
   static final Position UNRESOLVED_LOG = new Position(UNRESOLVED, 0, 0, null);
   static final Position UNRESOLVED_SNAPSHOT = UNRESOLVED_LOG.withBound(SnapshotBound.BEFORE_LOCKS);
 
+  /** Of a partition that cannot have changes for the cursor's filter. */
+  static final Position UNREAD = new Position(0, 0, 0, null);
+
   boolean isResolved() {
     return index != UNRESOLVED;
   }

@@ -1,6 +1,9 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedCursor;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.feed.FeedFilter;
 import java.util.Arrays;
@@ -18,7 +21,13 @@ public final class PositionCursor implements FeedCursor {
   private final UUID clusterId;
   private final FeedFilter filter;
 
-  /** Indexed by partition, with null for a partition that this cursor does not cover. */
+  private final int partitionCount;
+  private final int firstPartition;
+
+  /**
+   * From {@code firstPartition} to the last covered partition, so that a watch's cursor is small.
+   * Null if not covered.
+   */
   private final @Nullable Position[] positions;
 
   private final boolean keepsVersion1Ids;
@@ -32,7 +41,18 @@ public final class PositionCursor implements FeedCursor {
     this.keepsVersion1Ids = keepsVersion1Ids;
     this.filter = filter;
     this.clusterId = clusterId;
-    this.positions = positions;
+    this.partitionCount = positions.length;
+    int first = 0;
+    int end = positions.length;
+    while (first < end && positions[first] == null) {
+      first++;
+    }
+    while (end > first && positions[end - 1] == null) {
+      end--;
+    }
+    this.firstPartition = first;
+    this.positions =
+        end - first == positions.length ? positions : Arrays.copyOfRange(positions, first, end);
   }
 
   public static PositionCursor of(FeedCursor cursor) {
@@ -65,16 +85,47 @@ public final class PositionCursor implements FeedCursor {
   }
 
   PositionCursor withFilter(FeedFilter newFilter) {
-    return new PositionCursor(clusterId, newFilter, positions, keepsVersion1Ids);
+    return new PositionCursor(clusterId, newFilter, copyPositions(), keepsVersion1Ids);
   }
 
   int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** Returns an upper bound on the number of covered partitions. */
+  int getSpan() {
     return positions.length;
   }
 
+  private @Nullable Position findPosition(int partition) {
+    int offset = partition - firstPartition;
+    return offset >= 0 && offset < positions.length ? positions[offset] : null;
+  }
+
+  /**
+   * Returns the covered partitions that can have changes for the filter. The others are never read.
+   */
+  List<Integer> listReadPartitions() {
+    int onlyPartition = filter.findPartition(partitionCount);
+    return onlyPartition < 0
+        ? partitions()
+        : findPosition(onlyPartition) == null ? List.of() : List.of(onlyPartition);
+  }
+
+  /** Throws unless this is a cursor of the cluster of {@code client}. */
+  void checkCluster(ClientEngine client) {
+    if (!clusterId.equals(client.getClusterId())
+        || partitionCount != client.getRoutes().getPartitionCount()) {
+      throw Errors.toException(
+          ErrorCode.WRONG_CLUSTER,
+          "the cursor belongs to cluster %s; this is cluster %s"
+              .formatted(clusterId, client.getClusterId()));
+    }
+  }
+
   Position getPosition(int partition) {
-    Limits.checkRange("partition", partition, 0, positions.length - 1L);
-    Position position = positions[partition];
+    Limits.checkRange("partition", partition, 0, partitionCount - 1L);
+    Position position = findPosition(partition);
     if (position == null) {
       throw new IllegalArgumentException("cursor does not cover partition " + partition);
     }
@@ -82,13 +133,15 @@ public final class PositionCursor implements FeedCursor {
   }
 
   @Nullable Position[] copyPositions() {
-    return positions.clone();
+    Position[] all = new Position[partitionCount];
+    System.arraycopy(positions, 0, all, firstPartition, positions.length);
+    return all;
   }
 
   @Override
   public List<Integer> partitions() {
-    return IntStream.range(0, positions.length)
-        .filter(partition -> positions[partition] != null)
+    return IntStream.range(firstPartition, firstPartition + positions.length)
+        .filter(partition -> findPosition(partition) != null)
         .boxed()
         .toList();
   }
@@ -98,7 +151,7 @@ public final class PositionCursor implements FeedCursor {
     if (partitions.isEmpty()) {
       throw new IllegalArgumentException("partitions is empty; name at least one partition");
     }
-    Position[] selected = new Position[positions.length];
+    Position[] selected = new Position[partitionCount];
     for (int partition : partitions) {
       Position position = getPosition(partition);
       selected[partition] = position;
@@ -111,7 +164,7 @@ public final class PositionCursor implements FeedCursor {
       throw new IllegalArgumentException("cursors is empty; pass at least one cursor");
     }
     PositionCursor first = of(cursors.iterator().next());
-    Position[] merged = new Position[first.positions.length];
+    Position[] merged = new Position[first.partitionCount];
     FeedFilter mergedFilter = first.filter;
     boolean keepsVersion1Ids = false;
     for (FeedCursor cursor : cursors) {
@@ -141,31 +194,30 @@ public final class PositionCursor implements FeedCursor {
    */
   public static PositionCursor computeLowerBound(List<FeedCursor> cursors) {
     PositionCursor first = of(cursors.get(0));
-    Position[] lowest = new Position[first.positions.length];
+    Position[] lowest = new Position[first.partitionCount];
     for (FeedCursor cursor : cursors) {
       PositionCursor part = first.requireSameCluster(cursor);
-      for (int partition = 0; partition < lowest.length; partition++) {
-        Position position = part.positions[partition];
-        if (position != null
-            && (lowest[partition] == null || position.index() < lowest[partition].index())) {
+      for (int partition : part.listReadPartitions()) {
+        Position position = part.getPosition(partition);
+        if (lowest[partition] == null || position.index() < lowest[partition].index()) {
           lowest[partition] =
               new Position(Math.max(0, position.index()), UNUSED_PRIMARY_EPOCH, 1, null);
         }
       }
     }
-    return first.withPositions(lowest);
+    return new PositionCursor(first.clusterId, FeedFilter.ALL, lowest);
   }
 
   @Override
   public boolean hasReached(FeedCursor other) {
     PositionCursor target = requireSameCluster(other);
-    return target.partitions().stream()
+    return target.listReadPartitions().stream()
         .allMatch(partition -> getPosition(partition).hasReached(target.getPosition(partition)));
   }
 
   private PositionCursor requireSameCluster(FeedCursor cursor) {
     PositionCursor other = of(cursor);
-    if (!other.clusterId.equals(clusterId) || other.positions.length != positions.length) {
+    if (!other.clusterId.equals(clusterId) || other.partitionCount != partitionCount) {
       throw new IllegalArgumentException(
           "cursors belong to different clusters: %s and %s".formatted(clusterId, other.clusterId));
     }

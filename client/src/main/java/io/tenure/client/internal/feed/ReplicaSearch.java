@@ -25,6 +25,7 @@ final class ReplicaSearch {
   private int roundCount;
   private int remainingDelayTicks;
   private int historyMissingTicks;
+  private int refusedTicks;
 
   /** Adds candidates to this round, in order of preference. */
   void addCandidates(List<Integer> nodeIds) {
@@ -74,13 +75,19 @@ final class ReplicaSearch {
     return historyMissingTicks;
   }
 
-  void endRound(boolean historyMissing) {
+  /** Returns for how long consecutive rounds have met a node's limit. */
+  int getRefusedTicks() {
+    return refusedTicks;
+  }
+
+  void endRound(boolean historyMissing, boolean refused) {
     candidateNodeIds.clear();
     triedNodeIds.clear();
     retainedAfterIndexes.clear();
     roundCount++;
     remainingDelayTicks = Math.min(1 + roundCount / 3, MAX_DELAY_TICKS);
     historyMissingTicks = historyMissing ? historyMissingTicks + remainingDelayTicks : 0;
+    refusedTicks = refused ? refusedTicks + remainingDelayTicks : 0;
   }
 
   void setDelayTicks(int delayTicks) {

@@ -2,13 +2,15 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
-import io.tenure.protocol.Slots;
 import io.tenure.protocol.feed.FeedFilter;
+import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
-import java.nio.charset.StandardCharsets;
+import io.tenure.protocol.request.ScanRow;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -19,24 +21,18 @@ final class SnapshotLoader {
   private static final int MAX_PENDING_PAGES = 16;
   private static final int PAGE_ROWS = 1_000;
 
-  private final FeedEngine engine;
+  private final FollowerHost host;
   private final ClientEngine client;
   private final FeedFilter filter;
   private final byte[] prefix;
-  private final Deque<PartitionFollower> waiting = new ArrayDeque<>();
+  private final Deque<PartitionFollower> waiting = new ArrayDeque<>(1);
   private int pendingPageCount;
 
-  SnapshotLoader(FeedEngine engine, ClientEngine client, FeedFilter filter) {
-    this.engine = engine;
+  SnapshotLoader(FollowerHost host, ClientEngine client, FeedFilter filter) {
+    this.host = host;
     this.client = client;
     this.filter = filter;
-    this.prefix = filter.prefix().getBytes(StandardCharsets.UTF_8);
-  }
-
-  /** Returns false if the prefix has a hash tag that confines it to another partition. */
-  boolean mayHaveRows(int partition) {
-    return !Slots.hasHashTag(prefix)
-        || Slots.getPartition(prefix, client.getRoutes().getPartitionCount()) == partition;
+    this.prefix = filter.encodePrefix();
   }
 
   /** Queues a request. Started partitions go first, which keeps few keys in the cursor. */
@@ -54,7 +50,7 @@ final class SnapshotLoader {
   }
 
   void fetchPages() {
-    while (pendingPageCount < MAX_PENDING_PAGES && !waiting.isEmpty() && engine.isReading()) {
+    while (pendingPageCount < MAX_PENDING_PAGES && !waiting.isEmpty() && host.isReading()) {
       pendingPageCount++;
       fetchPage(waiting.removeFirst());
     }
@@ -67,10 +63,19 @@ final class SnapshotLoader {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void fetchPage(PartitionFollower follower) {
     SnapshotBound bound = getBound(follower);
-    Operation scan =
-        bound.locksComplete()
-            ? new Operation.Scan(prefix, bound.lastName(), PAGE_ROWS)
-            : new Operation.ListLocks(prefix, bound.lastName(), PAGE_ROWS);
+    Operation scan;
+    if (bound.locksComplete() || !filter.includesKind(EffectKind.LOCK_GRANT)) {
+      scan =
+          filter.exact()
+              ? new Operation.Get(prefix)
+              : new Operation.Scan(
+                  prefix, bound.locksComplete() ? bound.lastName() : new byte[0], PAGE_ROWS);
+    } else {
+      scan =
+          filter.exact()
+              ? new Operation.ShowLock(prefix)
+              : new Operation.ListLocks(prefix, bound.lastName(), PAGE_ROWS);
+    }
     client
         .call(follower.partition, scan)
         .thenAccept(result -> client.getLoop().execute(() -> handleResult(follower, result)));
@@ -79,14 +84,23 @@ final class SnapshotLoader {
   private void handleResult(PartitionFollower follower, Result result) {
     if (result instanceof Result.KeyPage keys) {
       follower.acceptPage(SnapshotPage.fromKeys(keys, filter));
+    } else if (result instanceof Result.Found found) {
+      byte[] value =
+          Arrays.copyOfRange(
+              found.array(), found.valueOffset(), found.valueOffset() + found.valueLength());
+      ScanRow row =
+          new ScanRow(prefix, value, found.version(), found.leaseId(), found.remainingTtlMillis());
+      handleResult(follower, new Result.KeyPage(List.of(row), false, found.readIndex()));
+    } else if (result instanceof Result.NotFound absent) {
+      handleResult(follower, new Result.KeyPage(List.of(), false, absent.readIndex()));
     } else if (result instanceof Result.LockPage locks) {
       follower.acceptPage(SnapshotPage.fromLocks(locks, filter));
     } else if (Errors.isTransient(result)) {
-      // The engine's next tick fetches again.
+      // The host's next tick fetches again.
       waiting.addLast(follower);
       pendingPageCount--;
     } else {
-      engine.stop(Errors.toException(result));
+      host.stop(Errors.toException(result));
     }
   }
 }

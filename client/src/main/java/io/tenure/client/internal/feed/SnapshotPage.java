@@ -26,7 +26,7 @@ record SnapshotPage(
     SnapshotBound nextBound =
         page.hasMore()
             ? new SnapshotBound(false, locks.get(locks.size() - 1).name())
-            : SnapshotBound.BEFORE_KEYS;
+            : filter.includesKind(EffectKind.PUT) ? SnapshotBound.BEFORE_KEYS : null;
     return encodeRows(
         page.readIndex(),
         locks.stream()

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * A thread-safe client instance. Calls do not block, and report a failure as a {@link Reply}, not
@@ -32,6 +33,15 @@ public interface StoreClient extends AutoCloseable {
    * later one at its last saved cursor.
    */
   ChangeStream openFeed(ChangeStream.Position start) throws IOException;
+
+  /**
+   * Watches {@code key} until this client closes. {@code listener} gets the version of each put,
+   * from the current value on, and then 0 if the watch fails.
+   */
+  default CompletableFuture<Reply> watchKey(String key, LongConsumer listener) {
+    return CompletableFuture.completedFuture(
+        Reply.ofFailure(Reply.Status.REFUSED, "this driver has no watches"));
+  }
 
   /** Returns the store's way to write several keys in one request, if it has one. */
   default Optional<BatchWriter> findBatchWriter() {

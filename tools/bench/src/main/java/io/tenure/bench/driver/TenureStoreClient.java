@@ -10,6 +10,7 @@ import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
+import io.tenure.client.WatchOptions;
 import io.tenure.client.internal.hold.TimedHold;
 import io.tenure.history.FeedRecorder;
 import io.tenure.history.HistoryClock;
@@ -115,6 +116,33 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
     } catch (TenureException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  @Override
+  public CompletableFuture<Reply> watchKey(String key, LongConsumer listener) {
+    return convertCall(
+        client.watchAsync(WatchOptions.key(key)),
+        watch -> {
+          pollWatch(watch, listener);
+          return EMPTY_REPLY;
+        });
+  }
+
+  private static void pollWatch(FeedReader watch, LongConsumer listener) {
+    var _ =
+        watch
+            .pollAsync(Duration.ofDays(1))
+            .whenComplete(
+                (batch, failure) -> {
+                  if (failure != null) {
+                    listener.accept(0);
+                  } else {
+                    batch.ifPresent(
+                        present ->
+                            present.changes().forEach(change -> listener.accept(change.index())));
+                    pollWatch(watch, listener);
+                  }
+                });
   }
 
   @Override

@@ -22,7 +22,12 @@ public enum Metric {
   FEED_LAG(Category.DELAY),
   IMPAIRED_FEED_LAG(Category.DELAY),
   /** From an open-loop operation's intended send time to its actual one. */
-  GENERATOR_LATENESS(Category.DELAY);
+  GENERATOR_LATENESS(Category.DELAY),
+  /**
+   * From a put's acknowledgement to its delivery to the key's only watcher; 0 if that comes first.
+   */
+  WATCH_LAG(Category.DELAY),
+  SHARED_WATCH_LAG(Category.DELAY);
 
   private enum Category {
     OPERATION,

@@ -27,7 +27,8 @@ public final class Findings {
     STALE_FENCED_WRITE,
     FEED_ORDER,
     FEED_DIVERGENCE,
-    FEED_COMPLETENESS
+    FEED_COMPLETENESS,
+    WATCH_COMPLETENESS
   }
 
   /** An immutable copy of the findings. */

@@ -28,6 +28,7 @@ public final class Workload {
   public LeaseSpec leases = new LeaseSpec();
   public JobSpec jobs = new JobSpec();
   public List<ReaderSpec> readers = List.of();
+  public List<WatcherSpec> watchers = List.of();
   public List<PhaseSpec> phases = List.of();
 
   /** Workers that each hold one lock for the whole run. */
@@ -93,12 +94,15 @@ public final class Workload {
     for (int i = 0; i < readers.size(); i++) {
       readers.get(i).validate("readers[%d].".formatted(i));
     }
+    for (int i = 0; i < watchers.size(); i++) {
+      watchers.get(i).validate("watchers[%d].".formatted(i));
+    }
     for (int i = 0; i < phases.size(); i++) {
       RangeChecks.checkDuration("phases[%d].duration".formatted(i), phases.get(i).duration, 1);
       RangeChecks.checkNumber(
           "phases[%d].rate_factor".formatted(i), phases.get(i).rateFactor, 0, 1000);
     }
-    if (keyspaces.isEmpty() && leases.workers == 0 && !jobs.isActive()) {
+    if (keyspaces.isEmpty() && watchers.isEmpty() && leases.workers == 0 && !jobs.isActive()) {
       throw new IllegalArgumentException(
           "the workload has no operations; define keyspaces, leases or jobs");
     }

@@ -5,38 +5,57 @@ import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
+import io.tenure.client.WatchOptions;
 import io.tenure.history.FeedRecorder;
 import io.tenure.history.HistoryEvent;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.invariant.FeedCheck;
 import io.tenure.verification.simulator.invariant.FeedMatchesLog;
 import io.tenure.verification.simulator.invariant.SnapshotReproducesState;
+import io.tenure.verification.simulator.invariant.WatchMatchesLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A feed reader that saves its cursor, stalls, and resumes from the saved cursor after its own or
- * its process's crash.
+ * A feed reader or a watcher that saves its cursor, stalls, and resumes from the saved cursor after
+ * its own or its process's crash.
  */
 final class FeedActor extends Actor {
-  /**
-   * What a reader stores atomically with its output. {@code filter} supplies the prefix and the
-   * kinds.
-   */
+  /** Opens the reader again at a cursor. */
+  interface Source {
+    CompletableFuture<FeedReader> resumeReader(TenureClient client, FeedCursor cursor);
+
+    static Source of(FeedOptions filter) {
+      return (client, cursor) ->
+          client.openFeedAsync(
+              FeedOptions.from(cursor)
+                  .prefix(filter.getPrefix())
+                  .kinds(filter.getKinds().toArray(Change.Kind[]::new)));
+    }
+  }
+
+  /** What a reader stores atomically with its output. */
   record SavedProgress(
-      FeedOptions filter, String cursor, FeedCheck check, @Nullable FeedRecorder recorder) {}
+      Source source, String cursor, FeedCheck check, @Nullable FeedRecorder recorder) {}
 
   private record OpenReader(
-      FeedReader reader, FeedOptions filter, FeedCheck check, @Nullable FeedRecorder recorder) {}
+      FeedReader reader, Source source, FeedCheck check, @Nullable FeedRecorder recorder) {}
 
+  private final boolean watcher;
   private @Nullable SavedProgress saved;
   private @Nullable OpenReader open;
 
-  FeedActor(WorkloadContext context, SimulatedClient host, @Nullable SavedProgress saved) {
+  FeedActor(
+      WorkloadContext context,
+      SimulatedClient host,
+      boolean watcher,
+      @Nullable SavedProgress saved) {
     super(context, host);
+    this.watcher = watcher;
     this.saved = saved;
   }
 
@@ -90,7 +109,33 @@ final class FeedActor extends Actor {
           .pollAsync(Duration.ofSeconds(1))
           .thenAccept(batch -> batch.ifPresent(present -> consumeBatch(current, present)));
     }
+    if (watcher && (saved == null || (!context.stopping && choices.drawBoolean(0.3)))) {
+      return openNewWatch();
+    }
     return saved == null ? openNewReader() : resumeReader(saved);
+  }
+
+  private CompletableFuture<?> openNewWatch() {
+    KeyNamespace namespace = context.drawNamespace();
+    WatchOptions options =
+        switch (choices.drawInt(0, 3)) {
+          case 0 -> WatchOptions.key(namespace.drawKey());
+          case 1 -> WatchOptions.lock(context.guarded.drawLock());
+          case 2 -> WatchOptions.keyAndLock(namespace.drawKey());
+          default ->
+              WatchOptions.prefix(
+                  namespace.getPrefix(context.cluster.getPartition(namespace.drawKey())));
+        };
+    WatchMatchesLog check = new WatchMatchesLog(context.cluster, options);
+    Source source =
+        (resumingClient, cursor) -> resumingClient.watchAsync(options.resumeAfter(cursor));
+    return client
+        .watchAsync(options)
+        .thenAccept(
+            reader -> {
+              context.cluster.getCoverage().increment("client.watches");
+              adoptReader(new OpenReader(reader, source, check, null));
+            });
   }
 
   private CompletableFuture<?> openNewReader() {
@@ -105,7 +150,7 @@ final class FeedActor extends Actor {
                   adoptReader(
                       new OpenReader(
                           reader,
-                          options,
+                          Source.of(options),
                           new SnapshotReproducesState(context.cluster, context.model, prefix),
                           null)));
     }
@@ -123,7 +168,7 @@ final class FeedActor extends Actor {
                 recorder.recordOpen(
                     HistoryEvent.FeedOpened.Origin.LATEST, options.getPrefix(), host.getNanos());
               }
-              adoptReader(new OpenReader(reader, options, check, recorder));
+              adoptReader(new OpenReader(reader, Source.of(options), check, recorder));
             });
   }
 
@@ -144,23 +189,18 @@ final class FeedActor extends Actor {
   }
 
   private CompletableFuture<?> resumeReader(SavedProgress progress) {
-    FeedOptions options =
-        FeedOptions.from(FeedCursor.parse(progress.cursor))
-            .prefix(progress.filter.getPrefix())
-            .kinds(progress.filter.getKinds().toArray(Change.Kind[]::new));
-    return client
-        .openFeedAsync(options)
+    return progress
+        .source
+        .resumeReader(client, FeedCursor.parse(progress.cursor))
         .thenAccept(
             reader -> {
               context.cluster.getCoverage().increment("client.feed_resumptions");
               open =
                   new OpenReader(
-                      reader, progress.filter, progress.check.copyCheck(), progress.recorder);
+                      reader, progress.source, progress.check.copyCheck(), progress.recorder);
               if (progress.recorder != null) {
                 progress.recorder.recordOpen(
-                    HistoryEvent.FeedOpened.Origin.SAVED_CURSOR,
-                    options.getPrefix(),
-                    host.getNanos());
+                    HistoryEvent.FeedOpened.Origin.SAVED_CURSOR, /* prefix= */ "", host.getNanos());
               }
             });
   }
@@ -187,7 +227,7 @@ final class FeedActor extends Actor {
   private void saveProgress(OpenReader current, FeedCursor cursor) {
     saved =
         new SavedProgress(
-            current.filter, cursor.toString(), current.check.copyCheck(), current.recorder);
+            current.source, cursor.toString(), current.check.copyCheck(), current.recorder);
     if (current.recorder != null) {
       current.recorder.recordCursorSave();
     }

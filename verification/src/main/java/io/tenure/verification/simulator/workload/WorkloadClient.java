@@ -18,6 +18,7 @@ final class WorkloadClient {
   private final List<Actor> writers = new ArrayList<>();
   private SimulatedClient host;
   private @Nullable FeedActor feedActor;
+  private @Nullable FeedActor watchActor;
   private @Nullable MirrorActor mirrorActor;
   private boolean terminated;
   private boolean closed;
@@ -38,7 +39,10 @@ final class WorkloadClient {
   }
 
   boolean isCaughtUp() {
-    return feedActor != null && feedActor.host.isAlive() && feedActor.isCaughtUp();
+    return feedActor != null
+        && feedActor.host.isAlive()
+        && feedActor.isCaughtUp()
+        && Objects.requireNonNull(watchActor).isCaughtUp();
   }
 
   void recordCaughtUp() {
@@ -52,6 +56,7 @@ final class WorkloadClient {
     context.cluster.getCoverage().increment("client.closes");
     writers.forEach(Actor::closeActor);
     Objects.requireNonNull(feedActor).closeActor();
+    Objects.requireNonNull(watchActor).closeActor();
     // The process outlives its client, so that its holders can still believe.
     var _ =
         closing
@@ -151,7 +156,18 @@ final class WorkloadClient {
     }
     writers.forEach(Actor::scheduleStep);
     feedActor =
-        new FeedActor(context, host, feedActor == null ? null : feedActor.getSavedProgress());
+        new FeedActor(
+            context,
+            host,
+            /* watcher= */ false,
+            feedActor == null ? null : feedActor.getSavedProgress());
     feedActor.scheduleStep();
+    watchActor =
+        new FeedActor(
+            context,
+            host,
+            /* watcher= */ true,
+            watchActor == null ? null : watchActor.getSavedProgress());
+    watchActor.scheduleStep();
   }
 }

@@ -47,6 +47,7 @@ class SeededRunTest {
         "node.retries_deduplicated",
         "node.handovers_proposed",
         "client.feed_resumptions",
+        "client.watches",
         "client.outcome.stale_token"
       })
   void fixedSeedsCoverRarePath(String name) {

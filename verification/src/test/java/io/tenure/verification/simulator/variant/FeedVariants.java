@@ -72,6 +72,18 @@ final class FeedVariants {
                 "record.getPreviousIndex() != record.getIndex() - 1",
                 "false"),
         new BrokenVariant(
+                "Resumed watch starts at the latest index",
+                "WatchRulesTest.sharesLogReadsAndMissesNothingAfterFailover")
+            .replaceSource(
+                "core.feed.WatchedPartition",
+                "watch.queuedIndex == service.logs.getAppliedIndex(partition)",
+                "watch.lastIndex == Long.MAX_VALUE"),
+        new BrokenVariant(
+                "Full watch drops changes instead of resuming from the log",
+                "WatchRulesTest.deliversEveryChangeToWatcherThatStalled")
+            .replaceSource(
+                "client.internal.feed.WatchEngine", "paused = true;", "if (started) return;"),
+        new BrokenVariant(
                 "Interrupted poll counts as delivered",
                 "ConsumerRulesTest.acknowledgesNothingAfterInterruptedPoll")
             .replaceSource(CONSUMER, "|| lastPoll.result.getNow(List.of()).isEmpty()", "")

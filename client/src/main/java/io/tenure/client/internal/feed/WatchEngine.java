@@ -1,0 +1,306 @@
+package io.tenure.client.internal.feed;
+
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.NodeLink;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.feed.FeedChanges;
+import io.tenure.protocol.feed.FeedFilter;
+import io.tenure.protocol.feed.FeedNotice;
+import io.tenure.protocol.feed.FeedSubscribe;
+import io.tenure.protocol.feed.IndexRange;
+import io.tenure.protocol.feed.WatchClose;
+import io.tenure.protocol.feed.WatchNotice;
+import io.tenure.protocol.feed.WatchOpen;
+import io.tenure.protocol.feed.WatchPush;
+import io.tenure.protocol.feed.WatchRefusal;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.Message;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of one watch that runs on the event loop. Each request of its follower is a new stream.
+ */
+final class WatchEngine implements FollowerHost {
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  /**
+   * The consumer gets one in this many pushes without changes, so that a saved cursor does not
+   * expire.
+   */
+  private static final int PROGRESS_INTERVAL = 30;
+
+  /** The time that a stream gets on a link that was already suspected. */
+  private static final int MIN_STREAM_TICKS = FeedEngine.toTicks(500);
+
+  final CompletableFuture<FeedReader> opened = new CompletableFuture<>();
+  private final Watches watches;
+  private final ClientEngine client;
+  private final FeedFilter filter;
+  private final PositionCursor start;
+  private final BufferedFeedReader reader;
+  private final SnapshotLoader snapshots;
+  private final PartitionFollower follower;
+  private @Nullable NodeLink link;
+  private int streamId;
+  private long streamTick;
+  private long startTick;
+  private @Nullable String refusal;
+  private int progressCount;
+
+  /** Whether the consumer's cursor has a position. Changes before the current state are dropped. */
+  private boolean started;
+
+  private boolean searchDelayed;
+  private boolean paused;
+  private boolean stopped;
+
+  WatchEngine(Watches watches, ClientEngine client, PositionCursor start, int partition) {
+    this.watches = watches;
+    this.client = client;
+    this.filter = start.getFilter();
+    this.start = start;
+    this.started = start.isResolved();
+    reader =
+        new BufferedFeedReader(
+            client.getLoop(),
+            client::runCallback,
+            start,
+            MAX_BUFFERED_BYTES,
+            () -> client.getLoop().execute(this::checkReader));
+    snapshots = new SnapshotLoader(this, client, filter);
+    follower = new PartitionFollower(this, partition, start.getPosition(partition));
+  }
+
+  void start() {
+    startTick = watches.getTickCount();
+    follower.prepareStart(FeedOptions.fromSnapshot());
+  }
+
+  /** Returns whether the watch is open and subscribed, so that it needs only slow ticks. */
+  boolean isSettled() {
+    return link != null && opened.isDone();
+  }
+
+  /** Returns the bytes in the consumer's queue. */
+  long runTick() {
+    if (searchDelayed) {
+      searchDelayed = false;
+      follower.continueSearch();
+    }
+    checkReader();
+    long timeoutMillis = client.getOptions().getCallTimeout().toMillis();
+    if (!opened.isDone()
+        && watches.getTickCount() - startTick > FeedEngine.toTicks(timeoutMillis)) {
+      stop(
+          new UnavailableException(
+              "partition %d was unavailable for %d ms"
+                  .formatted(follower.partition, timeoutMillis)));
+    }
+    reader.dispatchPoll();
+    return reader.getBufferedBytes();
+  }
+
+  private void checkReader() {
+    if (reader.isClosed() || opened.isCancelled()) {
+      stop(null);
+    } else if (isReading()) {
+      if (paused) {
+        paused = false;
+        follower.sendRequest();
+      }
+      snapshots.fetchPages();
+    } else if (started) {
+      completeOpening(); // The consumer must make room.
+    }
+  }
+
+  void handleFrame(int type, ByteReader body) {
+    switch (type) {
+      case FrameTypes.WATCH_PUSH -> handlePush(WatchPush.decode(body));
+      case FrameTypes.WATCH_NOTICE -> handleNotice(WatchNotice.decode(body).notice());
+      default -> handleRefusal(WatchRefusal.decode(body));
+    }
+  }
+
+  private void handlePush(WatchPush push) {
+    long afterIndex = follower.getPosition().index();
+    if (push.lastIndex() <= afterIndex) {
+      return; // A gateway has merged this stream with one that was at a lower index.
+    }
+    if (push.changeCount() > 0 && started && !isReading()) {
+      // The connection is shared, so the stream ends instead, and is resumed from the log.
+      paused = true;
+      follower.leaveStream();
+      return;
+    }
+    Advance advance =
+        follower.acceptRange(
+            new IndexRange(
+                follower.partition,
+                afterIndex,
+                push.lastIndex(),
+                push.primaryEpoch(),
+                push.changeCount()));
+    if (started && (push.changeCount() > 0 || ++progressCount % PROGRESS_INTERVAL == 0)) {
+      addDelivery(
+          new Delivery(
+              List.of(advance),
+              new FeedChanges(List.of(), push.changes().length, push.changes()),
+              /* snapshot= */ false));
+    }
+    follower.checkProgress();
+  }
+
+  private void handleNotice(FeedNotice notice) {
+    boolean subscribed = notice.kind() == FeedNotice.Kind.SUBSCRIBED;
+    if (subscribed || notice.kind() == FeedNotice.Kind.CONFIRMED) {
+      refusal = null;
+    }
+    follower.handleNotice(notice, Objects.requireNonNull(link).getNodeId());
+    if (subscribed && follower.getPosition().snapshotBound() == null) {
+      completeOpening();
+    }
+  }
+
+  private void handleRefusal(WatchRefusal frame) {
+    if (frame.code() == ErrorCode.OVERLOADED) {
+      refusal = frame.message();
+    } else if (frame.code() != ErrorCode.UNAVAILABLE) {
+      stop(Errors.toException(frame.code(), frame.message()));
+      return;
+    }
+    follower.tryNextReplica(0);
+  }
+
+  /** Leaves {@code failedLink}, if this watch uses it. */
+  void handleLinkFailure(NodeLink failedLink, boolean disconnected) {
+    if (!failedLink.equals(link)) {
+      return;
+    }
+    ErrorCode code = failedLink.getFailureCode();
+    if (disconnected
+        && failedLink.getFailureCount() > 0
+        && (code == ErrorCode.NOT_AUTHORIZED || code == ErrorCode.WRONG_CLUSTER)) {
+      stop(Errors.toException(code, failedLink.describeFailure()));
+    } else if (disconnected || watches.getTickCount() - streamTick >= MIN_STREAM_TICKS) {
+      follower.tryNextReplica(1);
+    }
+  }
+
+  private void completeOpening() {
+    if (!opened.isDone()) {
+      opened.complete(reader);
+    }
+  }
+
+  @Override
+  public void addDelivery(Delivery delivery) {
+    if (!started) {
+      started = true;
+      @Nullable Position[] positions = start.copyPositions();
+      positions[follower.partition] = delivery.advances().get(0).from();
+      reader.replaceStart(start.withPositions(positions));
+    }
+    reader.addDelivery(delivery);
+    watches.addBufferedBytes(delivery.getSize());
+    if (delivery.frame().plainBytes() == 0) {
+      reader.flushAdvances();
+      reader.dispatchPoll();
+    }
+    if (!isReading()) {
+      completeOpening();
+    }
+  }
+
+  @Override
+  public boolean trySend(int nodeId, int partition, Message request) {
+    Address address = client.getRoutes().findAddress(nodeId);
+    if (address == null || stopped) {
+      return false;
+    }
+    NodeLink candidate = client.getLinks().getLink(nodeId, address);
+    streamId = watches.addStream(this);
+    if (!candidate.sendStreamFrame(
+        new WatchOpen(
+            streamId,
+            filter,
+            request instanceof FeedSubscribe subscription ? subscription : null))) {
+      watches.removeStream(streamId);
+      return false;
+    }
+    candidate.retain();
+    link = candidate;
+    streamTick = watches.getTickCount();
+    return true;
+  }
+
+  @Override
+  public void leaveNode(int nodeId, int partition) {
+    NodeLink left = Objects.requireNonNull(link);
+    link = null;
+    watches.removeStream(streamId);
+    if (left.isOpen()) {
+      left.sendStreamFrame(new WatchClose(streamId));
+    }
+    left.release();
+  }
+
+  @Override
+  public @Nullable String findRefusal(int nodeId) {
+    return refusal;
+  }
+
+  @Override
+  public void delaySearch(PartitionFollower delayed) {
+    searchDelayed = true;
+    watches.requestFastTick();
+  }
+
+  @Override
+  public boolean isReading() {
+    return !stopped
+        && !reader.isFull()
+        && (watches.hasBufferRoom() || reader.hasWaitingPoll() || !started);
+  }
+
+  @Override
+  public void onFollowerPrepared() {
+    follower.startReading();
+    snapshots.fetchPages();
+  }
+
+  @Override
+  public void onTargetReached() {}
+
+  @Override
+  public ClientEngine getClient() {
+    return client;
+  }
+
+  @Override
+  public SnapshotLoader getSnapshots() {
+    return snapshots;
+  }
+
+  @Override
+  public void stop(@Nullable RuntimeException failure) {
+    if (!stopped) {
+      stopped = true;
+      follower.leaveStream();
+      watches.removeWatch(this);
+      reader.endDeliveries(failure);
+      if (failure != null) {
+        opened.completeExceptionally(failure);
+      }
+    }
+  }
+}
