@@ -9,7 +9,7 @@ import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
 import io.tenure.core.Counters;
-import io.tenure.protocol.ErrorCode;
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Role;
@@ -123,20 +123,25 @@ class AmplificationTest {
     cluster.awaitResult(client.putAsync("key", new byte[Limits.MAX_VALUE_BYTES]));
     RawConnection connection = connectToPrimary();
     List<SimulatedNode> secondaries = cluster.getSecondaries(0);
+    MemoryPool buffers = cluster.getPrimary(0).getAdmission().memory().getBuffers();
+    int pageCount = 150;
+    assertThat(buffers.getCapacityBytes()).isLessThan((long) pageCount * Limits.MAX_VALUE_BYTES);
     for (int round = 0; round < 2; round++) {
       secondaries.forEach(SimulatedNode::pause);
       cluster.runFor(Duration.ofMillis(110));
       connection.sendFrames(
-          createRequests(100, 0, new Operation.Scan(new byte[0], new byte[0], 1)));
+          createRequests(pageCount, 0, new Operation.Scan(new byte[0], new byte[0], 1)));
+      cluster.runFor(Duration.ofSeconds(3));
       List<byte[]> responses = connection.getBodies(FrameTypes.RESPONSE);
+      assertThat(buffers.getUsedBytes())
+          .isBetween((long) Limits.MAX_VALUE_BYTES, buffers.getCapacityBytes());
       assertThat(responses)
-          .hasSize(100 - 64)
           .allMatch(
-              body ->
-                  Response.decode(new ByteReader(body)).result() instanceof Result.Failure failure
-                      && failure.code() == ErrorCode.OVERLOADED);
+              body -> Response.decode(new ByteReader(body)).result() instanceof Result.Failure);
       secondaries.forEach(SimulatedNode::resume);
-      cluster.runUntil(() -> responses.size() == 100);
+      cluster.runUntil(() -> responses.size() == pageCount);
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(buffers.getUsedBytes()).isLessThan(Limits.MAX_VALUE_BYTES);
 
       responses.clear();
     }

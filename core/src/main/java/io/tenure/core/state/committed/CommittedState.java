@@ -1,5 +1,6 @@
 package io.tenure.core.state.committed;
 
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.PartitionHeader;
@@ -16,6 +17,7 @@ import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.StateStore;
+import io.tenure.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -33,7 +35,7 @@ public final class CommittedState {
   public final Keyspace keyspace;
   public final PartitionHeader header = new PartitionHeader();
   public final LeaseTable leases;
-  public final RequestTable requests = new RequestTable(header);
+  public final RequestTable requests;
   public final RowTable rows;
 
   /** Only a primary queues tasks, but a load can outlast the period of serving that started it. */
@@ -43,34 +45,35 @@ public final class CommittedState {
   boolean dirty;
 
   private final StateResources resources;
-  private boolean serving;
+
   private long storedSweptMicros;
-  private long reportedLeaseBytes;
-  private long reportedRequestBytes;
+
+  /** The earliest TTL deadline among the rows that no batch has. */
+  private long firstDirtyDeadlineMicros = Long.MAX_VALUE;
 
   public CommittedState(StateResources resources, Keyspace keyspace) {
     this.resources = resources;
     this.keyspace = keyspace;
-    this.leases = new LeaseTable(resources.cache.hashSeed, /* persistent= */ true);
+    this.leases = new LeaseTable(resources.cache.hashSeed);
+    this.requests =
+        new RequestTable(
+            header, keyspace.partition(), resources.cache.hashSeed, resources.replicaAccount);
     this.rows = new RowTable(keyspace, resources.cache, resources.store);
     this.loads = new LoadQueue(rows, resources.loader);
   }
 
-  /** Notes whether this is a serving primary's state, whose stored rows are about to be read. */
-  public void setServing(boolean serving) {
-    this.serving = serving;
-    if (serving) {
-      resources.store.prefetchRows(
-          keyspace.getSectionStart(Keyspace.KEYS),
-          keyspace.getSectionStart(Keyspace.SECTION_COUNT));
-    }
+  /** Prepares for a primary's calls, which are about to read the stored rows. */
+  public void startServing() {
+    leases.startServing();
+    resources.store.prefetchRows(
+        keyspace.getSectionStart(Keyspace.KEYS), keyspace.getSectionStart(Keyspace.SECTION_COUNT));
   }
 
   /**
    * Applies the next record, and returns the earliest TTL deadline that it sets, or {@code
-   * Long.MAX_VALUE}.
+   * Long.MAX_VALUE}. Its request id is charged to {@code account}.
    */
-  public long applyRecord(LogRecord record) {
+  public long applyRecord(LogRecord record, MemoryAccount account) {
     long index = record.getIndex();
     if (record.getPreviousIndex() != header.appliedIndex) {
       throw new IllegalStateException(
@@ -81,8 +84,9 @@ public final class CommittedState {
     advancePosition(record.getPrimaryEpoch(), index, record.getTimeMicros());
     long firstDeadlineMicros =
         record.getKind() == LogRecord.Kind.EFFECTS
-            ? applyBody(record.openBody(), index)
+            ? applyBody(record.openBody(), index, account)
             : Long.MAX_VALUE;
+    firstDirtyDeadlineMicros = Math.min(firstDirtyDeadlineMicros, firstDeadlineMicros);
     finishChange(previousDirtyBytes);
     return firstDeadlineMicros;
   }
@@ -94,8 +98,8 @@ public final class CommittedState {
 
     header.lockHoldoffEndMicros = lockHoldoffEndMicros;
     leases
-        .getAttachedKeys()
-        .forEach(key -> rows.commitRow(key, Row.createAbsent(position.index())));
+        .listAttachedKeys()
+        .forEach(key -> rows.commitRow(new Key(key), Row.createAbsent(position.index())));
     leases.removeAllLeases();
     finishChange(previousDirtyBytes);
   }
@@ -107,14 +111,31 @@ public final class CommittedState {
     finishChange(previousDirtyBytes);
   }
 
+  /** Runs {@code reader} on {@code worker}, with a view of this state at its applied position. */
+  public <T> void readStoredState(Worker worker, ViewReader<T> reader, Consumer<T> callback) {
+    resources.writer.writeState(this);
+    readWrittenState(worker, reader, callback);
+  }
+
   /**
-   * Runs {@code reader} on the scanner, with a view of this state at its current applied position.
+   * Like {@link #readStoredState}, for the deadline index up to {@code timeMicros} only, which
+   * needs no write-back unless a dirty row is due.
+   *
+   * @return the earliest deadline that the view may lack, or {@code Long.MAX_VALUE}
    */
-  public <T> void readStoredState(ViewReader<T> reader, Consumer<T> callback) {
-    resources.writer.openView(
-        this,
+  public <T> long readDeadlineIndex(long timeMicros, ViewReader<T> reader, Consumer<T> callback) {
+    if (firstDirtyDeadlineMicros <= timeMicros) {
+      resources.writer.writeState(this);
+    }
+    readWrittenState(resources.sweeper, reader, callback);
+    return firstDirtyDeadlineMicros;
+  }
+
+  private <T> void readWrittenState(Worker worker, ViewReader<T> reader, Consumer<T> callback) {
+    resources.writer.openWrittenView(
+        keyspace,
         view ->
-            resources.scanner.submit(
+            worker.submit(
                 () -> {
                   try (view) {
                     return reader.readView(view);
@@ -130,7 +151,8 @@ public final class CommittedState {
     batch.putRow(keyspace.getHeaderKey(), encodeHeaderRow());
     leases.drainChanges(keyspace, batch);
     requests.drainChanges(keyspace, batch);
-    boolean cold = !serving;
+    firstDirtyDeadlineMicros = Long.MAX_VALUE;
+    boolean cold = !leases.isServing();
     batch.addChange(target -> target.setCold(cold));
     rows.drainChanges(batch, header.deadlineLimitMicros > storedSweptMicros);
     if (header.sweptMicros > storedSweptMicros) {
@@ -156,15 +178,15 @@ public final class CommittedState {
     switch (storeKey[Keyspace.SECTION_OFFSET]) {
       case Keyspace.REQUESTS -> requests.restoreSegment(storeKey, value);
       case Keyspace.CLAIMS ->
-          leases.applyEffect(Effect.decode(value), Keyspace.decodeOrder(storeKey));
-      default -> leases.applyEffect(Effect.decode(value), 0);
+          leases.applyEffect(
+              Effect.decode(value), Keyspace.decodeOrder(storeKey), resources.replicaAccount);
+      default -> leases.applyEffect(Effect.decode(value), 0, resources.replicaAccount);
     }
   }
 
   public void finishRestore() {
     leases.markAllStored();
     requests.expireSessions(header.appliedTimeMicros);
-    reportTableBytes(leases.getEstimatedBytes(), requests.getEstimatedBytes());
   }
 
   /**
@@ -172,7 +194,8 @@ public final class CommittedState {
    */
   public void discardState() {
     resources.writer.discardState(this);
-    reportTableBytes(0, 0);
+    leases.removeAllLeases();
+    requests.discardSessions();
   }
 
   private void advancePosition(long primaryEpoch, long index, long timeMicros) {
@@ -182,22 +205,28 @@ public final class CommittedState {
     requests.expireSessions(header.appliedTimeMicros);
   }
 
-  private long applyBody(ByteReader body, long index) {
+  private long applyBody(ByteReader body, long index, MemoryAccount account) {
     switch (RecordBody.Cause.decode(body)) {
-      case RecordBody.Call call -> requests.addCall(call);
+      case RecordBody.Call call -> requests.addCall(call, account);
       case RecordBody.Expiry expiry ->
           header.sweptMicros = Math.max(header.sweptMicros, expiry.sweptMicros());
     }
+    // A serving primary has applied the record's effects to the leases already.
+    leases.commitChanges(index);
     long firstDeadlineMicros = Long.MAX_VALUE;
     for (EffectReader effects = new EffectReader(body); effects.readNext(); ) {
       if (!Row.isKeyEffect(effects.getKind())) {
-        leases.applyEffect(effects.toEffect(), index);
+        if (!leases.isServing()) {
+          leases.applyEffect(effects.toEffect(), index, account);
+        }
         continue;
       }
       Key key = new Key(effects.copyKey());
       Row row = Row.fromEffect(effects, index);
       rows.commitRow(key, row);
-      leases.setKeyLease(key.bytes, row.leaseId());
+      if (!leases.isServing()) {
+        leases.setKeyLease(key.bytes, row.leaseId(), index, account);
+      }
       if (row.deadlineMicros() != 0) {
         firstDeadlineMicros = Math.min(firstDeadlineMicros, row.deadlineMicros());
         header.deadlineLimitMicros = Math.max(header.deadlineLimitMicros, row.deadlineMicros() + 1);
@@ -207,14 +236,6 @@ public final class CommittedState {
   }
 
   private void finishChange(long previousDirtyBytes) {
-    reportTableBytes(leases.getEstimatedBytes(), requests.getEstimatedBytes());
     resources.writer.markDirty(this, rows.getDirtyBytes() - previousDirtyBytes);
-  }
-
-  private void reportTableBytes(long leaseBytes, long requestBytes) {
-    resources.leaseTableBytes += leaseBytes - reportedLeaseBytes;
-    resources.requestTableBytes += requestBytes - reportedRequestBytes;
-    reportedLeaseBytes = leaseBytes;
-    reportedRequestBytes = requestBytes;
   }
 }

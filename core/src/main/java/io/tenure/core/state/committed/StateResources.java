@@ -2,6 +2,8 @@ package io.tenure.core.state.committed;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.WorkClass;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.requests.RefusalTable;
 import io.tenure.core.state.requests.UnrecordedResults;
@@ -18,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the states of all of a node's replicas share. */
 public final class StateResources {
-  private static final long MIN_TABLE_BUDGET_BYTES = 32L << 20;
 
   public final EventLoop loop;
   public final Counters counters;
@@ -30,24 +31,23 @@ public final class StateResources {
   public final RefusalTable refusals;
   public final UnrecordedResults unrecordedResults = new UnrecordedResults();
 
-  /** Reads pages of views for scans, snapshots and key expiry. */
+  public final ScanQueue scans;
+  public final ExpiryPacer leaseExpiry;
+  public final ExpiryPacer keyExpiry;
+
+  /** Reads the chunks of snapshots. */
   public final Worker scanner;
+
+  /** Reads the deadline index. */
+  public final Worker sweeper;
 
   public final Worker digester;
 
   /** Hashes release secrets on the event loop. */
   public final MessageDigest sha256 = Sha256.createDigest();
 
-  /**
-   * The memory limit of the node's committed lease tables, and separately of its request tables and
-   * of its delayed read results.
-   */
-  public final long tableBudgetBytes;
-
-  public long leaseTableBytes;
-  public long requestTableBytes;
-  public long delayedResultBytes;
-  public int replicaCount;
+  /** Charged for the leases, locks and request ids whose caller this node does not know. */
+  public final MemoryAccount replicaAccount;
 
   /** Null until the node has registered, before which no replica serves. */
   public @Nullable GrantChecker grantChecker;
@@ -62,18 +62,14 @@ public final class StateResources {
     refusals = new RefusalTable(loop);
     scanner = context.workers().createWorker("state-scanner");
     digester = context.workers().createWorker("state-digester");
-    tableBudgetBytes = Math.max(MIN_TABLE_BUDGET_BYTES, context.settings().rowCacheBytes / 2);
+    sweeper = context.workers().createWorker("state-sweeper");
+    scans = new ScanQueue(context);
+    leaseExpiry = new ExpiryPacer(context, WorkClass.CALLS);
+    keyExpiry = new ExpiryPacer(context, WorkClass.BACKGROUND);
+    replicaAccount = context.admission().memory().getOwnCaller().retained();
   }
 
   public GrantChecker getGrantChecker() {
     return Objects.requireNonNull(grantChecker, "the node has no grant checker");
-  }
-
-  /**
-   * Returns whether the node's tables exceed their budget and one partition's table exceeds its
-   * equal share of it.
-   */
-  public boolean isOverBudget(long nodeBytes, long partitionBytes) {
-    return nodeBytes > tableBudgetBytes && partitionBytes > tableBudgetBytes / replicaCount;
   }
 }

@@ -23,6 +23,9 @@ public final class StoreWriter {
   /** A partition's changes form one batch, so this bounds the size of a batch. */
   private static final int MAX_PARTITION_DIRTY_BYTES = 8 << 20;
 
+  /** Leases, locks and sessions are encoded on the event loop, which this bounds to a few ms. */
+  private static final int MAX_PARTITION_DIRTY_OBJECTS = 8192;
+
   /** A checkpoint advances in this many steps, so that small partitions share a batch. */
   private static final int CHECKPOINT_STEP_COUNT = 128;
 
@@ -70,7 +73,9 @@ public final class StoreWriter {
       dirtyStates.put(state, ++lastDirtySequence);
     }
     dirtyBytes += addedBytes;
-    if (state.rows.getDirtyBytes() > MAX_PARTITION_DIRTY_BYTES) {
+    if (state.rows.getDirtyBytes() > MAX_PARTITION_DIRTY_BYTES
+        || state.leases.getChangedRowCount() + state.requests.getDirtySessionCount()
+            > MAX_PARTITION_DIRTY_OBJECTS) {
       writeState(state);
     } else if (dirtyBytes > targetDirtyBytes) {
       writeOldestStates();
@@ -103,7 +108,11 @@ public final class StoreWriter {
   /** Opens a view in which {@code state} is exactly at its current applied position. */
   public void openView(CommittedState state, Consumer<StateStore.View> callback) {
     writeState(state);
-    Keyspace keyspace = state.keyspace;
+    openWrittenView(state.keyspace, callback);
+  }
+
+  /** Opens a view of the batches submitted so far. */
+  void openWrittenView(Keyspace keyspace, Consumer<StateStore.View> callback) {
     writer.submit(
         () ->
             store.openView(

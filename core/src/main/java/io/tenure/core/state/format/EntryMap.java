@@ -17,6 +17,9 @@ public final class EntryMap<E extends EntryMap.Entry<E>> {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** Keeps a map whose size swings with each batch of records from resizing all the time. */
+  private static final int MAX_UNSHRUNK_BUCKETS = 256;
+
   /** An element of at most one map. */
   public abstract static class Entry<E extends Entry<E>> {
     public final int hash;
@@ -61,6 +64,10 @@ public final class EntryMap<E extends EntryMap.Entry<E>> {
   }
 
   public int computeHash(long first, long second) {
+    return computeSeededHash(hashSeed, first, second);
+  }
+
+  public static int computeSeededHash(long hashSeed, long first, long second) {
     return Long.hashCode(mixBits(mixBits(hashSeed ^ first) ^ second));
   }
 
@@ -72,16 +79,17 @@ public final class EntryMap<E extends EntryMap.Entry<E>> {
   /** Adds an entry whose key is absent. */
   public void addEntry(E entry) {
     if (++size > buckets.length - buckets.length / 4) {
-      doubleBuckets();
+      resizeBuckets(2 * buckets.length);
     }
     linkEntry(entry);
   }
 
   /** Removes an entry that is present. */
-  @SuppressWarnings("ReferenceEquality")
-  public // Entries have identity.
-  void removeEntry(E entry) {
-    size--;
+  @SuppressWarnings("ReferenceEquality") // Entries have identity.
+  public void removeEntry(E entry) {
+    if (--size < buckets.length / 8 && buckets.length > MAX_UNSHRUNK_BUCKETS) {
+      resizeBuckets(buckets.length / 4);
+    }
     int index = getBucketIndex(entry.hash);
     E previous = Objects.requireNonNull(buckets[index]);
     if (previous == entry) {
@@ -105,9 +113,9 @@ public final class EntryMap<E extends EntryMap.Entry<E>> {
     return entries;
   }
 
-  private void doubleBuckets() {
+  private void resizeBuckets(int bucketCount) {
     @Nullable E[] previousBuckets = buckets;
-    buckets = createBuckets(2 * previousBuckets.length);
+    buckets = createBuckets(bucketCount);
     for (E first : previousBuckets) {
       for (E entry = first; entry != null; ) {
         E next = entry.next;

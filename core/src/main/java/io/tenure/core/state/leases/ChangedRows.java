@@ -8,9 +8,13 @@ import java.util.List;
 
 /** The rows of a {@link LeaseTable} that differ from the store. */
 final class ChangedRows {
-  private List<MetadataRow> rows = new ArrayList<>();
+  private List<MetadataRow<?>> rows = new ArrayList<>();
 
-  void addRow(MetadataRow row) {
+  int getSize() {
+    return rows.size();
+  }
+
+  void addRow(MetadataRow<?> row) {
     if (row.changedRowIndex < 0) {
       row.changedRowIndex = rows.size();
       rows.add(row);
@@ -18,13 +22,13 @@ final class ChangedRows {
   }
 
   /** A row that ends before it is stored never reaches the store. */
-  void markRemoved(MetadataRow row) {
+  void markRemoved(MetadataRow<?> row) {
     row.removed = true;
     if (row.stored) {
       addRow(row);
       return;
     }
-    MetadataRow last = rows.removeLast();
+    MetadataRow<?> last = rows.removeLast();
     if (row.changedRowIndex < rows.size()) {
       last.changedRowIndex = row.changedRowIndex;
       rows.set(row.changedRowIndex, last);
@@ -36,9 +40,10 @@ final class ChangedRows {
     rows.stream()
         .filter(row -> row.removed)
         .forEach(row -> batch.deleteRow(row.createStoreKey(keyspace)));
-    for (MetadataRow row : rows) {
+    ByteWriter value = new ByteWriter();
+    for (MetadataRow<?> row : rows) {
       if (!row.removed) {
-        ByteWriter value = new ByteWriter();
+        value.truncate(0);
         row.toEffect().encode(value);
         batch.putRow(row.createStoreKey(keyspace), value.toByteArray());
       }
@@ -47,7 +52,7 @@ final class ChangedRows {
   }
 
   void markAllStored() {
-    for (MetadataRow row : rows) {
+    for (MetadataRow<?> row : rows) {
       row.stored = true;
       row.changedRowIndex = -1;
     }

@@ -1,15 +1,12 @@
 package io.tenure.core.state.leases;
 
-import io.tenure.core.state.format.Key;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
-import org.jspecify.annotations.Nullable;
 
 /** A lease's hold on a lock, or its entry in the lock's queue. */
-public final class Claim extends MetadataRow {
-  public final Key name;
-  public final Lease lease;
+public final class Claim extends LeaseMember<Claim> {
   public final String holder;
   public final boolean granted;
 
@@ -23,30 +20,36 @@ public final class Claim extends MetadataRow {
   public final long id;
 
   /**
-   * False only at the primary that took this grant from the queue, until it has told the waiter.
+   * The {@link LeaseTable#getServingPeriod} in which this grant was taken from the queue, until the
+   * waiter is told; otherwise 0. Any other period's primary must assume that it was told.
    */
-  public boolean announced = true;
+  public int unannouncedPeriod;
 
   /** When a serving primary last received a poll of this waiter or answered it, or 0. */
   public long lastContactNanos;
 
-  // The adjacent claims of the same lease.
-  @Nullable Claim olderClaim;
-  @Nullable Claim newerClaim;
+  private final short holderBytes;
 
-  Claim(Key name, Lease lease, String holder, boolean granted, long index, long id) {
-    this.id = id;
-    this.name = name;
-    this.lease = lease;
+  Claim(
+      Effect.LockChange change,
+      int hash,
+      Lease lease,
+      long index,
+      String holder,
+      short holderBytes,
+      MemoryAccount account) {
+    super(change.key(), hash, lease, account);
+    this.id = change.claimId() != 0 ? change.claimId() : index;
     this.holder = holder;
-    this.granted = granted;
+    this.holderBytes = holderBytes;
+    this.granted = change.kind() == EffectKind.LOCK_GRANT;
     this.index = index;
   }
 
   public Effect createEffect(EffectKind kind) {
     return new Effect.LockChange(
         kind,
-        name.bytes,
+        name,
         lease.id,
         granted ? index : 0,
         holder,
@@ -55,12 +58,12 @@ public final class Claim extends MetadataRow {
 
   /** Returns the effect that continues this claim as a grant with {@code token}. */
   public Effect createGrant(long token) {
-    return new Effect.LockChange(EffectKind.LOCK_GRANT, name.bytes, lease.id, token, holder, id);
+    return new Effect.LockChange(EffectKind.LOCK_GRANT, name, lease.id, token, holder, id);
   }
 
   @Override
   byte[] createStoreKey(Keyspace keyspace) {
-    return keyspace.createOrderedKey(Keyspace.CLAIMS, index, name.bytes);
+    return keyspace.createOrderedKey(Keyspace.CLAIMS, index, name);
   }
 
   @Override
@@ -70,6 +73,6 @@ public final class Claim extends MetadataRow {
 
   @Override
   int estimateBytes() {
-    return 370 + name.bytes.length + holder.length();
+    return 200 + name.length + holderBytes;
   }
 }

@@ -1,92 +1,102 @@
 package io.tenure.core.state.leases;
 
-import io.tenure.core.state.format.Key;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A lease that has not ended in the log. */
-public final class Lease extends MetadataRow {
+public final class Lease extends MetadataRow<Lease> {
   public final long id;
-  public final long periodMillis;
+  public final int periodMillis;
   public final boolean endsWithLocks;
   public final String owner;
 
   /** The hash of the secret that ends this lease and its grants at once (R20), or 0. */
   public final long secretHash;
 
+  // As of the last appended record.
   public long deadlineMicros;
   public boolean revoked;
 
-  /** Null until a key is attached. */
-  private @Nullable Set<Key> keys;
+  /** As of the last applied record, or 0 if that precedes the lease's grant. */
+  public long committedDeadlineMicros;
 
+  boolean committedRevoked;
+
+  /** The index in the {@link DeadlineHeap}. */
+  int heapIndex;
+
+  private final short ownerBytes;
   private @Nullable Claim newestClaim;
+  private @Nullable Attachment newestAttachment;
   private int claimCount;
+  private int keyCount;
 
-  Lease(Effect.LeaseChange change) {
+  Lease(
+      Effect.LeaseChange change, int hash, String owner, short ownerBytes, MemoryAccount account) {
+    super(hash, account);
     this.id = change.leaseId();
-    this.periodMillis = change.periodMillis();
+    this.periodMillis = Math.toIntExact(change.periodMillis());
     this.endsWithLocks = change.endsWithLocks();
-    this.owner = change.owner();
+    this.owner = owner;
+    this.ownerBytes = ownerBytes;
     this.secretHash = change.secretHash();
+    this.deadlineMicros = change.deadlineMicros();
+    this.revoked = change.kind() == EffectKind.LEASE_REVOKE;
   }
 
-  public Set<Key> getKeys() {
-    return keys == null ? Set.of() : keys;
+  public int getKeyCount() {
+    return keyCount;
   }
 
-  void addKey(Key key) {
-    if (keys == null) {
-      keys = new LinkedHashSet<>();
-    }
-    keys.add(key);
+  /** Returns a copy of the attached keys. */
+  public List<byte[]> listKeys() {
+    return keyCount == 0
+        ? List.of()
+        : LeaseMember.listMembers(newestAttachment).stream()
+            .map(attachment -> attachment.name)
+            .toList();
+  }
+
+  void addAttachment(Attachment attachment) {
+    keyCount++;
+    newestAttachment = LeaseMember.linkMember(newestAttachment, attachment);
+  }
+
+  void removeAttachment(Attachment attachment) {
+    keyCount--;
+    newestAttachment = LeaseMember.unlinkMember(newestAttachment, attachment);
   }
 
   public int getClaimCount() {
     return claimCount;
   }
 
-  /** Returns a copy of the claims, oldest first. */
+  /** Returns a copy of the claims. */
   public List<Claim> listClaims() {
-    Claim[] claims = new Claim[claimCount];
-    int index = claimCount;
-    for (Claim claim = newestClaim; claim != null; claim = claim.olderClaim) {
-      claims[--index] = claim;
+    return LeaseMember.listMembers(newestClaim);
+  }
+
+  @Nullable Claim findClaim(byte[] name, int nameHash) {
+    Claim claim = newestClaim;
+    while (claim != null && (claim.hash != nameHash || !Arrays.equals(claim.name, name))) {
+      claim = claim.older;
     }
-    return Arrays.asList(claims);
+    return claim;
   }
 
   void addClaim(Claim claim) {
     claimCount++;
-    claim.olderClaim = newestClaim;
-    if (newestClaim != null) {
-      newestClaim.newerClaim = claim;
-    }
-    newestClaim = claim;
+    newestClaim = LeaseMember.linkMember(newestClaim, claim);
   }
 
   void removeClaim(Claim claim) {
     claimCount--;
-    if (claim.olderClaim != null) {
-      claim.olderClaim.newerClaim = claim.newerClaim;
-    }
-    if (claim.newerClaim != null) {
-      claim.newerClaim.olderClaim = claim.olderClaim;
-    } else {
-      newestClaim = claim.olderClaim;
-    }
-  }
-
-  int compareByDeadline(Lease other) {
-    return deadlineMicros != other.deadlineMicros
-        ? Long.compare(deadlineMicros, other.deadlineMicros)
-        : Long.compare(id, other.id);
+    newestClaim = LeaseMember.unlinkMember(newestClaim, claim);
   }
 
   public long getRemainingMillis(long timeMicros) {
@@ -112,11 +122,13 @@ public final class Lease extends MetadataRow {
 
   @Override
   Effect toEffect() {
-    return createEffect(revoked ? EffectKind.LEASE_REVOKE : EffectKind.LEASE_GRANT, deadlineMicros);
+    return createEffect(
+        committedRevoked ? EffectKind.LEASE_REVOKE : EffectKind.LEASE_GRANT,
+        committedDeadlineMicros);
   }
 
   @Override
   int estimateBytes() {
-    return 400 + owner.length();
+    return 160 + ownerBytes;
   }
 }

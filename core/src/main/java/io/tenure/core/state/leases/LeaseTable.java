@@ -1,242 +1,211 @@
 package io.tenure.core.state.leases;
 
-import io.tenure.core.state.format.EntryMap;
-import io.tenure.core.state.format.Key;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
 
 /**
- * A partition's leases, locks and attached keys, which only effects change. A replica keeps one for
- * its committed records. A primary also keeps a copy to which it applies each effect as it produces
- * it.
+ * Changes a {@link LeaseIndex} by effects, and tracks what the store lacks. A serving primary
+ * applies each effect as it produces it, and later commits it or, if serving stops, undoes it. Any
+ * other replica applies only committed effects. See journal/lease-table.md.
  */
-public final class LeaseTable {
-  private final long hashSeed;
-  private final Long2ObjectHashMap<Lease> leasesById = new Long2ObjectHashMap<>();
-  private final LazyIndex<Lease> leasesByDeadline =
-      new LazyIndex<>(Lease::compareByDeadline, leasesById::values);
-  private final EntryMap<LockQueue> locks;
-  private final LazyIndex<LockQueue> locksByName;
-  private final Map<Key, Attachment> attachmentsByKey = new LinkedHashMap<>();
-
-  /** Null unless the table is persistent. */
-  private final @Nullable ChangedRows changedRows;
-
-  private long estimatedBytes;
-
-  /** Creates an empty table. Only a {@code persistent} one tracks changes for the store. */
-  public LeaseTable(long hashSeed, boolean persistent) {
-    this.hashSeed = hashSeed;
-    locks = new EntryMap<>(hashSeed);
-    locksByName = new LazyIndex<>(LockQueue::compareByName, locks::listEntries);
-    changedRows = persistent ? new ChangedRows() : null;
+public final class LeaseTable extends LeaseIndex {
+  private enum Action {
+    ADD,
+    UPDATE,
+    REMOVE
   }
 
-  /** Returns an independent copy that is not persistent. */
-  public LeaseTable copyTable() {
-    LeaseTable copy = new LeaseTable(hashSeed, /* persistent= */ false);
-    listRows()
-        .forEach(
-            row -> copy.applyEffect(row.toEffect(), row instanceof Claim claim ? claim.index : 0));
-    return copy;
+  /** The last two fields are the new state of a lease that is added or updated. */
+  private record Change(
+      long index, Action action, MetadataRow<?> row, long deadlineMicros, boolean revoked) {}
+
+  private final ChangedRows changedRows = new ChangedRows();
+  private final ArrayDeque<Change> uncommittedChanges = new ArrayDeque<>(0);
+  private boolean serving;
+  private int servingPeriod;
+
+  // Consecutive rows mostly have the same text, and then share one object.
+  private String lastOwner = "";
+  private String lastHolder = "";
+
+  public LeaseTable(long hashSeed) {
+    super(hashSeed);
   }
 
-  public @Nullable Lease findLease(long leaseId) {
-    return leasesById.get(leaseId);
+  /** Makes the following effects uncommitted until {@link #commitChanges}. */
+  public void startServing() {
+    serving = true;
+    servingPeriod++;
   }
 
-  public @Nullable LockQueue findLock(Key name) {
-    return lookUpLock(name.bytes, locks.computeHash(name.bytes));
+  public boolean isServing() {
+    return serving;
   }
 
-  private @Nullable LockQueue lookUpLock(byte[] name, int hash) {
-    LockQueue lock = locks.findFirst(hash);
-    while (lock != null && (lock.hash != hash || !lock.hasName(name))) {
-      lock = lock.next;
+  /** Returns a positive number that differs for each {@link #startServing}. */
+  public int getServingPeriod() {
+    return servingPeriod;
+  }
+
+  /** Undoes the uncommitted effects. */
+  public void stopServing() {
+    serving = false;
+    for (Change change; (change = uncommittedChanges.pollLast()) != null; ) {
+      switch (change.action) {
+        case ADD -> unlinkRow(change.row);
+        case REMOVE -> linkRow(change.row);
+        case UPDATE -> {
+          Lease lease = (Lease) change.row;
+          updateLease(lease, lease.committedDeadlineMicros, lease.committedRevoked);
+        }
+      }
     }
-    return lock;
   }
 
-  /** Returns the lock's current grant if it has {@code token}. */
-  public @Nullable Claim findGrant(byte[] name, long token) {
-    LockQueue lock = findLock(new Key(name));
-    return lock != null && lock.holder != null && lock.holder.index == token ? lock.holder : null;
+  /** Commits the effects of the records up to {@code index}. */
+  public void commitChanges(long index) {
+    while (!uncommittedChanges.isEmpty() && uncommittedChanges.element().index <= index) {
+      commitChange(uncommittedChanges.remove());
+    }
   }
 
-  public @Nullable Claim findClaim(Key name, long leaseId) {
-    LockQueue lock = findLock(name);
-    return lock == null ? null : lock.findClaim(leaseId);
+  /** Returns whether the committed records may have a lease that is due at {@code timeMicros}. */
+  public boolean mayHaveCommittedDueLease(long timeMicros) {
+    return getFirstDeadlineMicros() <= timeMicros
+        || uncommittedChanges.stream()
+            .anyMatch(
+                change ->
+                    change.row instanceof Lease lease
+                        && lease.committedDeadlineMicros != 0
+                        && lease.committedDeadlineMicros <= timeMicros);
   }
 
-  /**
-   * Returns the lease's claim if it has {@code claimId}, or whichever it has if that is 0. A
-   * grant's token names it too: a caller whose grant was replaced (R7) has learned no other id.
-   */
-  public @Nullable Claim findClaim(Key name, long leaseId, long claimId) {
-    Claim claim = findClaim(name, leaseId);
-    return claim != null && (claimId == 0 || claim.id == claimId || claim.index == claimId)
-        ? claim
-        : null;
-  }
-
-  /** Returns the locks from {@code firstName} inclusive, in order of name. */
-  public Set<LockQueue> getLocksFrom(Key firstName) {
-    return locksByName.getSorted().tailSet(new LockQueue(firstName, 0));
-  }
-
-  /** Returns the earliest lease deadline, or {@code Long.MAX_VALUE} without leases. */
-  public long getFirstDeadlineMicros() {
-    return leasesById.isEmpty()
-        ? Long.MAX_VALUE
-        : leasesByDeadline.getSorted().first().deadlineMicros;
-  }
-
-  public List<Lease> listDueLeases(long timeMicros) {
-    return leasesByDeadline.getSorted().stream()
-        .takeWhile(lease -> lease.deadlineMicros <= timeMicros)
-        .toList();
-  }
-
-  public Set<Key> getAttachedKeys() {
-    return attachmentsByKey.keySet();
-  }
-
-  public int getLeaseCount() {
-    return leasesById.size();
-  }
-
-  public int getLockCount() {
-    return locks.getSize();
-  }
-
-  public long getEstimatedBytes() {
-    return estimatedBytes;
-  }
-
-  /** Applies an effect of the record at {@code index}. */
-  public void applyEffect(Effect effect, long index) {
+  /** Applies an effect of the record at {@code index}, and charges new rows to {@code account}. */
+  public void applyEffect(Effect effect, long index, MemoryAccount account) {
     switch (effect) {
-      case Effect.Put put -> setKeyLease(put.key(), put.leaseId());
-      case Effect.KeyRemoval removal -> setKeyLease(removal.key(), LeaseIds.NONE);
-      case Effect.LeaseChange change -> applyLeaseChange(change);
-      case Effect.LockChange change -> applyLockChange(change, index);
+      case Effect.Put put -> setKeyLease(put.key(), put.leaseId(), index, account);
+      case Effect.KeyRemoval removal -> setKeyLease(removal.key(), LeaseIds.NONE, index, account);
+      case Effect.LeaseChange change -> applyLeaseChange(change, index, account);
+      case Effect.LockChange change -> applyLockChange(change, index, account);
     }
   }
 
   /**
-   * Detaches the key from its lease, if any, and attaches it to the one in {@code leaseField}, if
-   * any.
+   * Detaches {@code key} from its lease, if any, and attaches it to the one in {@code leaseField},
+   * if any.
    */
-  public void setKeyLease(byte[] keyBytes, long leaseField) {
+  public void setKeyLease(byte[] key, long leaseField, long index, MemoryAccount account) {
     long leaseId = Origins.toLeaseId(leaseField);
-    if (leaseId == LeaseIds.NONE && attachmentsByKey.isEmpty()) {
-      return;
-    }
-    Key key = new Key(keyBytes);
-    Attachment previous = attachmentsByKey.remove(key);
+    Attachment previous = findAttachment(key);
     if (previous != null) {
-      previous.lease.getKeys().remove(key);
-      markRemoved(previous);
+      if (previous.lease.id == leaseId) {
+        return;
+      }
+      removeRow(previous, index);
     }
     if (leaseId != LeaseIds.NONE) {
-      Attachment attachment = new Attachment(key, getLease(leaseId));
-      attachmentsByKey.put(key, attachment);
-      attachment.lease.addKey(key);
-      markAdded(attachment);
+      addRow(new Attachment(key, computeHash(key), getLease(leaseId), account), index);
     }
   }
 
+  /** Removes every row and releases its memory. The table must not be serving. */
   public void removeAllLeases() {
-    listRows().forEach(this::markRemoved);
-    leasesById.values().forEach(leasesByDeadline::removeElement);
-    leasesById.clear();
-    locks.listEntries().forEach(this::removeLock);
-    attachmentsByKey.clear();
+    listRows().forEach(row -> removeRow(row, 0));
   }
 
   public void drainChanges(Keyspace keyspace, StoreBatch batch) {
-    Objects.requireNonNull(changedRows).drainRows(keyspace, batch);
+    changedRows.drainRows(keyspace, batch);
+  }
+
+  /** Returns the number of committed rows that the store lacks or still has. */
+  public int getChangedRowCount() {
+    return changedRows.getSize();
   }
 
   /** Notes that the store has every change made so far. */
   public void markAllStored() {
-    Objects.requireNonNull(changedRows).markAllStored();
+    changedRows.markAllStored();
   }
 
-  private void applyLeaseChange(Effect.LeaseChange change) {
+  private void applyLeaseChange(Effect.LeaseChange change, long index, MemoryAccount account) {
     if (change.kind() == EffectKind.LEASE_RELEASE || change.kind() == EffectKind.LEASE_EXPIRE) {
-      Lease lease = getLease(change.leaseId());
-      if (!lease.getKeys().isEmpty() || lease.getClaimCount() > 0) {
-        throw new IllegalStateException(
-            "lease %d ends before its keys and locks".formatted(lease.id));
-      }
-      leasesById.remove(lease.id);
-      leasesByDeadline.removeElement(lease);
-      markRemoved(lease);
+      removeRow(getLease(change.leaseId()), index);
       return;
     }
     Lease lease = findLease(change.leaseId());
+    Action action = lease == null ? Action.ADD : Action.UPDATE;
     if (lease == null) {
-      lease = new Lease(change);
-      leasesById.put(lease.id, lease);
-      markAdded(lease);
+      boolean shared = change.owner().equals(lastOwner);
+      lastOwner = shared ? lastOwner : change.owner();
+      lease =
+          new Lease(
+              change,
+              computeHash(change.leaseId()),
+              lastOwner,
+              MetadataRow.estimateTextBytes(lastOwner, shared),
+              account);
+      linkRow(lease);
     } else {
-      leasesByDeadline.removeElement(lease);
-      markChanged(lease);
+      updateLease(lease, change.deadlineMicros(), change.kind() == EffectKind.LEASE_REVOKE);
     }
-    lease.deadlineMicros = change.deadlineMicros();
-    lease.revoked = change.kind() == EffectKind.LEASE_REVOKE;
-    leasesByDeadline.addElement(lease);
+    recordChange(new Change(index, action, lease, lease.deadlineMicros, lease.revoked));
   }
 
-  private void applyLockChange(Effect.LockChange change, long index) {
-    int hash = locks.computeHash(change.key());
-    LockQueue lock = lookUpLock(change.key(), hash);
-    if (lock == null) {
-      lock = new LockQueue(new Key(change.key()), hash);
-      locks.addEntry(lock);
-      locksByName.addElement(lock);
-    }
-    Claim previous = lock.findClaim(change.leaseId());
-    Lease lease = previous != null ? previous.lease : getLease(change.leaseId());
+  private void applyLockChange(Effect.LockChange change, long index, MemoryAccount account) {
+    Claim previous = findClaim(change.key(), change.leaseId());
     if (previous != null) {
-      lock.removeClaim(previous);
-      lease.removeClaim(previous);
-      markRemoved(previous);
+      removeRow(previous, index);
     }
-    boolean granted = change.kind() == EffectKind.LOCK_GRANT;
-    if (granted || change.kind() == EffectKind.WAITER_ADD) {
-      Claim claim =
+    if (change.kind() == EffectKind.LOCK_GRANT || change.kind() == EffectKind.WAITER_ADD) {
+      boolean shared = change.holder().equals(lastHolder);
+      lastHolder = shared ? lastHolder : change.holder();
+      addRow(
           new Claim(
-              lock.name,
-              lease,
-              change.holder(),
-              granted,
+              change,
+              computeHash(change.key()),
+              previous != null ? previous.lease : getLease(change.leaseId()),
               index,
-              change.claimId() != 0 ? change.claimId() : index);
-      lock.addClaim(claim);
-      lease.addClaim(claim);
-      markAdded(claim);
-    } else if (lock.holder == null && lock.getWaiterCount() == 0) {
-      removeLock(lock);
+              lastHolder,
+              MetadataRow.estimateTextBytes(lastHolder, shared),
+              previous != null ? previous.account : account),
+          index);
     }
   }
 
-  private void removeLock(LockQueue lock) {
-    locks.removeEntry(lock);
-    locksByName.removeElement(lock);
+  private void addRow(MetadataRow<?> row, long index) {
+    linkRow(row);
+    recordChange(new Change(index, Action.ADD, row, 0, false));
+  }
+
+  private void removeRow(MetadataRow<?> row, long index) {
+    unlinkRow(row);
+    recordChange(new Change(index, Action.REMOVE, row, 0, false));
+  }
+
+  private void recordChange(Change change) {
+    if (serving) {
+      uncommittedChanges.add(change);
+    } else {
+      commitChange(change);
+    }
+  }
+
+  private void commitChange(Change change) {
+    if (change.action == Action.REMOVE) {
+      changedRows.markRemoved(change.row);
+      return;
+    }
+    if (change.row instanceof Lease lease) {
+      lease.committedDeadlineMicros = change.deadlineMicros;
+      lease.committedRevoked = change.revoked;
+    }
+    changedRows.addRow(change.row);
   }
 
   private Lease getLease(long leaseId) {
@@ -245,34 +214,5 @@ public final class LeaseTable {
       throw new IllegalStateException("effect names the unknown lease " + leaseId);
     }
     return lease;
-  }
-
-  /** Returns all rows in an order in which their effects recreate the table. */
-  private List<MetadataRow> listRows() {
-    List<MetadataRow> rows = new ArrayList<>(leasesById.values());
-    for (LockQueue lock : locks.listEntries()) {
-      rows.add(Objects.requireNonNull(lock.holder));
-      rows.addAll(lock.getWaiters());
-    }
-    rows.addAll(attachmentsByKey.values());
-    return rows;
-  }
-
-  private void markAdded(MetadataRow row) {
-    estimatedBytes += row.estimateBytes();
-    markChanged(row);
-  }
-
-  private void markRemoved(MetadataRow row) {
-    estimatedBytes -= row.estimateBytes();
-    if (changedRows != null) {
-      changedRows.markRemoved(row);
-    }
-  }
-
-  private void markChanged(MetadataRow row) {
-    if (changedRows != null) {
-      changedRows.addRow(row);
-    }
   }
 }

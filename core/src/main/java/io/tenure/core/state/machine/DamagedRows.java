@@ -1,7 +1,7 @@
 package io.tenure.core.state.machine;
 
 import io.tenure.core.state.committed.CommittedState;
-import io.tenure.core.state.committed.StoreWriter;
+import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.DamagedRowException;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
@@ -23,8 +23,9 @@ final class DamagedRows {
 
   /** The caller then flushes {@code state}, which must not change meanwhile. */
   static void deleteDamagedRows(
-      StoreWriter writer, CommittedState state, long index, Runnable onDeleted) {
+      StateResources resources, CommittedState state, long index, Runnable onDeleted) {
     state.readStoredState(
+        resources.scanner,
         view -> findDamagedKeys(view, state.keyspace),
         storeKeys -> {
           for (byte[] storeKey : storeKeys) {
@@ -36,7 +37,7 @@ final class DamagedRows {
                   Keys.formatKey(key));
               state.removeKey(new Key(key), index);
             } else {
-              writer.submitChange(batch -> batch.delete(storeKey), () -> {});
+              resources.writer.submitChange(batch -> batch.delete(storeKey), () -> {});
             }
           }
           onDeleted.run();

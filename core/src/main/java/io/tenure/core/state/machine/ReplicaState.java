@@ -38,7 +38,6 @@ final class ReplicaState implements PartitionState {
     this.partition = committed.keyspace.partition();
     this.committed = committed;
     this.lastKeyspaceNumber = committed.keyspace.number();
-    resources.replicaCount++;
   }
 
   /** Returns the committed leases if this replica is the serving primary. */
@@ -58,7 +57,10 @@ final class ReplicaState implements PartitionState {
 
   @Override
   public void applyRecord(LogRecord record) {
-    long firstDeadlineMicros = committed.applyRecord(record);
+    long firstDeadlineMicros =
+        committed.applyRecord(
+            record,
+            primary == null ? resources.replicaAccount : primary.getAccount(record.getIndex()));
     if (primary != null) {
       primary.onRecordApplied(record.getIndex(), firstDeadlineMicros);
     }
@@ -72,7 +74,7 @@ final class ReplicaState implements PartitionState {
   @Override
   public void startServing(PrimaryLog log) {
     checkNotServing();
-    committed.setServing(true);
+    committed.startServing();
     primary = new PrimaryState(resources, committed, log);
   }
 
@@ -86,7 +88,7 @@ final class ReplicaState implements PartitionState {
   public List<ClientCall> stopServing() {
     PrimaryState stopped = primary;
     primary = null;
-    committed.setServing(false);
+    committed.leases.stopServing();
     return stopped == null ? List.of() : stopped.stopServing();
   }
 
@@ -117,7 +119,7 @@ final class ReplicaState implements PartitionState {
       LogPosition position, long timeMicros, long lockHoldoffEndMicros, Runnable onDurable) {
     checkNotServing();
     DamagedRows.deleteDamagedRows(
-        resources.writer,
+        resources,
         committed,
         position.index(),
         () -> {

@@ -68,6 +68,7 @@ final class SnapshotInstaller implements PartitionState.SnapshotSink {
   public void abort() {
     if (!finished) {
       finished = true;
+      staged.discardState();
       writer.submitChange(keyspace::deleteStagedRows, () -> {});
     }
   }

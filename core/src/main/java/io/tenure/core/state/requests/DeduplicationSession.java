@@ -1,5 +1,6 @@
 package io.tenure.core.state.requests;
 
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.log.StoredResult;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Result;
@@ -14,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeduplicationSession {
   /** The heap size of a session, its map slot and its array header. */
-  private static final int OVERHEAD_BYTES = 128;
+  private static final int OVERHEAD_BYTES = 144;
 
-  final long clientId;
+  long clientId;
+
+  /** Charged while the session is in its table. */
+  MemoryAccount account;
+
   public long firstIncompleteSequence;
+
+  /** The start of the expiry interval of the last record. */
   long lastTimeMicros;
 
   /** The highest sequence of an ordered write with a record, or 0 (R22). */
@@ -46,8 +53,49 @@ public final class DeduplicationSession {
   /** The heap size of the refusals among the results in use. */
   private long refusalBytes;
 
-  DeduplicationSession(long clientId) {
+  DeduplicationSession(long clientId, MemoryAccount account) {
     this.clientId = clientId;
+    this.account = account;
+  }
+
+  /** Makes this a new session of another client, and keeps its array. */
+  void resetSession(long newClientId, MemoryAccount newAccount) {
+    clientId = newClientId;
+    account = newAccount;
+    firstIncompleteSequence = 0;
+    lastTimeMicros = 0;
+    lastOrderedSequence = 0;
+    lastPrimaryEpoch = 0;
+    lastClockMillis = 0;
+    dirty = false;
+    results = null;
+    start = 0;
+    end = 0;
+    refusalBytes = 0;
+  }
+
+  int getResultCount() {
+    return end - start;
+  }
+
+  long getFirstSequence() {
+    return pairs[2 * start];
+  }
+
+  long getFirstIndex() {
+    return pairs[2 * start + 1];
+  }
+
+  @Nullable Result getFirstExplicitResult() {
+    return getExplicitResult(start);
+  }
+
+  /**
+   * Returns whether a record that completes the sequences below {@code firstIncomplete} takes more
+   * memory.
+   */
+  public boolean growsWithResult(long firstIncomplete) {
+    return 2 * (end - findSlot(firstIncomplete)) > pairs.length / 2;
   }
 
   /** Returns {@code result}, or for null the default result of the record at {@code index}. */
@@ -123,10 +171,10 @@ public final class DeduplicationSession {
     }
   }
 
-  static DeduplicationSession decode(ByteReader reader, boolean isVersion1) {
-    DeduplicationSession session = new DeduplicationSession(reader.readLong());
+  static DeduplicationSession decode(ByteReader reader, boolean isVersion1, MemoryAccount account) {
+    DeduplicationSession session = new DeduplicationSession(reader.readLong(), account);
     session.firstIncompleteSequence = reader.readVarLong();
-    session.lastTimeMicros = reader.readVarLong();
+    session.lastTimeMicros = RequestTable.getIntervalStartMicros(reader.readVarLong());
     if (!isVersion1) {
       session.lastOrderedSequence = reader.readVarLong();
       session.lastPrimaryEpoch = reader.readVarLong();

@@ -1,5 +1,6 @@
 package io.tenure.core.state.requests;
 
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.request.Request;
 import io.tenure.runtime.EventLoop;
 import java.util.LinkedHashMap;
@@ -10,9 +11,13 @@ import java.util.LinkedHashMap;
  * only.
  */
 public final class RefusalTable {
-  public static final int MAX_REFUSALS = 250_000;
+  /** The heap size of an entry. */
+  private static final int REFUSAL_BYTES = 160;
 
-  private record RefusedAttempt(int attempt, long expiryNanos) {}
+  private static final long RETENTION_NANOS = RequestTable.RETENTION_MICROS * 1000;
+  private static final long EXPIRY_INTERVAL_NANOS = RequestTable.EXPIRY_INTERVAL_MICROS * 1000;
+
+  private record RefusedAttempt(int attempt, long expiryNanos, MemoryAccount account) {}
 
   private final EventLoop loop;
   private final LinkedHashMap<RequestId, RefusedAttempt> refusals = new LinkedHashMap<>();
@@ -30,21 +35,36 @@ public final class RefusalTable {
     return refused != null && request.attempt() <= refused.attempt();
   }
 
-  /** Blocks the earlier attempts of {@code request}, or returns false if the table is full. */
-  public boolean blockEarlierAttempts(Request request) {
+  /**
+   * Blocks the earlier attempts of {@code request}, or returns false if {@code account} is full.
+   */
+  public boolean blockEarlierAttempts(Request request, MemoryAccount account) {
     if (request.attempt() <= 1) {
       return true;
     }
-    long nowNanos = loop.getNanos();
-    while (!refusals.isEmpty() && refusals.firstEntry().getValue().expiryNanos() <= nowNanos) {
-      refusals.pollFirstEntry();
-    }
-    if (refusals.size() >= MAX_REFUSALS) {
+    if (!account.tryCharge(REFUSAL_BYTES)) {
       return false;
     }
-    refusals.putLast(
-        new RequestId(request),
-        new RefusedAttempt(request.attempt(), nowNanos + RequestTable.RETENTION_MICROS * 1000));
+    if (refusals.isEmpty()) {
+      loop.schedule(RETENTION_NANOS, this::removeExpiredRefusals);
+    }
+    RefusedAttempt previous =
+        refusals.putLast(
+            new RequestId(request),
+            new RefusedAttempt(request.attempt(), loop.getNanos() + RETENTION_NANOS, account));
+    if (previous != null) {
+      previous.account().release(REFUSAL_BYTES);
+    }
     return true;
+  }
+
+  private void removeExpiredRefusals() {
+    long nowNanos = loop.getNanos();
+    while (!refusals.isEmpty() && refusals.firstEntry().getValue().expiryNanos() <= nowNanos) {
+      refusals.pollFirstEntry().getValue().account().release(REFUSAL_BYTES);
+    }
+    if (!refusals.isEmpty()) {
+      loop.schedule(EXPIRY_INTERVAL_NANOS, this::removeExpiredRefusals);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.core.state.requests;
 
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.core.state.format.StoreBatch;
@@ -9,11 +10,10 @@ import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ public final class RequestTable {
   static final long RETENTION_MICROS = 3 * Limits.MAX_CALL_TIMEOUT_MILLIS * 1000;
 
   /** Sessions expire at multiples of this in partition time, so they need no order by age. */
-  private static final long EXPIRY_INTERVAL_MICROS = 10_000_000;
+  static final long EXPIRY_INTERVAL_MICROS = 10_000_000;
 
   /** Follows the index in a segment's key. Format version 1 has nothing there. */
   private static final byte SEGMENT_VERSION = 2;
@@ -35,16 +35,33 @@ public final class RequestTable {
 
   private final PartitionHeader header;
 
+  private final MemoryAccount defaultAccount;
+
+  // A session is in one of these two.
+  private final PackedSessions packedSessions;
   private final Long2ObjectHashMap<DeduplicationSession> sessions = new Long2ObjectHashMap<>();
+
+  /** The last packed session that was read. */
+  private DeduplicationSession unpackedSession;
+
   private final ArrayDeque<StoredSegment> segments = new ArrayDeque<>(0);
-  private List<DeduplicationSession> dirtySessions = new ArrayList<>();
+  private LongArrayList dirtyClientIds = new LongArrayList();
   private long estimatedBytes;
 
   /** No session has its last write before this time. */
   private long cutoffMicros;
 
-  public RequestTable(PartitionHeader header) {
+  /** {@code defaultAccount} is charged for the sessions whose caller is unknown. */
+  public RequestTable(
+      PartitionHeader header, int partition, long hashSeed, MemoryAccount defaultAccount) {
     this.header = header;
+    this.defaultAccount = defaultAccount;
+    this.packedSessions = new PackedSessions(partition, hashSeed, defaultAccount);
+    this.unpackedSession = new DeduplicationSession(0, defaultAccount);
+  }
+
+  static long getIntervalStartMicros(long timeMicros) {
+    return timeMicros / EXPIRY_INTERVAL_MICROS * EXPIRY_INTERVAL_MICROS;
   }
 
   /** Returns whether a call with {@code origin} may have had a record whose id is discarded. */
@@ -52,8 +69,23 @@ public final class RequestTable {
     return header.discardFloor.primaryEpoch() != 0 && origin.compareTo(header.discardFloor) <= 0;
   }
 
+  /** Returns an object that is valid until this table's next lookup or change. */
   public @Nullable DeduplicationSession findSession(long clientId) {
-    return sessions.get(clientId);
+    DeduplicationSession session = sessions.isEmpty() ? null : sessions.get(clientId);
+    return session != null || !packedSessions.readSession(clientId, unpackedSession)
+        ? session
+        : unpackedSession;
+  }
+
+  public int getDirtySessionCount() {
+    return dirtyClientIds.size();
+  }
+
+  /** Returns the time from which a record expires all of the present sessions. */
+  public long getLastExpiryMicros() {
+    return getIntervalStartMicros(header.appliedTimeMicros)
+        + EXPIRY_INTERVAL_MICROS
+        + RETENTION_MICROS;
   }
 
   public long getEstimatedBytes() {
@@ -65,18 +97,22 @@ public final class RequestTable {
     return timeMicros >= cutoffMicros + EXPIRY_INTERVAL_MICROS + RETENTION_MICROS;
   }
 
-  /** Adds the cause of the record at the applied position. */
-  public void addCall(RecordBody.Call call) {
-    DeduplicationSession session = sessions.get(call.clientId());
+  /**
+   * Adds the cause of the record at the applied position, and charges its session to {@code
+   * account}.
+   */
+  public void addCall(RecordBody.Call call, MemoryAccount account) {
+    DeduplicationSession session = findSession(call.clientId());
+    MemoryAccount previousAccount = session == null ? account : session.account;
+    long previousBytes = session == null ? 0 : estimateBytes(session);
     if (session == null) {
-      session = new DeduplicationSession(call.clientId());
-      sessions.put(call.clientId(), session);
-    } else {
-      estimatedBytes -= session.estimateBytes();
+      session = unpackedSession;
+      session.resetSession(call.clientId(), account);
     }
+    session.account = account;
     session.trimResults(call.firstIncompleteSequence());
     session.addResult(call.sequence(), header.appliedIndex, call.result());
-    session.lastTimeMicros = header.appliedTimeMicros;
+    session.lastTimeMicros = getIntervalStartMicros(header.appliedTimeMicros);
     if (call.ordered()) {
       session.lastOrderedSequence = call.sequence();
     }
@@ -84,55 +120,103 @@ public final class RequestTable {
       session.lastPrimaryEpoch = header.appliedPrimaryEpoch;
       session.lastClockMillis = call.clockMillis();
     }
-    estimatedBytes += session.estimateBytes();
     if (!session.dirty) {
       session.dirty = true;
-      dirtySessions.add(session);
+      dirtyClientIds.addLong(session.clientId);
     }
+    // Charging first keeps a caller with one session among the pool's active accounts.
+    chargeBytes(account, saveSession(session));
+    chargeBytes(previousAccount, -previousBytes);
   }
 
   public void expireSessions(long timeMicros) {
-    if (!isExpiryDue(timeMicros)) {
+    if (isExpiryDue(timeMicros)) {
+      removeOlderSessions(getIntervalStartMicros(timeMicros - RETENTION_MICROS));
+    }
+  }
+
+  /** Releases the memory of a table that is no longer used. */
+  public void discardSessions() {
+    removeOlderSessions(Long.MAX_VALUE);
+  }
+
+  /** Also packs the sessions that fit again. */
+  private void removeOlderSessions(long newCutoffMicros) {
+    cutoffMicros = newCutoffMicros;
+    packedSessions.removeOlderSessions(cutoffMicros, unpackedSession, this::discardSession);
+    if (sessions.isEmpty()) {
       return;
     }
-    cutoffMicros =
-        (timeMicros - RETENTION_MICROS) / EXPIRY_INTERVAL_MICROS * EXPIRY_INTERVAL_MICROS;
-    Predicate<DeduplicationSession> isExpired = session -> session.lastTimeMicros < cutoffMicros;
-    List<DeduplicationSession> expiredSessions =
-        sessions.values().stream().filter(isExpired).toList();
-    for (DeduplicationSession session : expiredSessions) {
-      CallOrigin lastRecord = new CallOrigin(session.lastPrimaryEpoch, session.lastClockMillis);
-      if (lastRecord.compareTo(header.discardFloor) > 0) {
-        header.discardFloor = lastRecord;
+    for (var iterator = sessions.values().iterator(); iterator.hasNext(); ) {
+      DeduplicationSession session = iterator.next();
+      if (session.lastTimeMicros < cutoffMicros) {
+        discardSession(session);
+        iterator.remove();
+      } else if (packedSessions.writeSession(session)) {
+        chargeBytes(session.account, PackedSessions.SESSION_BYTES - session.estimateBytes());
+        iterator.remove();
       }
-      sessions.remove(session.clientId);
-      estimatedBytes -= session.estimateBytes();
     }
-    if (!expiredSessions.isEmpty()) {
-      dirtySessions.removeIf(isExpired);
+    if (sessions.size() < sessions.capacity() / 8) {
       sessions.compact();
     }
   }
 
+  private void discardSession(DeduplicationSession session) {
+    CallOrigin lastRecord = new CallOrigin(session.lastPrimaryEpoch, session.lastClockMillis);
+    if (lastRecord.compareTo(header.discardFloor) > 0) {
+      header.discardFloor = lastRecord;
+    }
+    chargeBytes(session.account, -estimateBytes(session));
+  }
+
+  /** Keeps the changes to a result of {@link #findSession}, and returns its new size. */
+  @SuppressWarnings("ReferenceEquality") // Sessions have identity.
+  private long saveSession(DeduplicationSession session) {
+    if (session == unpackedSession && !packedSessions.writeSession(session)) {
+      packedSessions.removeSession(session.clientId);
+      sessions.put(session.clientId, session);
+      unpackedSession = new DeduplicationSession(0, defaultAccount);
+    }
+    return estimateBytes(session);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Sessions have identity.
+  private long estimateBytes(DeduplicationSession session) {
+    return session == unpackedSession ? PackedSessions.SESSION_BYTES : session.estimateBytes();
+  }
+
+  private void chargeBytes(MemoryAccount account, long byteCount) {
+    estimatedBytes += byteCount;
+    account.charge(byteCount);
+  }
+
   public void drainChanges(Keyspace keyspace, StoreBatch batch) {
-    boolean replacesAllSegments = dirtySessions.size() == sessions.size();
+    ByteWriter segment = new ByteWriter();
+    int sessionCount = 0;
+    long lastTimeMicros = 0;
+    for (int i = 0; i < dirtyClientIds.size(); i++) {
+      DeduplicationSession session = findSession(dirtyClientIds.getLong(i));
+      // A session may have expired since its change, and its client may then be listed twice.
+      if (session != null && session.dirty) {
+        session.dirty = false;
+        session.encode(segment);
+        sessionCount++;
+        lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
+        saveSession(session);
+      }
+    }
+    dirtyClientIds = new LongArrayList();
+    boolean replacesAllSegments = sessionCount == sessions.size() + packedSessions.getSize();
     while (!segments.isEmpty()
         && (replacesAllSegments || segments.element().lastTimeMicros() < cutoffMicros)) {
       batch.deleteRow(segments.remove().storeKey());
     }
-    if (!dirtySessions.isEmpty()) {
-      ByteWriter segment = new ByteWriter();
-      long lastTimeMicros = 0;
-      for (DeduplicationSession session : dirtySessions) {
-        session.dirty = false;
-        session.encode(segment);
-        lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
-      }
+    if (sessionCount > 0) {
       byte[] storeKey =
           keyspace.createOrderedKey(Keyspace.REQUESTS, header.appliedIndex, SEGMENT_VERSION);
       segments.add(new StoredSegment(storeKey, lastTimeMicros));
       batch.putRow(storeKey, segment.toByteArray());
-      dirtySessions = new ArrayList<>();
     }
   }
 
@@ -141,9 +225,13 @@ public final class RequestTable {
     boolean isVersion1 = storeKey.length == Keyspace.SUFFIX_OFFSET + Long.BYTES;
     long lastTimeMicros = 0;
     while (reader.getRemaining() > 0) {
-      DeduplicationSession session = DeduplicationSession.decode(reader, isVersion1);
-      DeduplicationSession previous = sessions.put(session.clientId, session);
-      estimatedBytes += session.estimateBytes() - (previous == null ? 0 : previous.estimateBytes());
+      DeduplicationSession session =
+          DeduplicationSession.decode(reader, isVersion1, defaultAccount);
+      DeduplicationSession previous = findSession(session.clientId);
+      long previousBytes = previous == null ? 0 : estimateBytes(previous);
+      sessions.remove(session.clientId);
+      unpackedSession = session;
+      chargeBytes(defaultAccount, saveSession(session) - previousBytes);
       lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
     }
     segments.add(new StoredSegment(storeKey, lastTimeMicros));
@@ -151,10 +239,14 @@ public final class RequestTable {
 
   /** Encodes all sessions, in a form that does not depend on when segments were stored. */
   public byte[] toByteArray() {
+    LongStream.Builder clientIds = LongStream.builder();
+    sessions.values().forEach(session -> clientIds.add(session.clientId));
+    packedSessions.visitSessions(unpackedSession, session -> clientIds.add(session.clientId));
     ByteWriter writer = new ByteWriter();
-    sessions.values().stream()
-        .sorted(Comparator.comparingLong(session -> session.clientId))
-        .forEach(session -> session.encode(writer));
+    clientIds
+        .build()
+        .sorted()
+        .forEach(clientId -> Objects.requireNonNull(findSession(clientId)).encode(writer));
     return writer.toByteArray();
   }
 }

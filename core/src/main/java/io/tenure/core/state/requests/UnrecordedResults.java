@@ -24,6 +24,15 @@ public final class UnrecordedResults {
     }
   }
 
+  /** Returns false if {@link #takePredecessorResult} would return null. */
+  public boolean mayHavePredecessorResult(Request request) {
+    return entries.containsKey(createPredecessorId(request));
+  }
+
+  private static RequestId createPredecessorId(Request request) {
+    return new RequestId(request.partition(), request.clientId(), request.predecessorSequence());
+  }
+
   /** Forgets the result of an earlier attempt, because {@code request} is evaluated again. */
   public void removeResult(Request request) {
     entries.remove(new RequestId(request));
@@ -34,9 +43,7 @@ public final class UnrecordedResults {
    * primary epoch does not count, because it may depend on records that were truncated.
    */
   public @Nullable Result takePredecessorResult(Request request) {
-    Entry entry =
-        entries.remove(
-            new RequestId(request.partition(), request.clientId(), request.predecessorSequence()));
+    Entry entry = entries.remove(createPredecessorId(request));
     return entry != null && entry.primaryEpoch == request.primaryEpoch() ? entry.result : null;
   }
 }

@@ -21,6 +21,27 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
     return access;
   }
 
+  /** Returns false if {@link #fromOperation} would have no {@link #readKeys}. */
+  public static boolean readsRows(Operation operation) {
+    return switch (operation) {
+      case Operation.Get _, Mutation.Delete _, Operation.Transaction _ -> true;
+      case Mutation.Put _,
+          Mutation.Acquire _,
+          Mutation.Release _,
+          Operation.CancelWait _,
+          Operation.Scan _,
+          Operation.GrantLease _,
+          Operation.RenewLease _,
+          Operation.RevokeLease _,
+          Operation.ShowLease _,
+          Operation.AwaitGrant _,
+          Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ ->
+          false;
+    };
+  }
+
   private void addOperation(Operation operation) {
     switch (operation) {
       case Operation.Get get -> readKeys.add(new Key(get.key()));

@@ -4,11 +4,14 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** Decides whether a call must wait behind those in a {@link FenceQueue} that is not empty. */
 final class FenceConflicts {
@@ -18,7 +21,7 @@ final class FenceConflicts {
   private final Map<Key, Integer> useCountsByName = new HashMap<>();
 
   /** For each client, the number of its queued writes, which its later writes follow (R22). */
-  private final Map<Long, Integer> writeCountsByClient = new HashMap<>();
+  private final Long2LongCounterMap writeCountsByClient = new Long2LongCounterMap(0);
 
   /**
    * The queued fenced writes that acquire or release a lock. They can change leases, waiters and
@@ -33,16 +36,21 @@ final class FenceConflicts {
   /** Counts a call that enters the queue, with {@code delta} 1, or leaves it, with -1. */
   void countCall(Request request, KeyAccess access, boolean fenced, int delta) {
     if (request.operation().isWrite()) {
-      addCount(writeCountsByClient, request.clientId(), delta);
+      writeCountsByClient.addAndGet(request.clientId(), delta);
     }
     if (fenced) {
       access.readKeys().forEach(key -> addCount(useCountsByName, key, delta));
       access.otherNames().forEach(name -> addCount(useCountsByName, name, delta));
-      if (((Operation.Transaction) request.operation())
-          .mutations().stream().anyMatch(FenceConflicts::changesLock)) {
-        lockChangeCount += delta;
+      for (Mutation mutation : ((Operation.Transaction) request.operation()).mutations()) {
+        if (changesLock(mutation)) {
+          lockChangeCount += delta;
+        }
       }
     }
+  }
+
+  boolean hasQueuedWrite(long clientId) {
+    return writeCountsByClient.get(clientId) > 0;
   }
 
   boolean hasConflict(Request request) {
@@ -53,7 +61,7 @@ final class FenceConflicts {
       return false;
     }
     return lockChangeCount > 0
-        || (operation.isWrite() && writeCountsByClient.containsKey(request.clientId()))
+        || (operation.isWrite() && hasQueuedWrite(request.clientId()))
         || coversQueuedName(operation);
   }
 
@@ -65,8 +73,7 @@ final class FenceConflicts {
       case Mutation.Acquire acquire -> isUsed(acquire.name());
       case Mutation.Release release -> isUsed(release.name()) || canRemoveKeys(release);
       case Operation.Transaction transaction ->
-          transaction.conditions().stream().anyMatch(condition -> isUsed(condition.key()))
-              || transaction.mutations().stream().anyMatch(this::coversQueuedName);
+          coversQueuedName(transaction.conditions(), transaction.mutations());
       case Operation.Scan scan ->
           useCountsByName.keySet().stream()
               .anyMatch(name -> Keys.hasPrefix(name.bytes, 0, name.bytes.length, scan.prefix()));
@@ -82,6 +89,17 @@ final class FenceConflicts {
     };
   }
 
+  private boolean coversQueuedName(List<Condition> conditions, List<Mutation> mutations) {
+    boolean covered = false;
+    for (Condition condition : conditions) {
+      covered |= isUsed(condition.key());
+    }
+    for (Mutation mutation : mutations) {
+      covered |= coversQueuedName(mutation);
+    }
+    return covered;
+  }
+
   private boolean isUsed(byte[] name) {
     return useCountsByName.containsKey(new Key(name));
   }
@@ -89,7 +107,7 @@ final class FenceConflicts {
   /** A put that waits for the store can still attach a key before {@code release} is evaluated. */
   private boolean canRemoveKeys(Mutation.Release release) {
     Claim grant = state.leases.findGrant(release.name(), release.token());
-    return !state.committed.loads.isEmpty() || (grant != null && !grant.lease.getKeys().isEmpty());
+    return !state.committed.loads.isEmpty() || (grant != null && grant.lease.getKeyCount() > 0);
   }
 
   private static boolean changesLock(Mutation mutation) {
@@ -99,7 +117,7 @@ final class FenceConflicts {
     };
   }
 
-  private static <K> void addCount(Map<K, Integer> counts, K key, int delta) {
+  private static void addCount(Map<Key, Integer> counts, Key key, int delta) {
     counts.merge(key, delta, (count, _) -> count + delta == 0 ? null : count + delta);
   }
 }

@@ -8,10 +8,9 @@ import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +41,8 @@ final class FenceQueue {
     /** The refusal of the first condition whose grant was not current. */
     Result.@Nullable Conflict refusal;
 
+    boolean removed;
+
     QueuedCall(ClientCall call, boolean fenced) {
       this.call = call;
       this.access = KeyAccess.fromOperation(call.getRequest().operation());
@@ -51,12 +52,14 @@ final class FenceQueue {
 
   private final SpeculativeState state;
   private final LoadQueue loads;
-  private final Responder responder;
+
   private final WriteAdmission admission;
   private final GrantChecker checker;
   private final Evaluator evaluator;
   private final FenceConflicts conflicts;
-  private final SequencedSet<QueuedCall> calls = new LinkedHashSet<>();
+
+  /** A removed call stays until it is the first. */
+  private final ArrayDeque<QueuedCall> calls = new ArrayDeque<>(0);
 
   /** Whether the first call has been started, and is being evaluated or waits for its rows. */
   private boolean firstCallStarted;
@@ -64,14 +67,10 @@ final class FenceQueue {
   private boolean advancing;
 
   FenceQueue(
-      SpeculativeState state,
-      Responder responder,
-      WriteAdmission admission,
-      GrantChecker checker,
-      Evaluator evaluator) {
+      SpeculativeState state, WriteAdmission admission, GrantChecker checker, Evaluator evaluator) {
     this.state = state;
     this.loads = state.committed.loads;
-    this.responder = responder;
+
     this.admission = admission;
     this.checker = checker;
     this.evaluator = evaluator;
@@ -82,6 +81,11 @@ final class FenceQueue {
   boolean offerCall(ClientCall call) {
     if (call.getRequest().operation() instanceof Operation.Transaction transaction
         && hasRemoteFence(transaction)) {
+      if (!conflicts.hasQueuedWrite(call.getRequest().clientId())
+          && loads.isEmpty()
+          && admission.refuseIfPredecessorMissing(call)) {
+        return true;
+      }
       QueuedCall queued = addCall(call, /* fenced= */ true);
       sendChecks(queued, transaction.conditions());
       closeCheck(queued);
@@ -94,9 +98,14 @@ final class FenceQueue {
     return true;
   }
 
-  /** Voids the answers of all checks. The {@link Responder} has the unanswered calls. */
-  void discardCalls() {
-    calls.clear();
+  /** Voids the answers of all checks, and adds the calls to {@code unansweredCalls}. */
+  void drainCalls(List<ClientCall> unansweredCalls) {
+    for (QueuedCall queued : calls) {
+      if (!queued.removed) {
+        unansweredCalls.add(queued.call);
+      }
+    }
+    calls.forEach(queued -> queued.removed = true);
   }
 
   private boolean hasRemoteFence(Operation.Transaction transaction) {
@@ -111,7 +120,7 @@ final class FenceQueue {
 
   private QueuedCall addCall(ClientCall call, boolean fenced) {
     QueuedCall queued = new QueuedCall(call, fenced);
-    responder.suspendCall(call);
+
     calls.add(queued);
     conflicts.countCall(call.getRequest(), queued.access, fenced, 1);
     if (!queued.access.readKeys().isEmpty() && !loads.isReady(queued.access)) {
@@ -121,14 +130,13 @@ final class FenceQueue {
   }
 
   private void removeCall(QueuedCall queued) {
-    calls.remove(queued);
-    responder.resumeCall(queued.call);
+    queued.removed = true;
     conflicts.countCall(queued.call.getRequest(), queued.access, queued.fenced, -1);
   }
 
   private void sendChecks(QueuedCall queued, List<Condition> conditions) {
     Set<Fence> checkedFences = new HashSet<>();
-    for (int i = 0; i < conditions.size() && calls.contains(queued); i++) {
+    for (int i = 0; i < conditions.size() && !queued.removed; i++) {
       if (conditions.get(i) instanceof Condition.LockHeld(byte[] name, long token)
           && state.isRemoteLock(name)
           && checkedFences.add(new Fence(new Key(name), token))) {
@@ -143,7 +151,7 @@ final class FenceQueue {
   }
 
   private void handleAnswer(QueuedCall queued, int conditionIndex, Result answer) {
-    if (!calls.contains(queued)) {
+    if (queued.removed) {
       return;
     }
     if (answer instanceof Result.Conflict stale) {
@@ -171,8 +179,14 @@ final class FenceQueue {
       return;
     }
     advancing = true;
-    while (!firstCallStarted && !calls.isEmpty() && calls.getFirst().openCheckCount == 0) {
+    while (!firstCallStarted
+        && !calls.isEmpty()
+        && (calls.getFirst().removed || calls.getFirst().openCheckCount == 0)) {
       QueuedCall first = calls.getFirst();
+      if (first.removed) {
+        calls.removeFirst();
+        continue;
+      }
       firstCallStarted = true;
       if (loads.isEmpty() && loads.isReady(first.access)) {
         evaluateFirstCall(first);

@@ -39,7 +39,7 @@ final class GrantPolls {
 
   void startPoll(ClientCall call, Operation.AwaitGrant await) {
     WaiterId waiter = new WaiterId(new Key(await.name()), await.leaseId());
-    Claim claim = state.leases.findClaim(waiter.name(), waiter.leaseId(), await.claimId());
+    Claim claim = state.leases.findClaim(waiter.name().bytes, waiter.leaseId(), await.claimId());
     Result refusal = claim == null ? null : Refusals.checkOwner(claim.lease, call.getPrincipal());
     if (refusal != null) {
       responder.sendObservedResult(call, state.getLeaseIndex(), refusal);
@@ -91,7 +91,7 @@ final class GrantPolls {
   }
 
   private void sendClaimStatus(ClientCall call, WaiterId waiter, long claimId) {
-    Claim claim = state.leases.findClaim(waiter.name(), waiter.leaseId(), claimId);
+    Claim claim = state.leases.findClaim(waiter.name().bytes, waiter.leaseId(), claimId);
     Result result;
     if (claim == null) {
       result =

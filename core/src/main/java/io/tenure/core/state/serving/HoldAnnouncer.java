@@ -2,14 +2,15 @@ package io.tenure.core.state.serving;
 
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
-import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ final class HoldAnnouncer {
           && acquire.leaseId() != LeaseIds.NONE) {
         return createUnknownOutcome(
             "lease %d was queued for lock %s before the upgrade, and may hold or wait for it"
-                .formatted(queued.leaseId(), getLockName(call)));
+                .formatted(queued.leaseId(), Keys.formatKey(getLockName(call))));
       }
       Claim claim = state.leases.findClaim(getLockName(call), queued.leaseId(), queued.claimId());
       if (claim != null) {
@@ -75,14 +76,14 @@ final class HoldAnnouncer {
 
   /** Returns the result that replaces a grant below the base index. It may append a record. */
   Result replaceGrant(ClientCall call, Result.LockGranted grant) {
-    lifecycle.expireDueLeases();
+    lifecycle.expireObservedLeases(call.getRequest().operation(), List.of());
     long claimId =
         switch (call.getRequest().operation()) {
           case Operation.AwaitGrant await -> await.claimId();
           case Operation.CancelWait cancel -> cancel.claimId();
           default -> grant.token();
         };
-    Key name = getLockName(call);
+    byte[] name = getLockName(call);
     Claim claim = state.leases.findClaim(name, grant.leaseId(), claimId);
     if (claim == null || !claim.granted) {
       // A write's retry would get the same stored result, so its failure must not be transient.
@@ -91,7 +92,7 @@ final class HoldAnnouncer {
               ? ErrorCode.LEASE_NOT_FOUND
               : ErrorCode.STALE_TOKEN,
           "lock %s was granted before its partition restarted, and that grant has ended"
-              .formatted(name));
+              .formatted(Keys.formatKey(name)));
     }
     Result refusal = findReplacementRefusal(call, claim);
     if (refusal != null) {
@@ -134,18 +135,18 @@ final class HoldAnnouncer {
   }
 
   private Result announceGrant(ClientCall call, Result.LockGranted grant) {
-    Claim claim = state.leases.findGrant(getLockName(call).bytes, grant.token());
+    Claim claim = state.leases.findGrant(getLockName(call), grant.token());
     if (claim == null) {
       return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
     }
     if (call.isConnected()) {
-      claim.announced = true;
+      claim.unannouncedPeriod = 0;
     }
-    if (claim.announced) {
+    if (unclaimedGrants.mayBeAnnounced(claim)) {
       return addTimeLeft(grant);
     }
     unclaimedGrants.recordContact(claim);
-    unclaimedGrants.watchGrant(claim.name.bytes, claim.index);
+    unclaimedGrants.watchGrant(claim.name, claim.index);
     return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
   }
 
@@ -156,22 +157,23 @@ final class HoldAnnouncer {
 
   /** Reads the clock anew, because an acknowledgement may have raised it since the evaluation. */
   private long getRemainingMillis(long leaseId) {
-    Lease lease = state.committed.leases.findLease(leaseId);
-    return lease == null ? 0 : Math.max(0, lease.getRemainingMillis(log.getTimeMicros()));
+    Lease lease = state.leases.findLease(leaseId);
+    return lease == null
+        ? 0
+        : Math.max(0, (lease.committedDeadlineMicros - log.getTimeMicros()) / 1000);
   }
 
   private static boolean isForHolder(ClientCall call) {
     return !(call.getRequest().operation() instanceof Operation.CheckToken);
   }
 
-  private static Key getLockName(ClientCall call) {
-    return new Key(
-        switch (call.getRequest().operation()) {
-          case Mutation.Acquire acquire -> acquire.name();
-          case Operation.AwaitGrant await -> await.name();
-          case Operation.CancelWait cancel -> cancel.name();
-          // A retry whose request id was used for another operation. No lock has the empty name.
-          default -> new byte[0];
-        });
+  private static byte[] getLockName(ClientCall call) {
+    return switch (call.getRequest().operation()) {
+      case Mutation.Acquire acquire -> acquire.name();
+      case Operation.AwaitGrant await -> await.name();
+      case Operation.CancelWait cancel -> cancel.name();
+      // A retry whose request id was used for another operation. No lock has the empty name.
+      default -> new byte[0];
+    };
   }
 }

@@ -1,16 +1,15 @@
 package io.tenure.core.state.serving;
 
 import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.state.committed.ExpiryPacer;
+import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.core.state.rows.KeyAccess;
-import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
-import io.tenure.protocol.request.ClockRange;
-import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,11 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Expires a primary's keys by TTL. It pages through the stored deadline index, so its memory does
  * not depend on the number of keys.
  *
- * <p>A put that does not read the previous row leaves that row's index entry behind, so each entry
- * is checked against the key's latest row.
+ * <p>The index lags behind the dirty rows, so each entry is checked against the key's latest row.
  */
 final class KeySweeper {
-  private static final int PAGE_KEYS = 256;
+  private static final int PAGE_KEYS = ExpiryPacer.TURN_EFFECTS;
 
   /**
    * The shortest time between sweeps that are not behind. Reads and conditions expire a due key
@@ -46,7 +44,7 @@ final class KeySweeper {
   private final SpeculativeState state;
   private final PartitionHeader header;
   private final Keyspace keyspace;
-  private final PrimaryLog log;
+  private final ExpiryPacer pacer;
   private final DeadlineTimer timer;
 
   /**
@@ -59,12 +57,12 @@ final class KeySweeper {
   private boolean sweeping;
   private boolean stopped;
 
-  KeySweeper(SpeculativeState state, PrimaryLog log, EventLoop loop) {
+  KeySweeper(StateResources resources, SpeculativeState state, PrimaryLog log) {
     this.state = state;
     this.header = state.committed.header;
     this.keyspace = state.committed.keyspace;
-    this.log = log;
-    this.timer = new DeadlineTimer(loop, log, this::startSweep);
+    this.pacer = resources.keyExpiry;
+    this.timer = new DeadlineTimer(resources.loop, log, this::requestSweep);
     this.reportedSweptMicros = header.sweptMicros;
     if (header.deadlineLimitMicros > header.sweptMicros) {
       addDeadline(header.sweptMicros);
@@ -98,6 +96,14 @@ final class KeySweeper {
     }
   }
 
+  /**
+   * Expires those of at most a page of {@code keys} that are due in a turn, and runs {@code
+   * onCommitted} after that unless serving stops.
+   */
+  void expireInTurn(List<Key> keys, Runnable onCommitted) {
+    pacer.requestTurn(turn -> loadAndExpireKeys(keys, turn, onCommitted));
+  }
+
   void stopSweeping() {
     stopped = true;
     timer.cancelTimer();
@@ -119,27 +125,50 @@ final class KeySweeper {
     }
   }
 
-  private void startSweep() {
-    long timeMicros = state.readClock();
-    earliestSweepMicros = timeMicros + SWEEP_INTERVAL_MICROS;
-    if (log.checkAdmission() == ErrorCode.OVERLOADED) {
-      scheduleSweep();
+  private void requestSweep() {
+    sweeping = true;
+    pacer.requestTurn(this::startSweep);
+  }
+
+  private void startSweep(ExpiryPacer.Turn turn) {
+    if (stopped) {
+      turn.endTurn();
       return;
     }
+    long timeMicros = state.readClock();
+    earliestSweepMicros = timeMicros + SWEEP_INTERVAL_MICROS;
     byte[] fromKey = Objects.requireNonNull(cursor);
     cursor = null;
-    sweeping = true;
-    state.committed.readStoredState(
-        view -> readPage(view, fromKey, timeMicros),
-        page -> {
-          if (!stopped) {
-            state.committed.loads.addTask(
-                new KeyAccess(page.dueKeys(), List.of()), () -> expirePage(page));
-          }
+    long unwrittenMicros =
+        state.committed.readDeadlineIndex(
+            timeMicros,
+            view -> readPage(view, fromKey, timeMicros),
+            page -> loadAndExpireKeys(page.dueKeys(), turn, () -> finishSweep(page)));
+    if (unwrittenMicros != Long.MAX_VALUE) {
+      addDeadline(unwrittenMicros);
+    }
+  }
+
+  private void loadAndExpireKeys(List<Key> keys, ExpiryPacer.Turn turn, Runnable onCommitted) {
+    if (stopped) {
+      turn.endTurn();
+      return;
+    }
+    turn.setEffectCount(keys.size());
+    state.committed.loads.addTask(
+        new KeyAccess(keys, List.of()),
+        () -> {
+          state.readClock();
+          expireDueKeys(keys);
+          state.runAfterCommit(
+              () -> {
+                turn.endTurn();
+                onCommitted.run();
+              });
         });
   }
 
-  /** Runs on the scanner. */
+  /** Runs on a worker. */
   private IndexPage readPage(StateStore.View view, byte[] fromKey, long timeMicros)
       throws IOException {
     List<Key> dueKeys = new ArrayList<>();
@@ -159,12 +188,6 @@ final class KeySweeper {
           return true;
         });
     return new IndexPage(dueKeys, nextIndexKey[0]);
-  }
-
-  private void expirePage(IndexPage page) {
-    state.readClock();
-    expireDueKeys(page.dueKeys());
-    log.awaitReply(state.getLastIndex(), ClockRange.NONE, () -> finishSweep(page));
   }
 
   private void finishSweep(IndexPage page) {

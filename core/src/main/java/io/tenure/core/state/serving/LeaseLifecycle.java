@@ -4,16 +4,18 @@ import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
-import io.tenure.core.state.leases.LockQueue;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Produces the effects that end claims and leases. Due leases expire before any evaluation, so
- * every lease that an evaluation sees is live.
+ * Produces the effects that end claims and leases. The due leases that an evaluation can observe
+ * expire before it, and the {@link LeaseSweeper} expires the others.
  */
 final class LeaseLifecycle {
   private final SpeculativeState state;
@@ -24,28 +26,111 @@ final class LeaseLifecycle {
     this.state = state;
   }
 
-  /** Reads the partition clock, and appends one expiry record for each lease that is due. */
-  void expireDueLeases() {
-    long timeMicros = state.readClock();
-    if (state.leases.getFirstDeadlineMicros() > timeMicros) {
+  /**
+   * Reads the partition clock, and expires the due leases that {@code operation} can observe,
+   * directly or through the loaded {@code readKeys}. Listings check each of their rows instead.
+   */
+  void expireObservedLeases(Operation operation, List<Key> readKeys) {
+    if (state.readClock() < state.leases.getFirstDeadlineMicros()) {
       return;
     }
-    // Due leases leave all queues before any lock is freed, so that none of them gets a grant.
-    List<Lease> holders = new ArrayList<>();
-    for (Lease lease : state.leases.listDueLeases(timeMicros)) {
-      List<Claim> waits = lease.listClaims().stream().filter(claim -> !claim.granted).toList();
-      if (waits.size() == lease.getClaimCount()) {
-        endLease(lease, true);
-      } else {
-        waits.forEach(claim -> endClaim(claim, true));
-        holders.add(lease);
-      }
-      if (state.hasEffects()) {
-        state.appendExpiryRecord(0);
+    readKeys.forEach(key -> expireIfDue(state.leases.getKeyLeaseId(key.bytes)));
+    List<byte[]> lockNames = new ArrayList<>();
+    expireNamedLeases(operation, lockNames);
+    expireLocks(lockNames);
+  }
+
+  /**
+   * Leaves each of the locks free or with a live holder, and with a live first waiter if it has
+   * any, as of the last clock reading.
+   */
+  void expireLocks(List<byte[]> names) {
+    for (byte[] name : names) {
+      Claim grant = state.leases.findGrant(name);
+      if (grant != null && isDue(grant.lease)) {
+        expireLease(grant.lease);
       }
     }
-    for (Lease lease : holders) {
-      endLease(lease, true);
+    names.forEach(this::removeDueWaiters);
+  }
+
+  /** Appends the records that end a due lease. */
+  void expireLease(Lease lease) {
+    for (Claim claim : lease.listClaims()) {
+      if (claim.granted) {
+        removeDueWaiters(claim.name);
+      }
+    }
+    endLease(lease, true);
+    state.appendExpiryRecord(0);
+  }
+
+  boolean isDue(Lease lease) {
+    return lease.deadlineMicros <= state.getTimeMicros();
+  }
+
+  /** Also adds to {@code lockNames} the locks that {@code operation} can observe or free. */
+  private void expireNamedLeases(Operation operation, List<byte[]> lockNames) {
+    switch (operation) {
+      case Operation.Get _,
+          Operation.Scan _,
+          Operation.ListLocks _,
+          Operation.GrantLease _,
+          Mutation.Delete _ -> {}
+      case Mutation.Put put -> expireIfDue(put.leaseId());
+      case Mutation.Release release -> lockNames.add(release.name());
+      case Operation.CheckToken check -> lockNames.add(check.name());
+      case Operation.ShowLock show -> lockNames.add(show.name());
+      case Operation.RenewLease renew -> expireIfDue(renew.leaseId());
+      case Mutation.Acquire acquire -> {
+        expireIfDue(acquire.leaseId());
+        lockNames.add(acquire.name());
+      }
+      case Operation.AwaitGrant await -> {
+        expireIfDue(await.leaseId());
+        lockNames.add(await.name());
+      }
+      case Operation.CancelWait cancel -> {
+        expireIfDue(cancel.leaseId());
+        lockNames.add(cancel.name());
+      }
+      case Operation.ShowLease show -> expireOrListLocks(show.leaseId(), lockNames);
+      case Operation.RevokeLease revoke -> expireOrListLocks(revoke.leaseId(), lockNames);
+      case Operation.Transaction transaction -> {
+        for (Condition condition : transaction.conditions()) {
+          if (condition instanceof Condition.LockHeld) {
+            lockNames.add(condition.key());
+          }
+        }
+        transaction.mutations().forEach(mutation -> expireNamedLeases(mutation, lockNames));
+      }
+    }
+  }
+
+  private void expireOrListLocks(long leaseId, List<byte[]> lockNames) {
+    expireIfDue(leaseId);
+    Lease lease = state.leases.findLease(leaseId);
+    if (lease != null) {
+      lease.listClaims().forEach(claim -> lockNames.add(claim.name));
+    }
+  }
+
+  private void expireIfDue(long leaseId) {
+    Lease lease = state.leases.findLease(leaseId);
+    if (lease != null && isDue(lease)) {
+      expireLease(lease);
+    }
+  }
+
+  /** Keeps the next grant from a due lease. Each waiter has a record, so that none is too large. */
+  private void removeDueWaiters(byte[] name) {
+    for (Claim waiter;
+        (waiter = state.leases.findFirstWaiter(name)) != null && isDue(waiter.lease); ) {
+      if (waiter.lease.getClaimCount() == 1) {
+        endLease(waiter.lease, true);
+      } else {
+        endClaim(waiter, true);
+      }
       state.appendExpiryRecord(0);
     }
   }
@@ -84,10 +169,10 @@ final class LeaseLifecycle {
 
   /** Ends a lease with its keys and claims. */
   void endLease(Lease lease, boolean expired) {
-    for (Key key : List.copyOf(lease.getKeys())) {
+    for (byte[] key : lease.listKeys()) {
       state.addEffect(
           new Effect.KeyRemoval(
-              expired ? EffectKind.KEY_EXPIRE : EffectKind.DELETE, key.bytes, lease.id));
+              expired ? EffectKind.KEY_EXPIRE : EffectKind.DELETE, key, lease.id));
     }
     for (Claim claim : lease.listClaims()) {
       endClaim(claim, expired);
@@ -103,12 +188,11 @@ final class LeaseLifecycle {
       return;
     }
     state.addEffect(claim.createEffect(expired ? EffectKind.LOCK_EXPIRE : EffectKind.LOCK_RELEASE));
-    LockQueue lock = state.leases.findLock(claim.name);
-    if (lock != null) {
-      Claim next = lock.getWaiters().iterator().next();
+    Claim next = state.leases.findFirstWaiter(claim.name);
+    if (next != null) {
       state.addEffect(next.createGrant(state.getNextIndex()));
-      Claim grant = Objects.requireNonNull(lock.holder);
-      grant.announced = false;
+      Claim grant = Objects.requireNonNull(state.leases.findGrant(claim.name));
+      grant.unannouncedPeriod = state.leases.getServingPeriod();
       grant.lastContactNanos = next.lastContactNanos;
     }
   }

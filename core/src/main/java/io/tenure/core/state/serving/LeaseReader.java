@@ -4,7 +4,6 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
-import io.tenure.core.state.leases.LockQueue;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Operation;
@@ -12,6 +11,8 @@ import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads of leases and locks. They see uncommitted expiry records, so each reply waits for
@@ -22,72 +23,79 @@ final class LeaseReader {
 
   private final SpeculativeState state;
   private final Responder responder;
+  private final LeaseSweeper sweeper;
 
-  LeaseReader(SpeculativeState state, Responder responder) {
+  LeaseReader(SpeculativeState state, Responder responder, LeaseSweeper sweeper) {
+    this.sweeper = sweeper;
     this.state = state;
     this.responder = responder;
   }
 
-  void answerRead(ClientCall call) {
-    Operation operation = call.getRequest().operation();
-    Result result =
-        switch (operation) {
-          case Operation.CheckToken check -> checkToken(check);
-          case Operation.ShowLock show -> showLock(new Key(show.name()));
-          case Operation.ListLocks list -> listLocks(list);
-          case Operation.ShowLease show -> showLease(show.leaseId(), call);
-          default -> throw new IllegalStateException(operation + " does not read leases or locks");
-        };
-    responder.sendObservedResult(call, getObservedIndex(operation), result);
-  }
-
-  private long getObservedIndex(Operation operation) {
-    if (operation instanceof Operation.CheckToken check && isCommittedAndCurrent(check)) {
-      return check.token(); // The check waits for no other lock's records (R18).
-    }
-    // Any put or delete can change a lease's keys.
-    return operation instanceof Operation.ShowLease ? state.getLastIndex() : state.getLeaseIndex();
-  }
-
-  private boolean isCommittedAndCurrent(Operation.CheckToken check) {
-    return state.committed.leases.getFirstDeadlineMicros() > state.getTimeMicros()
-        && state.committed.leases.findGrant(check.name(), check.token()) != null
-        && state.leases.findGrant(check.name(), check.token()) != null;
-  }
-
-  private Result checkToken(Operation.CheckToken check) {
+  void answerCheck(ClientCall call, Operation.CheckToken check) {
     Claim grant = state.leases.findGrant(check.name(), check.token());
+    // A committed grant's check waits for no other lock's records (R18).
+    boolean committed =
+        grant != null
+            && grant.index <= state.committed.header.appliedIndex
+            && grant.lease.committedDeadlineMicros > state.getTimeMicros();
+    responder.sendObservedResult(
+        call, committed ? grant.index : state.getLeaseIndex(), checkToken(check, grant));
+  }
+
+  void answerShowLock(ClientCall call, byte[] name) {
+    Claim grant = state.leases.findGrant(name);
+    sendPage(
+        call,
+        grant == null
+            ? List.of()
+            : List.of(state.leases.createStatus(grant, state.getTimeMicros())),
+        false);
+  }
+
+  void answerShowLease(ClientCall call, long leaseId) {
+    // Any put or delete can change a lease's keys.
+    responder.sendObservedResult(call, state.getLastIndex(), showLease(leaseId, call));
+  }
+
+  private Result checkToken(Operation.CheckToken check, @Nullable Claim grant) {
     return grant == null
         ? Refusals.createStaleToken(state, check.name(), check.token(), Refusals.NO_CONDITION)
         : new Result.LockGranted(grant.index, grant.lease.id, 0);
   }
 
-  private Result showLock(Key name) {
-    LockQueue lock = state.leases.findLock(name);
-    return new Result.LockPage(
-        lock == null ? List.of() : List.of(lock.toStatus(state.getTimeMicros())),
-        false,
-        state.getLeaseIndex());
+  private void sendPage(ClientCall call, List<LockStatus> locks, boolean hasMore) {
+    long readIndex = state.getLeaseIndex();
+    responder.sendObservedResult(call, readIndex, new Result.LockPage(locks, hasMore, readIndex));
   }
 
-  private Result listLocks(Operation.ListLocks list) {
+  /** Answers with a page in which no lock was due at {@code arrivalMicros}. */
+  void answerListing(ClientCall call, Operation.ListLocks list, long arrivalMicros) {
     int limit = Math.min(list.limit(), MAX_PAGE_LOCKS);
     List<LockStatus> locks = new ArrayList<>();
-    for (LockQueue lock :
-        state.leases.getLocksFrom(Key.getPageStart(list.prefix(), list.startAfter()))) {
-      byte[] name = lock.name.bytes;
+    for (byte[] name :
+        state.leases.getLockNamesFrom(Key.getPageStart(list.prefix(), list.startAfter()).bytes)) {
       if (!Keys.hasPrefix(name, 0, name.length, list.prefix())) {
         break;
       }
       if (Keys.isInternal(name) && !Keys.isInternal(list.prefix())) {
         continue;
       }
-      if (locks.size() == limit) {
-        return new Result.LockPage(locks, true, state.getLeaseIndex());
+      Claim grant = Objects.requireNonNull(state.leases.findGrant(name));
+      if (grant.lease.deadlineMicros <= arrivalMicros) {
+        sweeper.awaitExpiry(
+            arrivalMicros,
+            responder.createContinuation(call, () -> answerListing(call, list, arrivalMicros)));
+        return;
       }
-      locks.add(lock.toStatus(state.getTimeMicros()));
+      if (locks.size() == limit) {
+        sendPage(call, locks, true);
+        return;
+      }
+      locks.add(
+          state.leases.createStatus(
+              grant, Math.min(state.getTimeMicros(), grant.lease.deadlineMicros)));
     }
-    return new Result.LockPage(locks, false, state.getLeaseIndex());
+    sendPage(call, locks, false);
   }
 
   private Result showLease(long leaseId, ClientCall call) {
@@ -99,11 +107,11 @@ final class LeaseReader {
     if (refusal != null) {
       return refusal;
     }
-    List<byte[]> keys = lease.getKeys().stream().sorted().map(key -> key.bytes).toList();
+    List<byte[]> keys = lease.listKeys().stream().sorted(Arrays::compareUnsigned).toList();
     List<byte[]> lockNames =
         lease.listClaims().stream()
             .filter(claim -> claim.granted)
-            .map(claim -> claim.name.bytes)
+            .map(claim -> claim.name)
             .sorted(Arrays::compareUnsigned)
             .toList();
     return new Result.LeaseStatus(

@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.CommittedState;
@@ -14,9 +15,7 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
-import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
-import io.tenure.protocol.request.WriteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,30 +40,32 @@ public final class PrimaryState {
   private final GrantPolls polls;
   private final UnclaimedGrants unclaimedGrants;
   private final HoldAnnouncer announcer;
-  private final DeadlineTimer leaseTimer;
+  private final LeaseSweeper leaseSweeper;
+  private final SessionSweeper sessionSweeper;
+  private final KeyScanner scanner;
 
   public PrimaryState(StateResources resources, CommittedState committed, PrimaryLog log) {
     this.log = log;
     partition = committed.keyspace.partition();
     loads = committed.loads;
-    state = new SpeculativeState(committed, log, resources.loop, resources.cache.hashSeed);
+    state = new SpeculativeState(resources, committed, log);
     lifecycle = new LeaseLifecycle(state, log);
     unclaimedGrants = new UnclaimedGrants(state, lifecycle, log, resources.loop);
     announcer = new HoldAnnouncer(state, lifecycle, unclaimedGrants, log);
     responder = new Responder(resources, log, announcer);
     admission = new WriteAdmission(resources, state, log, responder);
-    fenceQueue =
-        new FenceQueue(
-            state, responder, admission, resources.getGrantChecker(), this::evaluateCall);
+    fenceQueue = new FenceQueue(state, admission, resources.getGrantChecker(), this::evaluateCall);
 
     evaluator = new WriteEvaluator(state, lifecycle, resources.sha256);
-    sweeper = new KeySweeper(state, log, resources.loop);
-    keyReader = new KeyReader(state, log, responder, this::expireDueState);
-    leaseReader = new LeaseReader(state, responder);
+    sweeper = new KeySweeper(resources, state, log);
+    leaseSweeper = new LeaseSweeper(resources, state, lifecycle, log);
+    sessionSweeper = new SessionSweeper(resources.loop, state, log);
+    keyReader = new KeyReader(state, responder, lifecycle, sweeper);
+    scanner = new KeyScanner(resources, state, responder, sweeper, leaseSweeper);
+    leaseReader = new LeaseReader(state, responder, leaseSweeper);
     polls = new GrantPolls(state, responder, unclaimedGrants, resources.loop);
-    leaseTimer = new DeadlineTimer(resources.loop, log, this::onLeaseTimer);
+
     state.setLeaseListener(this::onLeaseEffect);
-    leaseTimer.scheduleBy(state.leases.getFirstDeadlineMicros());
   }
 
   public void handleCall(ClientCall call) {
@@ -83,15 +84,13 @@ public final class PrimaryState {
     Row row = readKey == null ? null : loads.findReadyRow(readKey);
     if (readKey != null && row != null) {
       keyReader.readKey(call, readKey, row);
-    } else if (loads.isEmpty()
-        && (operation instanceof Mutation.Put
-            || operation instanceof Mutation.Acquire
-            || operation instanceof Mutation.Release)) {
-      evaluateWrite(call, List.of(), null);
+    } else if (loads.isEmpty() && !KeyAccess.readsRows(operation)) {
+      evaluateCall(call, List.of(), null);
     } else {
       KeyAccess access = KeyAccess.fromOperation(operation);
-      // The queue of loads may hold the predecessor (R22).
-      if ((loads.isEmpty() || call.getRequest().predecessorSequence() == 0)
+      // A get has been found not ready. The queue of loads may hold the predecessor (R22).
+      if (readKey == null
+          && (loads.isEmpty() || call.getRequest().predecessorSequence() == 0)
           && loads.isReady(access)) {
         evaluateCall(call, access.readKeys(), null);
       } else {
@@ -102,6 +101,11 @@ public final class PrimaryState {
     }
   }
 
+  /** Returns the account for the request id of the next record to apply, at {@code index}. */
+  public MemoryAccount getAccount(long index) {
+    return state.getAccount(index);
+  }
+
   /**
    * Reports an applied record with the earliest TTL deadline that it set, or {@code
    * Long.MAX_VALUE}.
@@ -110,18 +114,21 @@ public final class PrimaryState {
     if (firstDeadlineMicros != Long.MAX_VALUE) {
       sweeper.addDeadline(firstDeadlineMicros);
     }
+    sessionSweeper.scheduleSweep();
     state.completeRecord(index, announcer);
   }
 
   public List<ClientCall> stopServing() {
-    leaseTimer.cancelTimer();
+    leaseSweeper.stopSweeping();
+    sessionSweeper.stopSweeping();
     sweeper.stopSweeping();
     unclaimedGrants.stopWatching();
     loads.discardTasks();
-    fenceQueue.discardCalls();
+
     List<ClientCall> unansweredCalls = new ArrayList<>();
     state.discardRecords(unansweredCalls);
     responder.drainCalls(unansweredCalls);
+    fenceQueue.drainCalls(unansweredCalls);
     polls.drainCalls(unansweredCalls);
     return unansweredCalls;
   }
@@ -148,20 +155,23 @@ public final class PrimaryState {
       case Operation.Get _ ->
           keyReader.readKey(
               call, readKeys.getFirst(), state.committed.rows.getCommittedRow(readKeys.getFirst()));
-      case Operation.Scan scan -> {
-        lifecycle.expireDueLeases();
-        keyReader.startScan(call, scan, state.getTimeMicros());
-      }
+      case Operation.Scan scan -> scanner.startScan(call, scan);
+      case Operation.ListLocks list -> leaseReader.answerListing(call, list, state.readClock());
       case Operation.AwaitGrant await -> {
-        lifecycle.expireDueLeases();
+        lifecycle.expireObservedLeases(await, readKeys);
         polls.startPoll(call, await);
       }
-      case Operation.CheckToken _,
-          Operation.ShowLock _,
-          Operation.ListLocks _,
-          Operation.ShowLease _ -> {
-        lifecycle.expireDueLeases();
-        leaseReader.answerRead(call);
+      case Operation.CheckToken check -> {
+        lifecycle.expireObservedLeases(check, readKeys);
+        leaseReader.answerCheck(call, check);
+      }
+      case Operation.ShowLock show -> {
+        lifecycle.expireObservedLeases(show, readKeys);
+        leaseReader.answerShowLock(call, show.name());
+      }
+      case Operation.ShowLease show -> {
+        lifecycle.expireObservedLeases(show, readKeys);
+        leaseReader.answerShowLease(call, show.leaseId());
       }
     }
   }
@@ -170,28 +180,20 @@ public final class PrimaryState {
     if (!admission.admitCall(call)) {
       return;
     }
-    expireDueState(readKeys);
+    lifecycle.expireObservedLeases(call.getRequest().operation(), readKeys);
+    sweeper.expireDueKeys(readKeys);
+    state.setCaller(call.getCaller());
     Result refusal = fenceRefusal != null ? fenceRefusal : announcer.findReplacementRefusal(call);
     Result result =
         refusal != null
             ? refusal
             : evaluator.evaluateWrite(
                 call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
-    if (state.hasEffects()
-        || (requiresRecord(call.getRequest()) && !Refusals.isTransient(result))) {
+    if (state.hasEffects()) {
       state.appendCallRecord(call, result);
     } else {
-      admission.sendResultWithoutRecord(call, result);
+      admission.finishWithoutEffects(call, result);
     }
-  }
-
-  private static boolean requiresRecord(Request request) {
-    return request.hasIdempotencyKey() || request.order() == WriteOrder.AFTER_UNKNOWN_OUTCOME;
-  }
-
-  private void expireDueState(List<Key> loadedKeys) {
-    lifecycle.expireDueLeases();
-    sweeper.expireDueKeys(loadedKeys);
   }
 
   private void onLeaseEffect(Effect effect) {
@@ -199,12 +201,7 @@ public final class PrimaryState {
       polls.onLockChanged(change);
     } else if (effect instanceof Effect.LeaseChange change
         && change.kind() == EffectKind.LEASE_GRANT) {
-      leaseTimer.scheduleBy(change.deadlineMicros());
+      leaseSweeper.addDeadline(change.deadlineMicros());
     }
-  }
-
-  private void onLeaseTimer() {
-    lifecycle.expireDueLeases();
-    leaseTimer.scheduleBy(state.leases.getFirstDeadlineMicros());
   }
 }

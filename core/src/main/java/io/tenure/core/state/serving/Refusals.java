@@ -1,8 +1,7 @@
 package io.tenure.core.state.serving;
 
-import io.tenure.core.state.format.Key;
+import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
-import io.tenure.core.state.leases.LockQueue;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.LockStatus;
@@ -44,8 +43,9 @@ final class Refusals {
 
   static Result createStaleToken(
       SpeculativeState state, byte[] name, long token, int conditionIndex) {
-    LockQueue lock = state.leases.findLock(new Key(name));
-    LockStatus status = lock == null ? null : lock.toStatus(state.getTimeMicros());
+    Claim grant = state.leases.findGrant(name);
+    LockStatus status =
+        grant == null ? null : state.leases.createStatus(grant, state.getTimeMicros());
     String current = status == null ? "is free" : "is held with token " + status.token();
     return new Result.Conflict(
         ErrorCode.STALE_TOKEN,

@@ -5,24 +5,66 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.rows.RowCache;
-import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Result;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a primary's replies that have no record (R8, R9), and tracks the calls that wait for
  * anything but their own record.
  */
 final class Responder {
+  /** A call that waits for an action. It is its own list node, so that no call is hashed. */
+  final class Continuation implements Runnable {
+    private final ClientCall call;
+    private final Runnable action;
+    private long chargedBytes;
+    private @Nullable Continuation older;
+    private @Nullable Continuation newer;
+
+    private Continuation(ClientCall call, Runnable action) {
+      this.call = call;
+      this.action = action;
+      older = newest;
+      if (newest != null) {
+        newest.newer = this;
+      }
+      newest = this;
+    }
+
+    /**
+     * Does nothing if serving has stopped, so that the call is no longer this primary's to answer.
+     */
+    @Override
+    public void run() {
+      if (!stopped) {
+        removeContinuation();
+        action.run();
+      }
+    }
+
+    private void removeContinuation() {
+      if (older != null) {
+        older.newer = newer;
+      }
+      if (newer != null) {
+        newer.older = older;
+      } else {
+        newest = older;
+      }
+      if (chargedBytes > 0) {
+        call.getCaller().buffers().release(chargedBytes);
+      }
+    }
+  }
+
   private final PrimaryLog log;
   private final HoldAnnouncer announcer;
-  private final Set<ClientCall> suspendedCalls = new LinkedHashSet<>();
-
   private final StateResources resources;
-  private long delayedResultBytes;
+  private @Nullable Continuation newest;
+  private boolean stopped;
 
   Responder(StateResources resources, PrimaryLog log, HoldAnnouncer announcer) {
     this.announcer = announcer;
@@ -46,31 +88,15 @@ final class Responder {
       return;
     }
     long byteCount = estimateBytes(result);
-    if (byteCount > 0 && resources.delayedResultBytes > resources.tableBudgetBytes) {
+    if (byteCount > 0 && !call.getCaller().buffers().tryCharge(byteCount)) {
       resources.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
-      call.sendResult(
-          new Result.Failure(
-              ErrorCode.OVERLOADED,
-              "the node's unconfirmed read results exceed "
-                  + resources.tableBudgetBytes
-                  + " bytes"));
+      call.sendResult(call.getCaller().buffers().createRefusal("an unconfirmed read result"));
       return;
     }
-    addDelayedBytes(byteCount);
-    log.awaitReply(
-        observedIndex,
-        clockRange,
-        createContinuation(
-            call,
-            () -> {
-              addDelayedBytes(-byteCount);
-              call.sendResult(announcer.completeResult(call, result));
-            }));
-  }
-
-  private void addDelayedBytes(long byteCount) {
-    delayedResultBytes += byteCount;
-    resources.delayedResultBytes += byteCount;
+    Continuation reply =
+        new Continuation(call, () -> call.sendResult(announcer.completeResult(call, result)));
+    reply.chargedBytes = byteCount;
+    log.awaitReply(observedIndex, clockRange, reply);
   }
 
   /** Returns the heap memory that a read's result does not share with the state. */
@@ -90,28 +116,20 @@ final class Responder {
    * has stopped.
    */
   Runnable createContinuation(ClientCall call, Runnable action) {
-    suspendCall(call);
-    return () -> {
-      if (resumeCall(call)) {
-        action.run();
-      }
-    };
+    return new Continuation(call, action);
   }
 
-  void suspendCall(ClientCall call) {
-    suspendedCalls.add(call);
-  }
-
-  /**
-   * Returns false if serving has stopped, so that the call is no longer this primary's to answer.
-   */
-  boolean resumeCall(ClientCall call) {
-    return suspendedCalls.remove(call);
+  boolean isStopped() {
+    return stopped;
   }
 
   void drainCalls(List<ClientCall> unansweredCalls) {
-    unansweredCalls.addAll(suspendedCalls);
-    suspendedCalls.clear();
-    addDelayedBytes(-delayedResultBytes);
+    stopped = true;
+    List<ClientCall> calls = new ArrayList<>();
+    while (newest != null) {
+      calls.add(newest.call);
+      newest.removeContinuation();
+    }
+    unansweredCalls.addAll(calls.reversed());
   }
 }

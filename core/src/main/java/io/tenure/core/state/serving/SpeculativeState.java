@@ -1,8 +1,11 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.admission.Caller;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.CommittedState;
+import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.EntryMap;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.LeaseTable;
@@ -62,6 +65,8 @@ final class SpeculativeState {
     }
   }
 
+  private record CommitTask(long index, Runnable action) {}
+
   /** Reflects every effect added so far, including those of the record being built. */
   final LeaseTable leases;
 
@@ -75,18 +80,28 @@ final class SpeculativeState {
       new Long2LongHashMap(/* missingValue= */ 0);
 
   private final EventLoop loop;
+  private final MemoryAccount replicaAccount;
+  private final ArrayDeque<CommitTask> commitTasks = new ArrayDeque<>(0);
+
+  /** Charged for the leases, locks and attachments that effects add. */
+  private MemoryAccount account;
+
+  private long addedEffectCount;
+  private boolean discarded;
   private final List<Effect> effects = new ArrayList<>();
   private Consumer<Effect> leaseListener = _ -> {};
   private long timeMicros;
   private long lastLeaseChangeIndex;
   private long fencedIndex;
 
-  SpeculativeState(CommittedState committed, PrimaryLog log, EventLoop loop, long hashSeed) {
-    this.loop = loop;
-    this.pendingByRequestId = new EntryMap<>(hashSeed);
+  SpeculativeState(StateResources resources, CommittedState committed, PrimaryLog log) {
+    this.loop = resources.loop;
+    this.replicaAccount = resources.replicaAccount;
+    this.account = replicaAccount;
+    this.pendingByRequestId = new EntryMap<>(resources.cache.hashSeed);
     this.committed = committed;
     this.log = log;
-    this.leases = committed.leases.copyTable();
+    this.leases = committed.leases;
   }
 
   /**
@@ -162,9 +177,39 @@ final class SpeculativeState {
     return pendingOrderedSequences.get(clientId);
   }
 
+  /** Charges {@code caller} for the effects of the next record. */
+  void setCaller(Caller caller) {
+    account = caller.retained();
+  }
+
+  /** Returns the account for the request id of the oldest uncommitted record, at {@code index}. */
+  MemoryAccount getAccount(long index) {
+    PendingRecord pending = pendingRecords.peek();
+    return pending != null && pending.call != null && pending.record.getIndex() == index
+        ? pending.call.getCaller().retained()
+        : replicaAccount;
+  }
+
   void addEffect(Effect effect) {
     effects.add(effect);
-    leases.applyEffect(effect, getNextIndex());
+    addedEffectCount++;
+    leases.applyEffect(effect, getNextIndex(), account);
+  }
+
+  long getAddedEffectCount() {
+    return addedEffectCount;
+  }
+
+  /**
+   * Runs {@code action} once the records appended so far are applied, unless serving stops first.
+   * It may run during this call.
+   */
+  void runAfterCommit(Runnable action) {
+    if (pendingRecords.isEmpty()) {
+      action.run();
+    } else {
+      commitTasks.add(new CommitTask(pendingRecords.getLast().record.getIndex(), action));
+    }
   }
 
   boolean hasEffects() {
@@ -239,6 +284,16 @@ final class SpeculativeState {
         pending.call.sendResult(announcer.completeRecordedResult(pending.call, pending.result));
       }
     }
+    while (!commitTasks.isEmpty() && commitTasks.element().index <= index) {
+      Runnable action = commitTasks.remove().action;
+      // It may append, which the log does not expect while it applies records.
+      loop.defer(
+          () -> {
+            if (!discarded) {
+              action.run();
+            }
+          });
+    }
   }
 
   /**
@@ -246,6 +301,7 @@ final class SpeculativeState {
    * {@code unansweredCalls}.
    */
   void discardRecords(List<ClientCall> unansweredCalls) {
+    discarded = true;
     for (PendingRecord pending : pendingRecords) {
       if (pending.call != null) {
         unansweredCalls.add(pending.call);
@@ -280,6 +336,7 @@ final class SpeculativeState {
       }
     }
     effects.clear();
+    account = replicaAccount;
     return record;
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.core.state.serving;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
-import io.tenure.core.state.leases.LockQueue;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
@@ -64,7 +63,7 @@ final class TransactionChecker {
       if (mutations.get(i) instanceof Mutation.Release release) {
         Lease lease =
             Objects.requireNonNull(state.leases.findGrant(release.name(), release.token())).lease;
-        if (lease.endsWithLocks && !lease.getKeys().isEmpty()) {
+        if (lease.endsWithLocks && lease.getKeyCount() > 0) {
           leases = leases == null ? new LinkedHashSet<>() : leases;
           leases.add(lease);
         }
@@ -74,8 +73,8 @@ final class TransactionChecker {
         leases == null
             ? 0
             : leases.stream()
-                .flatMap(lease -> lease.getKeys().stream())
-                .mapToLong(key -> key.bytes.length)
+                .flatMap(lease -> lease.listKeys().stream())
+                .mapToLong(key -> key.length)
                 .sum();
     return byteCount <= Limits.MAX_TRANSACTION_BYTES
         ? null
@@ -142,9 +141,9 @@ final class TransactionChecker {
               .formatted(
                   state.committed.keyspace.partition(), Math.ceilDiv(holdoffMicros, 1_000_000)));
     }
-    Key name = new Key(acquire.name());
-    LockQueue lock = state.leases.findLock(name);
-    if (lock == null) {
+    byte[] name = acquire.name();
+    Claim grant = state.leases.findGrant(name);
+    if (grant == null) {
       return null;
     }
     String detail;
@@ -152,17 +151,26 @@ final class TransactionChecker {
       detail = "; lease " + acquire.leaseId() + " already holds or waits for it";
     } else if (!acquire.queue()) {
       detail = "";
-    } else if (lock.getWaiterCount() >= Limits.MAX_LOCK_WAITERS) {
+    } else if (state.leases.getWaiterCount(name) >= Limits.MAX_LOCK_WAITERS) {
       detail =
-          " and has " + lock.getWaiterCount() + " waiters; the limit is " + Limits.MAX_LOCK_WAITERS;
+          " and has "
+              + state.leases.getWaiterCount(name)
+              + " waiters; the limit is "
+              + Limits.MAX_LOCK_WAITERS;
     } else {
       return null;
     }
-    LockStatus status = lock.toStatus(state.getTimeMicros());
+    LockStatus status = state.leases.createStatus(grant, state.getTimeMicros());
     String holder = Keys.formatKey(status.holder().getBytes(StandardCharsets.UTF_8));
     return new Result.Conflict(
         ErrorCode.LOCK_HELD,
-        "lock " + name + " is held by " + holder + " with token " + status.token() + detail,
+        "lock "
+            + Keys.formatKey(name)
+            + " is held by "
+            + holder
+            + " with token "
+            + status.token()
+            + detail,
         Refusals.NO_CONDITION,
         0,
         status);
@@ -177,11 +185,11 @@ final class TransactionChecker {
     if (lease == null) {
       return Refusals.createLeaseNotFound(leaseId);
     }
-    int attachmentCount = lease.getKeys().size() + lease.getClaimCount();
+    int attachmentCount = lease.getKeyCount() + lease.getClaimCount();
     for (Mutation mutation : mutations) {
       if ((mutation instanceof Mutation.Put put
               && put.leaseId() == leaseId
-              && !lease.getKeys().contains(new Key(put.key())))
+              && state.leases.getKeyLeaseId(put.key()) != leaseId)
           || (mutation instanceof Mutation.Acquire acquire && acquire.leaseId() == leaseId)) {
         attachmentCount++;
       }

@@ -7,6 +7,7 @@ import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.EventLoop;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -42,10 +43,15 @@ final class UnclaimedGrants {
     claim.lastContactNanos = loop.getNanos();
   }
 
+  /** Returns false only if this primary took {@code grant} from the queue and has told nobody. */
+  boolean mayBeAnnounced(Claim grant) {
+    return grant.unannouncedPeriod != state.leases.getServingPeriod();
+  }
+
   /** Watches a grant that no connected call is about to receive. */
   void watchGrant(byte[] name, long token) {
     Claim grant = state.leases.findGrant(name, token);
-    if (grant != null && !grant.announced && watchedGrants.add(grant)) {
+    if (grant != null && !mayBeAnnounced(grant) && watchedGrants.add(grant)) {
       scheduleCheck(grant);
     }
   }
@@ -73,10 +79,11 @@ final class UnclaimedGrants {
     if (!watchedGrants.remove(grant)) {
       return;
     }
-    lifecycle.expireDueLeases();
+    state.readClock();
+    lifecycle.expireLocks(List.of(grant.name));
     if (grant.lastContactNanos != contactNanos) {
-      watchGrant(grant.name.bytes, grant.index);
-    } else if (!grant.announced && state.leases.findGrant(grant.name.bytes, grant.index) != null) {
+      watchGrant(grant.name, grant.index);
+    } else if (!mayBeAnnounced(grant) && state.leases.findGrant(grant.name, grant.index) != null) {
       lifecycle.releaseClaim(grant);
       state.appendExpiryRecord(0);
     }

@@ -1,11 +1,11 @@
 package io.tenure.core.state.serving;
 
 import io.tenure.core.Counters;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.requests.DeduplicationSession;
-import io.tenure.core.state.requests.RefusalTable;
 import io.tenure.core.state.requests.RequestTable;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
@@ -13,6 +13,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WriteOrder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class WriteAdmission {
       new Result.NotEvaluated(Result.NotEvaluated.Reason.PREDECESSOR_MISSING);
   private static final Result ORIGIN_TOO_OLD =
       new Result.NotEvaluated(Result.NotEvaluated.Reason.ORIGIN_TOO_OLD);
+
+  /** About the most that one write makes a replica retain, apart from its names. */
+  private static final int WRITE_BYTES = 512;
 
   private final StateResources resources;
   private final SpeculativeState state;
@@ -64,7 +68,7 @@ final class WriteAdmission {
     } else if (requests.mayHaveDiscarded(request.origin())) {
       refusal = ORIGIN_TOO_OLD;
     } else {
-      refusal = checkCapacity(request.operation());
+      refusal = checkCapacity(call, session);
     }
     if (refusal == null && request.isOrdered()) {
       refusal = enforceOrder(request, session);
@@ -81,10 +85,7 @@ final class WriteAdmission {
    * instead of being evaluated after {@code request}. See journal/write-order.md.
    */
   private @Nullable Result enforceOrder(Request request, @Nullable DeduplicationSession session) {
-    long lastSequence =
-        Math.max(
-            session == null ? 0 : session.lastOrderedSequence,
-            state.getPendingOrderedSequence(request.clientId()));
+    long lastSequence = getLastOrderedSequence(request, session);
     if (request.sequence() < lastSequence) {
       return new Result.Failure(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -102,6 +103,26 @@ final class WriteAdmission {
       resources.unrecordedResults.removeResult(request);
     }
     return null;
+  }
+
+  private long getLastOrderedSequence(Request request, @Nullable DeduplicationSession session) {
+    return Math.max(
+        session == null ? 0 : session.lastOrderedSequence,
+        state.getPendingOrderedSequence(request.clientId()));
+  }
+
+  /**
+   * Answers {@code call} and returns true if its predecessor has not been evaluated, so that it
+   * costs no grant check. No other write of its client may be waiting for evaluation.
+   */
+  boolean refuseIfPredecessorMissing(ClientCall call) {
+    Request request = call.getRequest();
+    return request.predecessorSequence() != 0
+        && request.isOrdered()
+        && getLastOrderedSequence(request, requests.findSession(request.clientId()))
+            < request.predecessorSequence()
+        && !resources.unrecordedResults.mayHavePredecessorResult(request)
+        && !admitCall(call);
   }
 
   /** Returns true if the request of {@code call} has a record, whose result the call then gets. */
@@ -123,27 +144,43 @@ final class WriteAdmission {
     return pending != null;
   }
 
+  /** Answers an evaluated write without effects, through a record if its result must be kept. */
+  void finishWithoutEffects(ClientCall call, Result result) {
+    Request request = call.getRequest();
+    if (Refusals.isTransient(result)
+        || (!request.hasIdempotencyKey() && request.order() != WriteOrder.AFTER_UNKNOWN_OUTCOME)) {
+      sendResultWithoutRecord(call, result);
+    } else if (request.hasIdempotencyKey() && !call.getCaller().retained().canCharge(WRITE_BYTES)) {
+      // A failed release keeps no hold, so it may not take the reserve.
+      call.sendResult(createMemoryRefusal(call, "the result of an idempotency key"));
+    } else {
+      state.appendCallRecord(call, result);
+    }
+  }
+
   /**
    * Answers an evaluated write that has no record. The client treats the result as final, so
    * earlier attempts are blocked.
    */
   void sendResultWithoutRecord(ClientCall call, Result result) {
     Request request = call.getRequest();
-    if (resources.refusals.blockEarlierAttempts(request)) {
+    if (resources.refusals.blockEarlierAttempts(request, call.getCaller().retained())) {
       if (request.isOrdered() && !Refusals.isTransient(result)) {
         resources.unrecordedResults.addResult(request, result);
       }
       responder.sendObservedResult(call, state.getLastIndex(), result);
     } else {
-      call.sendResult(
-          createOverloaded(
-              "node tracks its limit of " + RefusalTable.MAX_REFUSALS + " refused retries"));
+      call.sendResult(createMemoryRefusal(call, "the refusal of a retry"));
     }
   }
 
-  private @Nullable Result checkCapacity(Operation operation) {
+  private @Nullable Result checkCapacity(ClientCall call, @Nullable DeduplicationSession session) {
+    Operation operation = call.getRequest().operation();
+    MemoryAccount account = call.getCaller().retained();
     if (!hasPart(operation, WriteAdmission::isBulkWrite)) {
-      return null;
+      return account.canChargeReserve(WRITE_BYTES) || !growsRequestTable(call.getRequest(), session)
+          ? null
+          : createMemoryRefusal(call, "a request id");
     }
     ErrorCode code = log.checkAdmission();
     if (code == ErrorCode.DISK_FULL && hasPart(operation, part -> part instanceof Mutation.Put)) {
@@ -153,22 +190,33 @@ final class WriteAdmission {
     if (code == ErrorCode.OVERLOADED) {
       return new Result.Failure(code, "node has too many uncommitted or unwritten changes");
     }
-    // Only a record expires sessions, so a write that may do so is admitted.
-    if (resources.isOverBudget(resources.requestTableBytes, requests.getEstimatedBytes())
-        && !requests.isExpiryDue(log.getTimeMicros())) {
-      return createOverBudget("request ids", resources.requestTableBytes);
+    if (account.canCharge(WRITE_BYTES)) {
+      return null;
     }
-    if (resources.isOverBudget(resources.leaseTableBytes, state.leases.getEstimatedBytes())
-        && hasPart(operation, WriteAdmission::growsLeaseTable)) {
-      return createOverBudget("leases and locks", resources.leaseTableBytes);
+    if (hasPart(operation, WriteAdmission::growsLeaseTable)) {
+      return createMemoryRefusal(call, "more leases and locks");
     }
-    return null;
+    return growsRequestTable(call.getRequest(), session)
+        ? createMemoryRefusal(call, "a request id")
+        : null;
+  }
+
+  /** Only a record expires sessions, so a write that may do so does not count. */
+  private boolean growsRequestTable(Request request, @Nullable DeduplicationSession session) {
+    return (session == null || session.growsWithResult(request.firstIncompleteSequence()))
+        && !requests.isExpiryDue(log.getTimeMicros());
   }
 
   private static boolean hasPart(Operation operation, Predicate<Operation> predicate) {
-    return operation instanceof Operation.Transaction transaction
-        ? transaction.mutations().stream().anyMatch(predicate)
-        : predicate.test(operation);
+    if (!(operation instanceof Operation.Transaction transaction)) {
+      return predicate.test(operation);
+    }
+    for (int i = 0; i < transaction.mutations().size(); i++) {
+      if (predicate.test(transaction.mutations().get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isBulkWrite(Operation part) {
@@ -192,20 +240,29 @@ final class WriteAdmission {
   }
 
   private static boolean growsLeaseTable(Operation part) {
-    return part instanceof Mutation.Acquire
-        || part instanceof Operation.GrantLease
-        || (part instanceof Mutation.Put put && put.leaseId() > LeaseIds.NONE);
+    return switch (part) {
+      case Mutation.Acquire _, Operation.GrantLease _ -> true;
+      case Mutation.Put put -> put.leaseId() > LeaseIds.NONE;
+      case Mutation.Delete _,
+          Mutation.Release _,
+          Operation.RenewLease _,
+          Operation.RevokeLease _,
+          Operation.CancelWait _,
+          Operation.Transaction _,
+          Operation.Get _,
+          Operation.Scan _,
+          Operation.ShowLease _,
+          Operation.AwaitGrant _,
+          Operation.CheckToken _,
+          Operation.ShowLock _,
+          Operation.ListLocks _ ->
+          false;
+    };
   }
 
-  private Result createOverBudget(String subject, long usedBytes) {
-    return createOverloaded(
-        "%s take %d bytes on this node; the limit is %d, which grows with row_cache_bytes"
-            .formatted(subject, usedBytes, resources.tableBudgetBytes));
-  }
-
-  private Result createOverloaded(String message) {
+  private Result createMemoryRefusal(ClientCall call, String subject) {
     resources.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
-    return new Result.Failure(ErrorCode.OVERLOADED, message);
+    return call.getCaller().retained().createRefusal(subject);
   }
 
   private void sendOriginalResult(ClientCall call, long observedIndex, Result result) {

@@ -130,7 +130,7 @@ final class WriteEvaluator {
         acquire.leaseId() != LeaseIds.NONE
             ? acquire.leaseId()
             : grantLease(acquire.periodMillis(), true, principal, acquire.secret());
-    if (acquire.queue() && state.leases.findLock(new Key(acquire.name())) != null) {
+    if (acquire.queue() && state.leases.findGrant(acquire.name()) != null) {
       state.addEffect(
           new Effect.LockChange(
               EffectKind.WAITER_ADD, acquire.name(), leaseId, 0, acquire.holder()));
@@ -198,8 +198,7 @@ final class WriteEvaluator {
   }
 
   private Result cancelWait(Operation.CancelWait cancel, String principal) {
-    Claim claim =
-        state.leases.findClaim(new Key(cancel.name()), cancel.leaseId(), cancel.claimId());
+    Claim claim = state.leases.findClaim(cancel.name(), cancel.leaseId(), cancel.claimId());
     if (claim == null) {
       return UNCHANGED;
     }

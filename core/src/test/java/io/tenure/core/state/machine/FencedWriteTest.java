@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Slots;
+import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WriteOrder;
 import io.tenure.simulation.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,6 +90,34 @@ class FencedWriteTest {
 
     assertThat(node.awaitResult(delete)).isInstanceOf(Result.Failure.class);
     assertThat(node.runOperation(new Operation.Get(KEY))).isInstanceOf(Result.Found.class);
+  }
+
+  @Test
+  void refusesWriteWithMissingPredecessorWithoutACheck() {
+    Operation operation =
+        new Operation.Transaction(
+            List.of(new Condition.LockHeld(LOCK, 1)), List.of(new Mutation.Delete(KEY)));
+    FakeCall call =
+        new FakeCall(
+            new Request(
+                7,
+                2,
+                1,
+                1,
+                0,
+                1,
+                Long.MAX_VALUE,
+                operation,
+                WriteOrder.ORDERED,
+                1,
+                FakeCall.RECENT_ORIGIN,
+                ClockRange.NONE));
+
+    node.state.handleCall(call);
+
+    assertThat(call.result)
+        .isEqualTo(new Result.NotEvaluated(Result.NotEvaluated.Reason.PREDECESSOR_MISSING));
+    assertThat(node.grantCheckCallbacks).isEmpty();
   }
 
   @Test

@@ -217,12 +217,18 @@ final class HoldStateTest {
     assertThat(findToken()).contains(grant.token());
   }
 
-  @Test
-  void keepsAGrantThatAnEarlierPrimaryMayHaveAnnounced() {
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {true, false})
+  void keepsAGrantThatAnEarlierPrimaryMayHaveAnnounced(boolean restarts) {
     Result.LockGranted first = acquireLock();
     Result.Queued wait = enqueueWaiter();
     node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
-    restartNode(0);
+    if (restarts) {
+      restartNode(0);
+    } else {
+      node.stopServing();
+      node.startServing(node.state.getAppliedTimeMicros());
+    }
     FakeCall poll = node.createCall(createPoll(wait));
     poll.connected = false;
     node.runCall(poll);

@@ -140,23 +140,6 @@ final class PrimaryStateTest {
   }
 
   @Test
-  void refusesWritesWhileRequestIdsExceedTheirBudgetAndRecovers() {
-    Result result = new Result.Written(0, 0);
-    for (int clientId = 0; clientId < 1_000_000 && result instanceof Result.Written; clientId++) {
-      result = node.runCall(new FakeCall(clientId, 1, 1, 1, new Mutation.Put(KEY, EMPTY)));
-    }
-    assertFailure(result, ErrorCode.OVERLOADED, "request ids");
-
-    // Sessions last at least 90 s and at most 100 s.
-    node.runWithCommits(Duration.ofSeconds(89));
-    assertFailure(
-        node.runOperation(new Mutation.Put(KEY, EMPTY)), ErrorCode.OVERLOADED, "request ids");
-    node.runWithCommits(Duration.ofSeconds(11));
-    assertThat(node.runOperation(new Mutation.Put(KEY, EMPTY))).isInstanceOf(Result.Written.class);
-    assertThat(node.runOperation(new Mutation.Put(KEY, EMPTY))).isInstanceOf(Result.Written.class);
-  }
-
-  @Test
   void expiresOnlyRequestIdsOlderThan90Seconds() {
     Mutation.Put put = new Mutation.Put(KEY, EMPTY);
     node.runWithCommits(Duration.ofMillis(9_900));
@@ -198,7 +181,7 @@ final class PrimaryStateTest {
         .usingRecursiveComparison()
         .ignoringFields("remainingMillis")
         .isEqualTo(new Result.LockGranted(node.getAppliedIndex(), lastLeaseId, 0));
-    assertThat(countEffects(EffectKind.LOCK_GRANT)).isEqualTo(2);
+    assertThat(node.countEffects(EffectKind.LOCK_GRANT)).isEqualTo(2);
   }
 
   @Test
@@ -244,9 +227,9 @@ final class PrimaryStateTest {
     }
 
     node.runWithCommits(Duration.ofSeconds(139));
-    assertThat(countEffects(EffectKind.KEY_EXPIRE)).isZero();
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isZero();
     node.runWithCommits(Duration.ofSeconds(2));
-    assertThat(countEffects(EffectKind.KEY_EXPIRE)).isEqualTo(keyCount);
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isEqualTo(keyCount);
     node.awaitCompletion(node.machines::checkpoint);
     assertThat(node.store.getRowCount()).as("format and header rows").isEqualTo(2);
     long eventCount = node.simulation.getEventCount();
@@ -280,17 +263,6 @@ final class PrimaryStateTest {
   }
 
   @Test
-  void refusesLeasesBeyondTheirBudgetButAdmitsPuts() {
-    Result result = new Result.LeaseGranted(0, 0, 0);
-    for (int i = 0; i < 1_000_000 && result instanceof Result.LeaseGranted; i++) {
-      result = node.runOperation(new Operation.GrantLease(60_000));
-    }
-
-    assertFailure(result, ErrorCode.OVERLOADED, "leases and locks");
-    assertThat(node.runOperation(new Mutation.Put(KEY, EMPTY))).isInstanceOf(Result.Written.class);
-  }
-
-  @Test
   void boundsScanPageInBytes() {
     List.of("a", "b", "c")
         .forEach(key -> node.runOperation(new Mutation.Put(toBytes(key), new byte[600_000])));
@@ -313,13 +285,6 @@ final class PrimaryStateTest {
 
   private Result acquireLock(long periodMillis) {
     return node.runOperation(new Mutation.Acquire(LOCK, 0, periodMillis, "worker", true));
-  }
-
-  private long countEffects(EffectKind kind) {
-    return node.committedRecords.stream()
-        .flatMap(record -> StateFixture.listEffects(record).stream())
-        .filter(effect -> effect.kind() == kind)
-        .count();
   }
 
   private static Operation createConditionalPut(Condition condition) {

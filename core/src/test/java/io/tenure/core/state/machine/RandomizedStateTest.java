@@ -95,6 +95,12 @@ final class RandomizedStateTest {
       node.awaitCompletion(node.machines::checkpoint);
       assertThat(node.store.getOpenViewCount()).isZero();
     }
+    for (StateFixture node : nodes) {
+      node.stopServing();
+      node.awaitCompletion(node.state::clear);
+      simulation.runFor(Duration.ofSeconds(100));
+      assertThat(node.getRetainedBytes()).isZero();
+    }
     assertThat(nodes.getFirst().machines.getCacheBytes()).isLessThanOrEqualTo(1024);
   }
 
@@ -168,6 +174,7 @@ final class RandomizedStateTest {
             ++invocation.attemptCount,
             invocation.operation);
     call.principal = invocation.getPrincipal();
+    call.caller = primary.createCaller(invocation.id.clientId());
     if (random.nextInt(10) == 0) {
       delayedCalls.add(call);
     } else {

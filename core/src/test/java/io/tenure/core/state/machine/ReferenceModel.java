@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A sequential specification of one partition, without caching or speculation. Results are compared
@@ -180,8 +181,7 @@ final class ReferenceModel {
   }
 
   private String runOperation(Operation operation) {
-    if (!(operation instanceof Operation.Get)
-        && leases.values().stream().anyMatch(lease -> lease.deadlineMicros() <= timeMicros)) {
+    if (listObservedLeases(operation).anyMatch(this::isLeaseDue)) {
       return EXPIRY_DUE;
     }
     return switch (operation) {
@@ -231,6 +231,44 @@ final class ReferenceModel {
               ? describeClaim(findHolder(check.name()).orElseThrow())
               : "STALE_TOKEN -1 " + getToken(check.name());
     };
+  }
+
+  /**
+   * Returns the leases that {@code operation} names, and the holders of the locks that it names.
+   */
+  private Stream<Long> listObservedLeases(Operation operation) {
+    return switch (operation) {
+      case Operation.Get _,
+          Operation.Scan _,
+          Operation.ListLocks _,
+          Operation.GrantLease _,
+          Mutation.Delete _ ->
+          Stream.of();
+      case Mutation.Put put -> Stream.of(put.leaseId());
+      case Mutation.Acquire acquire ->
+          Stream.of(acquire.leaseId(), getHolderLeaseId(acquire.name()));
+      case Mutation.Release release -> Stream.of(getHolderLeaseId(release.name()));
+      case Operation.AwaitGrant await -> Stream.of(await.leaseId(), getHolderLeaseId(await.name()));
+      case Operation.CancelWait cancel ->
+          Stream.of(cancel.leaseId(), getHolderLeaseId(cancel.name()));
+      case Operation.CheckToken check -> Stream.of(getHolderLeaseId(check.name()));
+      case Operation.ShowLock show -> Stream.of(getHolderLeaseId(show.name()));
+      case Operation.RenewLease renew -> Stream.of(renew.leaseId());
+      case Operation.RevokeLease revoke -> Stream.of(revoke.leaseId());
+      case Operation.ShowLease show -> Stream.of(show.leaseId());
+      case Operation.Transaction transaction ->
+          Stream.concat(
+              transaction.conditions().stream().map(condition -> getHolderLeaseId(condition.key())),
+              transaction.mutations().stream().flatMap(this::listObservedLeases));
+    };
+  }
+
+  private long getHolderLeaseId(byte[] name) {
+    return findHolder(name).map(ModelClaim::leaseId).orElse(0L);
+  }
+
+  private boolean isLeaseDue(long leaseId) {
+    return leases.containsKey(leaseId) && leases.get(leaseId).deadlineMicros() <= timeMicros;
   }
 
   private String readKey(String key) {
@@ -493,11 +531,13 @@ final class ReferenceModel {
         startAfter,
         limit,
         name ->
-            name
-                + "@"
-                + getToken(StateFixture.toBytes(name))
-                + "+"
-                + (Collections.frequency(names, name) - 1));
+            isLeaseDue(getHolderLeaseId(StateFixture.toBytes(name)))
+                ? EXPIRY_DUE
+                : name
+                    + "@"
+                    + getToken(StateFixture.toBytes(name))
+                    + "+"
+                    + (Collections.frequency(names, name) - 1));
   }
 
   private static String describePage(

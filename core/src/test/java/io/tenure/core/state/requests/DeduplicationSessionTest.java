@@ -2,6 +2,7 @@ package io.tenure.core.state.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Result;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ class DeduplicationSessionTest {
   /** A pipeline of failed conditions records each refusal (R22). */
   @Test
   void countsEveryRecordedRefusalUntilItIsTrimmed() {
-    DeduplicationSession session = new DeduplicationSession(1);
+    DeduplicationSession session =
+        new DeduplicationSession(1, new MemoryBudget(1 << 20).getOwnCaller().retained());
     Result refusal =
         new Result.Conflict(ErrorCode.CONDITION_FAILED, "k".repeat(MESSAGE_LENGTH), 0, 1, null);
     for (int sequence = 1; sequence <= RESULT_COUNT; sequence++) {

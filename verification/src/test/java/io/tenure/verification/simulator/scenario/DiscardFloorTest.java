@@ -40,11 +40,11 @@ class DiscardFloorTest {
   void keepsDiscardFloorThroughRestartOfAllNodes() {
     retryAfterFreeze(
         () -> {
-          // Enough records for a checkpoint, so that replay cannot rebuild the floor.
+          // A checkpoint covers these records, so that replay cannot rebuild the floor.
           for (int index = 0; index < 200; index++) {
             cluster.awaitResult(other.putAsync("filler", new byte[4096]));
           }
-          cluster.runFor(ofSeconds(5));
+          cluster.runFor(cluster.getSpec().nodeSettings.checkpointInterval.multipliedBy(3));
           cluster.getNodes().forEach(SimulatedHost::kill);
           cluster.getNodes().forEach(SimulatedNode::start);
           cluster.awaitHealthy();

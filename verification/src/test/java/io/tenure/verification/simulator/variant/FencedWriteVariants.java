@@ -54,22 +54,24 @@ final class FencedWriteVariants {
         new BrokenVariant(
                 "A client's write overtakes its queued fenced write",
                 "FenceQueueTest.keepsOrderOfPipelinedWritesWithoutRetries")
-            .replaceSource(
-                CONFLICTS, "writeCountsByClient.containsKey(request.clientId())", "false"),
+            .replaceSource(CONFLICTS, "hasQueuedWrite(request.clientId())", "false"),
         new BrokenVariant(
                 "Fenced writes are evaluated in the order of their answers",
                 "FenceQueueTest.evaluatesFencedWritesInArrivalOrder")
             .replaceSource(
                 QUEUE,
                 "queued.openCheckCount--;",
-                "if (--queued.openCheckCount == 0 && queued.fenced && calls.contains(queued))"
+                "if (--queued.openCheckCount == 0 && queued.fenced && !queued.removed)"
                     + " calls.addFirst(queued);"),
         new BrokenVariant(
                 "A get misses an uncommitted fenced write", "FenceQueueTest.delaysGetUntilCommit")
             .replaceSource(READER, "&& committed.rows.findUncommittedRow(key) != null", "&& false"),
         new BrokenVariant(
                 "A scan misses an uncommitted fenced write", "FenceQueueTest.delaysScanUntilCommit")
-            .replaceSource(READER, "if (state.hasUncommittedFencedWrite())", "if (false)"),
+            .replaceSource(
+                "core.state.serving.KeyScanner",
+                "if (state.hasUncommittedFencedWrite())",
+                "if (false)"),
         new BrokenVariant(
                 "A check answers for a write that was queued after it was sent",
                 "GrantCheckTest.usesNoAnswerForWriteThatWasQueuedAfterItsCheck")
@@ -122,7 +124,7 @@ final class FencedWriteVariants {
         new BrokenVariant(
                 "A write stays queued after its primary is deposed",
                 "GrantCheckTest.voidsAnswerThatArrivesAfterHandover")
-            .replaceSource(QUEUE, "calls.clear();", ""),
+            .replaceSource(QUEUE, "calls.forEach(queued -> queued.removed = true);", ""),
         new BrokenVariant(
                 "A check has no timeout", "GrantCheckTest.voidsAnswerThatArrivesAfterTimeout")
             .replaceSource(CHECKS, "if (awaitedChecks.isEmpty())", "if (true)"),

@@ -102,7 +102,7 @@ final class HoldVariants {
             .replaceSource(ANNOUNCER, "if (call.isConnected())", "if (true)"),
         new BrokenVariant(
                 "An announced grant is withdrawn", "HoldRulesTest.keepsAGrantThatWasPolledLate")
-            .replaceSource(ANNOUNCER, "claim.announced = true;", "return addTimeLeft(grant);"),
+            .replaceSource(ANNOUNCER, "claim.unannouncedPeriod = 0;", "return addTimeLeft(grant);"),
         new BrokenVariant(
                 "A grant below the base index is announced",
                 "HoldRulesTest.announcesNoGrantFromBeforeARestartOfEveryReplica")

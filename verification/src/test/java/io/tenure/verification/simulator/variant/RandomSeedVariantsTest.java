@@ -36,7 +36,7 @@ class RandomSeedVariantsTest {
         arguments(
             createVariant("A wait gets any grant of its lease")
                 .replaceSource(
-                    "core.state.leases.LeaseTable", "claimId == 0 || claim.id == claimId", "true"),
+                    "core.state.leases.LeaseIndex", "claimId == 0 || claim.id == claimId", "true"),
             "HoldsAreExclusive"),
         arguments(findVariant("Snapshot hides removals beyond its last page"), "MirrorEqualsScan"),
         arguments(findVariant("Closing reports no loss"), "HoldersAreToldFirst"),

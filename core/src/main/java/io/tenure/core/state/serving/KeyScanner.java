@@ -1,0 +1,174 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.committed.CommittedState;
+import io.tenure.core.state.committed.ExpiryPacer;
+import io.tenure.core.state.committed.ScanQueue;
+import io.tenure.core.state.committed.StateResources;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.format.Keyspace;
+import io.tenure.core.state.rows.Row;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
+import io.tenure.runtime.StateStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Answers scans from the stored state, after the commit of fenced writes (R18). A page that has a
+ * key past its deadline is read again once a record has expired that key.
+ */
+final class KeyScanner {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int ROW_OVERHEAD_BYTES = 64;
+
+  /** One call's scan, whose answer has no key that was due at {@code arrivalMicros}. */
+  private record ScanCall(ClientCall call, Operation.Scan scan, long arrivalMicros) {}
+
+  /** A page that a scan thread fills and the event loop then reads. */
+  private static final class StoredPage {
+    final List<ScanRow> rows = new ArrayList<>();
+    final List<Key> dueKeys = new ArrayList<>();
+    int byteCount;
+    boolean hasMore;
+
+    // The state that the view had.
+    long readIndex;
+    boolean mayHaveDueLease;
+  }
+
+  private final SpeculativeState state;
+  private final CommittedState committed;
+  private final ScanQueue scans;
+  private final Responder responder;
+  private final KeySweeper keySweeper;
+  private final LeaseSweeper leaseSweeper;
+
+  KeyScanner(
+      StateResources resources,
+      SpeculativeState state,
+      Responder responder,
+      KeySweeper keySweeper,
+      LeaseSweeper leaseSweeper) {
+    this.state = state;
+    this.committed = state.committed;
+    this.scans = resources.scans;
+    this.responder = responder;
+    this.keySweeper = keySweeper;
+    this.leaseSweeper = leaseSweeper;
+  }
+
+  void startScan(ClientCall call, Operation.Scan scan) {
+    ScanCall scanCall = new ScanCall(call, scan, state.readClock());
+    if (state.hasUncommittedFencedWrite()) {
+      scanAfterCommit(scanCall);
+    } else {
+      queueScan(scanCall);
+    }
+  }
+
+  private void scanAfterCommit(ScanCall scanCall) {
+    state.runAfterCommit(responder.createContinuation(scanCall.call, () -> queueScan(scanCall)));
+  }
+
+  private void queueScan(ScanCall scanCall) {
+    StoredPage page = new StoredPage();
+    Runnable onRead = responder.createContinuation(scanCall.call, () -> answerScan(scanCall, page));
+    scans.addTask(
+        scanCall.call.getCaller(),
+        committed.keyspace.partition(),
+        (scanner, onTurnEnded) -> {
+          if (responder.isStopped() || scanCall.call.isExpired() || !scanCall.call.isConnected()) {
+            page.readIndex = -1;
+            onTurnEnded.accept(0);
+            onRead.run();
+            return;
+          }
+          page.readIndex = committed.header.appliedIndex;
+          page.mayHaveDueLease = state.leases.mayHaveCommittedDueLease(scanCall.arrivalMicros);
+          long timeMicros = Math.max(scanCall.arrivalMicros, state.readClock());
+          committed.readStoredState(
+              scanner,
+              view -> readPage(view, committed.keyspace, scanCall, timeMicros, page),
+              _ -> {
+                onTurnEnded.accept(page.byteCount);
+                onRead.run();
+              });
+        });
+  }
+
+  private void answerScan(ScanCall scanCall, StoredPage page) {
+    ClientCall call = scanCall.call;
+    if (page.readIndex < 0) {
+      call.sendResult(
+          new Result.Failure(
+              ErrorCode.UNAVAILABLE,
+              "scan reached its deadline behind other scans or expired keys"));
+    } else if (!page.dueKeys.isEmpty()) {
+      keySweeper.expireInTurn(
+          page.dueKeys, responder.createContinuation(call, () -> queueScan(scanCall)));
+    } else if (page.mayHaveDueLease
+        && page.rows.stream()
+            .anyMatch(row -> state.leases.mayHaveEnded(row.leaseId(), scanCall.arrivalMicros))) {
+      leaseSweeper.awaitExpiry(
+          scanCall.arrivalMicros,
+          responder.createContinuation(call, () -> scanAfterCommit(scanCall)));
+    } else {
+      responder.sendObservedResult(
+          call, page.readIndex, new Result.KeyPage(page.rows, page.hasMore, page.readIndex));
+    }
+  }
+
+  /**
+   * Runs on a scan thread. Due keys do not count towards the limit, so that a small limit still
+   * expires a whole turn of them.
+   */
+  private static StoredPage readPage(
+      StateStore.View view, Keyspace keyspace, ScanCall scanCall, long timeMicros, StoredPage page)
+      throws IOException {
+    Operation.Scan scan = scanCall.scan;
+    byte[] fromKey =
+        keyspace.createKey(Keyspace.KEYS, Key.getPageStart(scan.prefix(), scan.startAfter()).bytes);
+    byte[] toKey = Keyspace.getPrefixEnd(keyspace.createKey(Keyspace.KEYS, scan.prefix()));
+    boolean includesInternalKeys = Keys.isInternal(scan.prefix());
+    if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
+      return page;
+    }
+    view.scanRows(
+        fromKey,
+        toKey,
+        (storeKey, value) -> {
+          byte[] key = Arrays.copyOfRange(storeKey, Keyspace.SUFFIX_OFFSET, storeKey.length);
+          if (!includesInternalKeys && Keys.isInternal(key)) {
+            return true;
+          }
+          page.hasMore =
+              page.rows.size() >= scan.limit()
+                  || page.byteCount >= MAX_PAGE_BYTES
+                  || page.dueKeys.size() == ExpiryPacer.TURN_EFFECTS;
+          if (page.hasMore) {
+            return false;
+          }
+          Row row = Row.decode(value);
+          if (row.isTtlExpired(scanCall.arrivalMicros)) {
+            page.dueKeys.add(new Key(key));
+          } else {
+            page.rows.add(
+                new ScanRow(
+                    key,
+                    row.copyValue(),
+                    row.getVersion(),
+                    row.leaseId(),
+                    row.getRemainingTtlMillis(timeMicros)));
+          }
+          page.byteCount += key.length + value.length + ROW_OVERHEAD_BYTES;
+          return true;
+        });
+    return page;
+  }
+}

@@ -1,0 +1,125 @@
+package io.tenure.core.state.machine;
+
+import static io.tenure.core.state.machine.StateFixture.toBytes;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.simulation.Simulation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Many leases or keys are due at once, and other calls neither wait for them nor observe them. */
+final class MassExpiryTest {
+  private static final int LEASE_COUNT = 40;
+  private static final int KEYS_PER_LEASE = 500;
+  private static final int KEY_COUNT = LEASE_COUNT * KEYS_PER_LEASE;
+  private static final byte[] LOCK = toBytes("lock");
+  private static final byte[] EMPTY = {};
+
+  private final StateFixture node = new StateFixture(new Simulation(1), "node", 16 << 20);
+
+  @BeforeEach
+  void startServing() {
+    node.startServing(0);
+  }
+
+  @Test
+  void renewalQueuesBehindFewOfTheExpiredKeys() {
+    long leaseId = grantLease(60_000);
+    attachKeys();
+    node.pauseProcess(ofSeconds(2));
+    node.simulation.runFor(ofMillis(20));
+
+    node.startCall(new Operation.RenewLease(leaseId));
+
+    assertThat(countUncommittedEffects()).isLessThan(KEY_COUNT / 5);
+    node.runWithCommits(ofSeconds(1));
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void observesNoDueLeaseThatAwaitsItsTurn() {
+    long lastLeaseId = attachKeys();
+    long token = ((Result.LockGranted) acquireLock(1000)).token();
+    acquireLock(1000);
+    node.pauseProcess(ofSeconds(2));
+
+    FakeCall get = node.startCall(new Operation.Get(createKey(KEY_COUNT - KEYS_PER_LEASE - 1)));
+    FakeCall renewal = node.startCall(new Operation.RenewLease(lastLeaseId));
+    FakeCall check = node.startCall(new Operation.CheckToken(LOCK, token));
+    assertThat(countUncommittedEffects()).isLessThan(3 * KEYS_PER_LEASE);
+    FakeCall scan = node.startCall(new Operation.Scan(EMPTY, EMPTY, 1));
+
+    assertThat(node.awaitResult(get)).isInstanceOf(Result.NotFound.class);
+    assertThat(((Result.Failure) node.awaitResult(renewal)).code())
+        .isEqualTo(ErrorCode.LEASE_NOT_FOUND);
+    assertThat(((Result.Conflict) node.awaitResult(check)).lock()).isNull();
+    assertThat(((Result.KeyPage) node.awaitResult(scan)).rows()).isEmpty();
+    assertThat(node.countEffects(EffectKind.LOCK_GRANT)).isEqualTo(1);
+  }
+
+  @Test
+  void grantsToAPollingWaiterAheadOfTheBacklog() {
+    attachKeys();
+    acquireLock(1001);
+    Result.Queued wait = (Result.Queued) acquireLock(60_000);
+    node.startCall(new Operation.AwaitGrant(LOCK, wait.leaseId(), 10_000, wait.claimId()));
+
+    // Nothing commits, so the backlog advances only at its slowest pace.
+    node.simulation.runFor(ofMillis(1200));
+
+    assertThat(countUncommittedEffects()).isLessThan(KEY_COUNT);
+    assertThat(node.log.uncommittedRecords)
+        .flatMap(StateFixture::listEffects)
+        .anyMatch(effect -> effect.kind() == EffectKind.LOCK_GRANT);
+  }
+
+  @Test
+  void scanOfExpiredKeysAppendsOnlySmallRecords() {
+    for (int i = 0; i < KEY_COUNT; i++) {
+      node.runOperation(new Mutation.Put(createKey(i), EMPTY, 1000, 0));
+    }
+    node.pauseProcess(ofSeconds(2));
+
+    Result page = node.runOperation(new Operation.Scan(EMPTY, EMPTY, 1));
+
+    assertThat(((Result.KeyPage) page).rows()).isEmpty();
+    assertThat(node.committedRecords)
+        .allMatch(record -> StateFixture.listEffects(record).size() <= 256);
+  }
+
+  /** Returns the id of the last of the leases, which are all due after a second. */
+  private long attachKeys() {
+    long leaseId = 0;
+    for (int i = 0; i < KEY_COUNT; i++) {
+      leaseId = i % KEYS_PER_LEASE == 0 ? grantLease(1000) : leaseId;
+      node.runOperation(new Mutation.Put(createKey(i), EMPTY, 0, leaseId));
+    }
+    return leaseId;
+  }
+
+  private long grantLease(long periodMillis) {
+    return ((Result.LeaseGranted) node.runOperation(new Operation.GrantLease(periodMillis)))
+        .leaseId();
+  }
+
+  private Result acquireLock(long periodMillis) {
+    return node.runOperation(new Mutation.Acquire(LOCK, 0, periodMillis, "worker", true));
+  }
+
+  private int countUncommittedEffects() {
+    return node.log.uncommittedRecords.stream()
+        .mapToInt(record -> StateFixture.listEffects(record).size())
+        .sum();
+  }
+
+  private static byte[] createKey(int number) {
+    return toBytes("k" + number);
+  }
+}
