@@ -54,6 +54,12 @@ public final class EndpointLink extends Link {
     return true;
   }
 
+  /** A node that does not forward is asked rarely, because the call's own link is retried too. */
+  @Override
+  long getMinReconnectNanos() {
+    return role == Role.FORWARDING ? DelayEstimator.MAX_TIMEOUT_NANOS : 0;
+  }
+
   @Override
   int getTimeoutTicks() {
     return super.getTimeoutTicks() << (owner == null ? 0 : owner.getDoublingCount());

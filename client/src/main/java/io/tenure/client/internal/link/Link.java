@@ -193,6 +193,10 @@ public abstract class Link implements ConnectionHandler {
         ProbePriority.LOW.probeTimeoutCount);
   }
 
+  long getMinReconnectNanos() {
+    return 0;
+  }
+
   int getTimeoutTicks() {
     return pool.getDelayEstimator().getTimeoutTicks();
   }
@@ -276,7 +280,7 @@ public abstract class Link implements ConnectionHandler {
     this.unreachable = unreachable;
     failureCode = code;
     failureDetail = detail;
-    backoff.recordFailure(loop.getNanos(), 0, loop.getRandom());
+    backoff.recordFailure(loop.getNanos(), getMinReconnectNanos(), loop.getRandom());
     replaceConnection();
   }
 
