@@ -18,7 +18,7 @@ TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
 COMPONENTS = [
     ("event loop", r"-loop", 3.3),
     ("state reads", r"state-re", 0.5),
-    ("compaction", r"rocksdb:(low|bottom)|compact", 0.5),
+    ("compaction", r"rocksdb:(low|bottom)|state-co|compact", 0.5),
     ("journal", r"journal", 0.9),
     ("feed sockets", r"feed|offload", 1.9),
     ("garbage collection", r"^(Z|G1|GC)", 0.0),

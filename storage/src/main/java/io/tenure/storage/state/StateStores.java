@@ -4,7 +4,7 @@ import io.tenure.core.NodeSettings;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.disk.FileSystemDirectory;
-import io.tenure.storage.valuelog.LinuxFileCache;
+import io.tenure.storage.disk.LinuxFileCache;
 import io.tenure.storage.valuelog.ValueLogOptions;
 import io.tenure.storage.valuelog.ValueLogStore;
 import java.io.IOException;

@@ -2,11 +2,13 @@ package io.tenure.storage.valuelog;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tenure.storage.disk.NativeCalls;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Maps key hashes to locations, by linear probing in native memory. Not thread-safe. A slot has two
- * words: the hash's high bits, and its low bits with the location.
+ * Maps key hashes to locations, by linear probing in native memory. A slot has two words: the
+ * hash's high bits, and its low bits with the location. Of all changes, only {@link
+ * #replaceLocation} may run beside readers.
  */
 final class HashTable {
   static final int SLOT_BYTES = 2 * Long.BYTES;
@@ -69,6 +71,16 @@ final class HashTable {
     } else if (previous != Location.NONE) {
       removeSlot(slot);
       entryCount--;
+    }
+    return previous;
+  }
+
+  /** Changes an entry in one atomic write, and returns the previous location. It adds none. */
+  long replaceLocation(long high, long low, long location) {
+    long slot = findSlot(high, low);
+    long previous = getLowWord(slot) & Location.MASK;
+    if (previous != Location.NONE) {
+      slots.setAtIndex(JAVA_LONG, 2 * slot + 1, low | location);
     }
     return previous;
   }

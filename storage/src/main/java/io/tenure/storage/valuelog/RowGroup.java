@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The index of the key rows of one keyspace. Only the holder of the store's commit lock changes it,
- * and reads it without {@link #lock}.
+ * and reads it without {@link #lock}. Overwrites and relocations take no lock, so that reads do not
+ * wait for a thread of low priority.
  */
 final class RowGroup {
   /** The result of a lookup that would have to wait for the writer. */
@@ -31,6 +32,7 @@ final class RowGroup {
   private final StampedLock lock = new StampedLock();
   private final List<UndoTable> undoTables = new ArrayList<>(0);
   private HashTable table = new HashTable(0);
+  private volatile boolean hasUndoTables;
   private boolean dropped;
 
   RowGroup(long id, ValueLog log) {
@@ -60,7 +62,7 @@ final class RowGroup {
       return BUSY;
     }
     try {
-      return dropped ? Location.NONE : table.getLocation(hash.high(), hash.low());
+      return getLocation(hash, null);
     } finally {
       lock.unlockRead(stamp);
     }
@@ -76,12 +78,20 @@ final class RowGroup {
       return BUSY;
     }
     try {
-      long location = undoTable == null ? Location.NONE : undoTable.getLocation(hash);
-      if (location == Location.NONE && !dropped) {
-        location = table.getLocation(hash.high(), hash.low());
-      }
-      if (location != Location.NONE) {
-        log.getSegment(location).referenceCount.incrementAndGet();
+      long location = getLocation(hash, undoTable);
+      while (location != Location.NONE) {
+        // The row can be replaced, and its segment deleted, until the reference is counted.
+        Segment segment = log.findSegment(location);
+        if (segment != null) {
+          segment.referenceCount.incrementAndGet();
+        }
+        long currentLocation = getLocation(hash, undoTable);
+        if (currentLocation == location) {
+          break;
+        } else if (segment != null) {
+          segment.releaseReference();
+        }
+        location = currentLocation;
       }
       return location;
     } finally {
@@ -89,7 +99,7 @@ final class RowGroup {
     }
   }
 
-  /** Visits every entry. The writer waits meanwhile. */
+  /** Visits every entry. Insertions and removals wait meanwhile. */
   void visitEntries(HashTable.EntryVisitor visitor) {
     long stamp = lock.readLock();
     try {
@@ -112,6 +122,12 @@ final class RowGroup {
   /** Changes or removes a row, releases its previous record and returns that one's location. */
   long replaceRow(KeyHash hash, long location) {
     if (location != Location.NONE) {
+      long previous =
+          hasUndoTables ? Location.NONE : table.replaceLocation(hash.high(), hash.low(), location);
+      if (previous != Location.NONE) {
+        log.releaseRecord(previous);
+        return previous;
+      }
       reserveEntries(table.getEntryCount() + 1);
     }
     long stamp = lock.writeLock();
@@ -131,11 +147,9 @@ final class RowGroup {
    * over. Views follow, because the row is the same.
    */
   boolean relocateRow(KeyHash hash, long source, long target) {
-    boolean current = !dropped && table.getLocation(hash.high(), hash.low()) == source;
+    boolean current = getLocation(hash, null) == source;
     if (current) {
-      long stamp = lock.writeLock();
-      table.setLocation(hash.high(), hash.low(), target);
-      lock.unlockWrite(stamp);
+      table.replaceLocation(hash.high(), hash.low(), target);
     }
     log.releaseRecord(current ? source : target);
     return current;
@@ -180,6 +194,7 @@ final class RowGroup {
     UndoTable undoTable = new UndoTable(this, log);
     long stamp = lock.writeLock();
     undoTables.add(undoTable);
+    hasUndoTables = true;
     lock.unlockWrite(stamp);
     return undoTable;
   }
@@ -188,8 +203,16 @@ final class RowGroup {
   void removeUndoTable(UndoTable undoTable) {
     long stamp = lock.writeLock();
     undoTables.remove(undoTable);
+    hasUndoTables = !undoTables.isEmpty();
     lock.unlockWrite(stamp);
     undoTable.releaseRecords();
+  }
+
+  private long getLocation(KeyHash hash, @Nullable UndoTable undoTable) {
+    long location = undoTable == null ? Location.NONE : undoTable.getLocation(hash);
+    return location != Location.NONE || dropped
+        ? location
+        : table.getLocation(hash.high(), hash.low());
   }
 
   private void releaseRow(long high, long low, long location) {

@@ -2,6 +2,7 @@ package io.tenure.storage.valuelog;
 
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.DiskFile;
+import io.tenure.storage.disk.FileCache;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

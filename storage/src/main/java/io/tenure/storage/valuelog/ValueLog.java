@@ -4,6 +4,7 @@ import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import io.tenure.storage.DiskErrors;
+import io.tenure.storage.disk.FileCache;
 import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -165,7 +166,7 @@ final class ValueLog {
 
   /** Deletes an obsolete segment. If a power loss restores the file, the next start deletes it. */
   void deleteSegment(Segment segment) throws IOException {
-    directory.deleteFile(Segment.formatName(segment.id));
+    directory.deleteUnusedFile(Segment.formatName(segment.id));
     segments.remove(segment.id);
     totalBytes.addAndGet(-segment.byteCount);
     segment.close();

@@ -5,6 +5,7 @@ import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.StateStore;
+import io.tenure.storage.disk.FileCache;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;

@@ -10,6 +10,7 @@ import io.tenure.simulation.MemoryStateStore;
 import io.tenure.simulation.SimulatedDirectory;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.Simulation;
+import io.tenure.storage.disk.FileCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package io.tenure.storage.valuelog;
+package io.tenure.storage.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

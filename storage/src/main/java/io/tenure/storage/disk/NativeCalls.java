@@ -1,4 +1,4 @@
-package io.tenure.storage.valuelog;
+package io.tenure.storage.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -12,9 +12,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** The functions of Linux's C library that the value log needs and the JDK does not offer. */
+/** The functions of Linux's C library that storage needs and the JDK does not offer. */
 @SuppressWarnings("restricted")
-final class NativeCalls {
+public final class NativeCalls {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;
 
@@ -30,7 +30,7 @@ final class NativeCalls {
   private NativeCalls() {}
 
   /** Unlike a shared arena's, this memory is freed without a handshake with every thread. */
-  static MemorySegment allocateZeroed(long byteCount) {
+  public static MemorySegment allocateZeroed(long byteCount) {
     MemorySegment memory;
     try {
       memory = (MemorySegment) CALLOC.invokeExact(1L, byteCount);
@@ -43,7 +43,7 @@ final class NativeCalls {
     return memory.reinterpret(byteCount);
   }
 
-  static void freeMemory(MemorySegment memory) {
+  public static void freeMemory(MemorySegment memory) {
     try {
       FREE.invokeExact(memory);
     } catch (Throwable failure) {

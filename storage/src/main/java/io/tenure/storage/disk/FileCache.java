@@ -1,4 +1,4 @@
-package io.tenure.storage.valuelog;
+package io.tenure.storage.disk;
 
 /** The operating system's cached pages of one file. Thread-safe. */
 public interface FileCache {
