@@ -18,6 +18,9 @@ final class CallerCredential {
   /** The open connections of its callers. */
   final SequencedSet<Connection> holders = new LinkedHashSet<>();
 
+  /** The number of its callers inside this process. */
+  int localHolderCount;
+
   /** When to ask a holder for a new delegation. */
   long renewalNanos = Long.MAX_VALUE;
 

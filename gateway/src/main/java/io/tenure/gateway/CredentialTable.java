@@ -9,6 +9,7 @@ import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -84,7 +85,35 @@ final class CredentialTable {
   }
 
   void removeHolder(CallerCredential credential, Connection connection) {
-    if (credential.holders.remove(connection) && credential.holders.isEmpty()) {
+    if (credential.holders.remove(connection)) {
+      removeIfUnused(credential);
+    }
+  }
+
+  /** Returns the credential of a caller inside this process, until {@link #removeLocalHolder}. */
+  CallerCredential addLocalHolder(Authenticate frame) {
+    if (frame.isEmpty()) {
+      return CallerCredential.OWN;
+    }
+    Delegation delegation = frame.delegation();
+    Object key = delegation == null ? frame.token() : ByteBuffer.wrap(delegation.certificate());
+    CallerCredential credential = credentialsByKey.get(key);
+    if (credential == null) {
+      credential = createCredential(key, frame);
+    }
+    credential.localHolderCount++;
+    return credential;
+  }
+
+  void removeLocalHolder(CallerCredential credential) {
+    if (credential.getIndex() != ChannelOpen.OWN_CREDENTIAL) {
+      credential.localHolderCount--;
+      removeIfUnused(credential);
+    }
+  }
+
+  private void removeIfUnused(CallerCredential credential) {
+    if (credential.holders.isEmpty() && credential.localHolderCount == 0) {
       credentialsByKey.remove(credential.key);
       usedIndexes.clear(credential.getIndex());
       updateBindings(credential.getIndex(), Authenticate.BY_CERTIFICATE);

@@ -9,7 +9,6 @@ import io.tenure.protocol.channel.Multiplexer;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.Welcome;
-import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -38,7 +37,8 @@ final class NodeConnection implements ConnectionHandler {
 
   private final NodeConnections pool;
   private final EventLoop loop;
-  private final NodeInfo node;
+  private final int nodeId;
+  private final Address address;
   private final BitSet boundCredentials = new BitSet();
   private final GrowingTimeout silenceTimeout = new GrowingTimeout();
   private @Nullable Connection connection;
@@ -52,18 +52,19 @@ final class NodeConnection implements ConnectionHandler {
   private CloseReason failureReason = CloseReason.UNREACHABLE;
   private String failureDetail = "";
 
-  NodeConnection(NodeConnections pool, EventLoop loop, NodeInfo node) {
+  NodeConnection(NodeConnections pool, EventLoop loop, int nodeId, Address address) {
     this.pool = pool;
     this.loop = loop;
-    this.node = node;
+    this.nodeId = nodeId;
+    this.address = address;
   }
 
   Address getAddress() {
-    return node.address();
+    return address;
   }
 
   int getNodeId() {
-    return node.id();
+    return nodeId;
   }
 
   boolean isProbePending() {
@@ -103,7 +104,7 @@ final class NodeConnection implements ConnectionHandler {
     }
     probeIfDue();
     return Objects.requireNonNull(multiplexer)
-        .openChannel(node.id(), credential.getIndex(), /* urgent= */ false, handler);
+        .openChannel(nodeId, credential.getIndex(), /* urgent= */ false, handler);
   }
 
   /** Replaces the credential with that index if the node has it. An empty one frees the index. */
@@ -194,9 +195,9 @@ final class NodeConnection implements ConnectionHandler {
   }
 
   private void openConnection() {
-    Connection opened = pool.getNetwork().connect(node.address(), this);
+    Connection opened = pool.getNetwork().connect(address, this);
     opened.prioritizeInput();
-    opened.send(pool.createHello(Role.GATEWAY).withTargetNodeId(node.id()));
+    opened.send(pool.createHello(Role.GATEWAY).withTargetNodeId(nodeId));
     connection = opened;
     multiplexer = new Multiplexer(loop, opened);
     probePending = true;
@@ -211,7 +212,7 @@ final class NodeConnection implements ConnectionHandler {
     // The callers open channels again at once, and must not each start a connection attempt.
     reconnectNanos = clock == null ? loop.getNanos() + RECONNECT_DELAY_NANOS : 0;
     failureReason = reason;
-    failureDetail = "the gateway's connection to %s failed: %s".formatted(node.name(), detail);
+    failureDetail = "the gateway's connection to %s failed: %s".formatted(address, detail);
     closeConnection(failureReason, failureDetail);
   }
 }

@@ -67,18 +67,22 @@ final class NodeConnections {
 
   /** Returns the node's connection. One to an earlier address of the node is closed. */
   NodeConnection getConnection(NodeInfo node, boolean urgent) {
-    int index = 2 * node.id() + (urgent ? 1 : 0);
+    return getConnection(node.id(), node.address(), urgent);
+  }
+
+  NodeConnection getConnection(int nodeId, Address address, boolean urgent) {
+    int index = 2 * nodeId + (urgent ? 1 : 0);
     while (connectionsByIndex.size() <= index) {
       connectionsByIndex.add(null);
     }
     NodeConnection connection = connectionsByIndex.get(index);
-    if (connection != null && connection.getAddress().equals(node.address())) {
+    if (connection != null && connection.getAddress().equals(address)) {
       return connection;
     }
     if (connection != null) {
       loop.execute(() -> connection.closeConnection(CloseReason.RESET, "the node has moved"));
     }
-    NodeConnection created = new NodeConnection(this, loop, node);
+    NodeConnection created = new NodeConnection(this, loop, nodeId, address);
     connectionsByIndex.set(index, created);
     return created;
   }

@@ -44,12 +44,14 @@ public final class HttpService {
 
   private HttpService() {}
 
-  /** Serves the API, the status page, metrics and probes until the JVM exits. */
-  public static void serveNode(HttpConfig http, NodeProcess process, NodeConfig config) {
-    GatewayClients clients = new GatewayClients(config.advertisedAddress(), process.findSecurity());
+  /** Serves the API, the status page, metrics and probes . */
+  public static HttpServer serveNode(HttpConfig http, NodeProcess process, NodeConfig config) {
+    GatewayClients clients =
+        new GatewayClients(
+            List.of(config.advertisedAddress()), process.findSecurity(), /* insideNode= */ true);
     ConsumerMonitor consumers = new ConsumerMonitor(clients);
     NodeMonitor monitor = new NodeMonitor(process, config, consumers);
-    new HttpServer(
+    return new HttpServer(
             listNodeRoutes(monitor, consumers, clients, config),
             process.findSecurity(),
             listHosts(http, config.advertisedAddress()),
@@ -59,12 +61,13 @@ public final class HttpService {
         .listen(http.listenAddress());
   }
 
-  /** Serves the API, metrics and probes until the JVM exits. */
-  public static void serveGateway(HttpConfig http, GatewayProcess process, Address mainAddress) {
+  /** Serves the API, metrics and probes . */
+  public static HttpServer serveGateway(
+      HttpConfig http, GatewayProcess process, Address mainAddress) {
     GatewayClients clients =
-        new GatewayClients(process.getEndpoints().getFirst(), process.findSecurity());
+        new GatewayClients(process.getEndpoints(), process.findSecurity(), /* insideNode= */ false);
     GatewayMonitor monitor = new GatewayMonitor(process);
-    new HttpServer(
+    return new HttpServer(
             Stream.concat(listApiRoutes(clients).stream(), monitor.listRoutes().stream()).toList(),
             process.findSecurity(),
             listHosts(http, mainAddress),
@@ -74,10 +77,11 @@ public final class HttpService {
         .listen(http.listenAddress());
   }
 
-  /** Serves metrics and probes until the JVM exits. */
-  public static void serveManager(HttpConfig http, ManagerProcess process, ManagerConfig config) {
+  /** Serves metrics and probes . */
+  public static HttpServer serveManager(
+      HttpConfig http, ManagerProcess process, ManagerConfig config) {
     ManagerMonitor monitor = new ManagerMonitor(process, config.dataDirectory());
-    new HttpServer(
+    return new HttpServer(
             monitor.listRoutes(),
             process.findSecurity(),
             listHosts(http, config.listenAddress()),

@@ -4,18 +4,22 @@ import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.core.manager.link.NodeRejectedException;
+import io.tenure.http.server.HttpServer;
 import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.ServerProcess;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Binds the lifetime of this JVM to one node or manager. */
+/** Binds the lifetime of this JVM to one node, manager or gateway. */
 final class ForegroundServer {
   private static final Logger LOG = LoggerFactory.getLogger(ForegroundServer.class);
 
@@ -28,12 +32,14 @@ final class ForegroundServer {
    * Blocks until SIGTERM or SIGINT has stopped {@code server}. If it fails instead, throws its
    * failure, and the JVM exits without waiting for its threads.
    */
-  static int runUntilTerminated(ServerProcess server, Runnable httpStarter) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(server), "shutdown"));
+  static int runUntilTerminated(ServerProcess server, Supplier<Optional<HttpServer>> httpStarter) {
+    AtomicReference<Optional<HttpServer>> http = new AtomicReference<>(Optional.empty());
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopOnSignal(server, http.get()), "shutdown"));
     if (System.getenv(LocalProcess.EXIT_WITH_PARENT) != null) {
       Thread.ofPlatform().name("parent-monitor").daemon().start(ForegroundServer::haltOnParentExit);
     }
-    httpStarter.run();
+    http.set(httpStarter.get());
     try {
       server.getTermination().join();
       return ExitCodes.SUCCESS;
@@ -64,7 +70,7 @@ final class ForegroundServer {
     haltProcess(ExitCodes.UNAVAILABLE);
   }
 
-  private static void stopOnSignal(ServerProcess server) {
+  private static void stopOnSignal(ServerProcess server, Optional<HttpServer> http) {
     if (server.isTerminated()) {
       return;
     }
@@ -72,7 +78,9 @@ final class ForegroundServer {
     Thread.ofPlatform().daemon().start(server::close);
     int exitCode = ExitCodes.SUCCESS;
     try {
-      server.getTermination().orTimeout(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      CompletableFuture.runAsync(() -> awaitStop(server, http), Thread::startVirtualThread)
+          .orTimeout(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .join();
     } catch (CompletionException exception) {
       LOG.error("Halting after an incomplete shutdown", exception.getCause());
       exitCode = ExitCodes.UNAVAILABLE;
@@ -83,5 +91,16 @@ final class ForegroundServer {
   private static void haltProcess(int exitCode) {
     LogQueue.flushQueues();
     Runtime.getRuntime().halt(exitCode);
+  }
+
+  private static void awaitStop(ServerProcess server, Optional<HttpServer> http) {
+    try {
+      if (http.isPresent()) {
+        http.get().drain(server.getTermination());
+      }
+      server.getTermination().join();
+    } catch (InterruptedException exception) {
+      throw new CompletionException(exception);
+    }
   }
 }

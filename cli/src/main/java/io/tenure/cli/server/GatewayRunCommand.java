@@ -3,6 +3,7 @@ package io.tenure.cli.server;
 import io.tenure.gateway.GatewayProcess;
 import io.tenure.http.HttpConfig;
 import io.tenure.http.HttpService;
+import io.tenure.http.server.HttpServer;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.SecurityConfig;
@@ -70,7 +71,8 @@ final class GatewayRunCommand implements Callable<Integer> {
     return ForegroundServer.runUntilTerminated(
         process,
         () -> {
-          http.ifPresent(config -> HttpService.serveGateway(config, process, listenAddress));
+          Optional<HttpServer> server =
+              http.map(config -> HttpService.serveGateway(config, process, listenAddress));
           var _ =
               process
                   .getClusterId()
@@ -79,6 +81,7 @@ final class GatewayRunCommand implements Callable<Integer> {
                           spec.commandLine()
                               .getOut()
                               .printf("ready endpoints=%s%n", listenAddress));
+          return server;
         });
   }
 }

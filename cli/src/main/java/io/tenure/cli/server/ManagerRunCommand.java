@@ -51,6 +51,6 @@ final class ManagerRunCommand implements Callable<Integer> {
     ManagerProcess process = ManagerProcess.start(config, securityOptions.toConfig());
     return ForegroundServer.runUntilTerminated(
         process,
-        () -> http.ifPresent(httpConfig -> HttpService.serveManager(httpConfig, process, config)));
+        () -> http.map(httpConfig -> HttpService.serveManager(httpConfig, process, config)));
   }
 }

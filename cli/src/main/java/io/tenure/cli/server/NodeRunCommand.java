@@ -117,7 +117,6 @@ final class NodeRunCommand implements Callable<Integer> {
             parts -> Forwarder.attachToNode(parts.assembly().node(), parts.context()));
     ThreadScheduler.startScheduling(process);
     return ForegroundServer.runUntilTerminated(
-        process,
-        () -> http.ifPresent(httpConfig -> HttpService.serveNode(httpConfig, process, config)));
+        process, () -> http.map(httpConfig -> HttpService.serveNode(httpConfig, process, config)));
   }
 }

@@ -114,6 +114,9 @@ public final class FeedApi {
         throw failure;
       }
       stream.sendEvent("failure", failure.getBody(), "");
+      if (failure.getError() == ApiError.NOT_AUTHORIZED) {
+        exchange.closeConnection(); // As if this server had noticed the revocation first.
+      }
     }
   }
 

@@ -1,48 +1,63 @@
 package io.tenure.http.api;
 
 import io.tenure.client.ClientOptions;
+import io.tenure.client.Credentials;
 import io.tenure.client.TenureClient;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.SharedRuntimes;
 import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.gateway.LocalCallers;
 import io.tenure.http.server.Exchange;
-import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.server.security.ServerSecurity;
-import io.tenure.transport.TlsContexts;
+import io.tenure.transport.NettyEventLoop;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Java client per principal, connected at its first request. The nodes that it calls enforce
- * the principal's roles.
+ * The one client engine behind the HTTP API, connected at the first request. It routes and retries
+ * every caller's calls, and each call reaches its node with its own caller's credential.
  */
 public final class GatewayClients {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Address nodeAddress;
-  private final @Nullable ServerSecurity security;
-  private final Map<String, CompletableFuture<TenureClient>> clientsByPrincipal =
-      new ConcurrentHashMap<>();
+  private record Engine(TenureClient client, NettyEventLoop loop, LocalCallers callers) {}
 
-  public GatewayClients(Address nodeAddress, @Nullable ServerSecurity security) {
-    this.nodeAddress = nodeAddress;
+  private final List<Address> endpoints;
+  private final @Nullable ServerSecurity security;
+  private final boolean insideNode;
+  private @Nullable CompletableFuture<Engine> engine;
+
+  public GatewayClients(
+      List<Address> endpoints, @Nullable ServerSecurity security, boolean insideNode) {
+    this.endpoints = endpoints;
     this.security = security;
+    this.insideNode = insideNode;
   }
 
-  /** Returns the client with the node's own identity. */
+  /** Returns the client with the process's own identity. */
   public TenureClient getNodeClient() {
-    return getOrConnectClient(Authenticate.BY_CERTIFICATE);
+    return connectEngine().join().client;
   }
 
   TenureClient getClient(Exchange exchange) {
-    return getOrConnectClient(exchange.getCredential());
+    Engine shared = connectEngine().join();
+    return exchange
+        .getCaller()
+        .getClient(
+            credential ->
+                Clients.createCallerView(
+                    shared.client,
+                    TlsCredentials.createNetwork(shared.loop, createCredentials(credential)),
+                    shared.callers.createCaller(credential)));
   }
 
   OperationClient getOperationClient(Exchange exchange) {
@@ -61,32 +76,35 @@ public final class GatewayClients {
         expectedType);
   }
 
-  private TenureClient getOrConnectClient(Authenticate credential) {
-    Delegation delegation = credential.delegation();
-    return clientsByPrincipal
-        .compute(
-            delegation == null ? credential.token() : Arrays.toString(delegation.certificate()),
-            (_, client) ->
-                client == null || client.isCompletedExceptionally()
-                    ? TenureClient.connectAsync(createOptions(credential))
-                        .thenApply(GatewayClients::requireConfirmedReads)
-                    : client)
-        .join();
-  }
+  private synchronized CompletableFuture<Engine> connectEngine() {
+    if (engine == null || engine.isCompletedExceptionally()) {
 
-  /** These clients freeze together with their node, so their clock cannot reveal that (R21). */
-  private static TenureClient requireConfirmedReads(TenureClient client) {
-    OperationClient.of(client).requireConfirmedReads();
-    return client;
-  }
-
-  private ClientOptions createOptions(Authenticate credential) {
-    ClientOptions options =
-        ClientOptions.endpoints(nodeAddress.toString()).callTimeout(CALL_TIMEOUT);
-    if (security == null) {
-      return options;
+      ClientOptions options =
+          ClientOptions.endpoints(
+                  endpoints.stream().map(Address::toString).collect(Collectors.joining(",")))
+              .callTimeout(CALL_TIMEOUT)
+              .credentials(createCredentials(Authenticate.BY_CERTIFICATE));
+      ClientRuntime runtime = SharedRuntimes.selectRuntime(options);
+      engine =
+          Clients.connectAsync(runtime, options).thenApply(client -> createEngine(client, runtime));
     }
-    TlsContexts contexts = security.getTlsContexts();
-    return options.credentials(TlsCredentials.createForServer(contexts, credential));
+    return engine;
+  }
+
+  private Engine createEngine(TenureClient client, ClientRuntime runtime) {
+    if (insideNode) {
+      // This engine freezes together with its node, so its clock cannot reveal that (R21).
+      OperationClient.of(client).requireConfirmedReads();
+    }
+    return new Engine(
+        client,
+        (NettyEventLoop) runtime.loop(),
+        new LocalCallers(runtime.loop(), runtime.network()));
+  }
+
+  private @Nullable Credentials createCredentials(Authenticate credential) {
+    return security == null
+        ? null
+        : TlsCredentials.createForServer(security.getTlsContexts(), credential);
   }
 }

@@ -93,7 +93,9 @@ final class LockRequest {
     long leaseId = queued.leaseId();
     long pollMillis = Math.min(MAX_POLL_MILLIS, acquire.periodMillis() / 3);
     long renewedMillis = 0;
-    while (!isDisconnected() && getElapsedMillis() < waitMillis) {
+    while (!isDisconnected()
+        && !exchange.getStopRequest().isDone()
+        && getElapsedMillis() < waitMillis) {
       // A repeated request takes over a lease of unknown age.
       if (createsLease
           && (idempotencyKey != null || getElapsedMillis() - renewedMillis >= pollMillis / 2)) {
@@ -108,13 +110,14 @@ final class LockRequest {
           client.submitOperation(
               new Operation.AwaitGrant(acquire.name(), leaseId, timeoutMillis, queued.claimId()),
               createStepKey());
-      CompletableFuture.anyOf(poll, exchange.getDisconnection()).join();
+      CompletableFuture.anyOf(poll, exchange.getDisconnection(), exchange.getStopRequest()).join();
       if (poll.isDone() && isFinal(poll.join())) {
         timeout.complete(true);
         return hasOnlyWaitEnded(poll.join(), leaseId) ? createNotGranted() : poll.join();
       }
       // The polls of two copies of a request replace each other, which must not become a busy loop.
-      CompletableFuture.anyOf(timeout, exchange.getDisconnection()).join();
+      CompletableFuture.anyOf(timeout, exchange.getDisconnection(), exchange.getStopRequest())
+          .join();
     }
     return leaveQueue(leaseId, queued.claimId());
   }
@@ -157,6 +160,11 @@ final class LockRequest {
   }
 
   private Result createNotGranted() {
+    if (exchange.getStopRequest().isDone() && getElapsedMillis() < waitMillis) {
+      return new Result.Failure(
+          ErrorCode.UNAVAILABLE,
+          "this server is stopping, and the wait has ended; send a new request to another");
+    }
     return new Result.Failure(
         ErrorCode.LOCK_HELD,
         "lock %s was not granted within wait_ms %d"

@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Principal;
-import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Sha256;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -33,11 +32,12 @@ public final class Exchange {
   private final RequestTarget target;
   private final HttpHeaders headers;
   private final Principal principal;
-  private final @Nullable Authenticate credential;
+  private final HttpCaller caller;
+  private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
   private final long receivedNanos = System.nanoTime();
   private final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
   private byte[] body = new byte[0];
-  private boolean streaming;
+  private volatile boolean streaming;
   private int status;
 
   Exchange(
@@ -46,9 +46,9 @@ public final class Exchange {
       RequestTarget target,
       HttpHeaders headers,
       Principal principal,
-      @Nullable Authenticate credential,
+      HttpCaller caller,
       long startNanos) {
-    this.credential = credential;
+    this.caller = caller;
     this.connection = connection;
     this.route = route;
     this.target = target;
@@ -61,15 +61,13 @@ public final class Exchange {
     return principal;
   }
 
-  /** Returns the credential with which the nodes run this request's calls. */
-  public Authenticate getCredential() {
-    if (credential == null) {
-      throw new ApiException(
-          ApiError.NOT_AUTHENTICATED,
-          "a gateway cannot pass on an HTTP caller's certificate; send an access token, or call a"
-              + " node");
-    }
-    return credential;
+  public HttpCaller getCaller() {
+    return caller;
+  }
+
+  /** Returns a future that completes when the server stops, so that a long wait should end. */
+  public CompletableFuture<Boolean> getStopRequest() {
+    return stopRequest;
   }
 
   public String getPathParameter() {
@@ -148,6 +146,10 @@ public final class Exchange {
       connection.writeAndWait(Responses.createEventStream());
     }
     connection.writeAndWait(new DefaultHttpContent(Unpooled.wrappedBuffer(parts)));
+  }
+
+  public void closeConnection() {
+    connection.close();
   }
 
   public boolean isStreaming() {

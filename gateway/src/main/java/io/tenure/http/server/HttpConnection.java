@@ -67,6 +67,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean keepAlive;
   private @Nullable Exchange exchange;
   private @Nullable HttpCredential credential;
+  private HttpCaller caller = new HttpCaller(null);
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
   HttpConnection(HttpServer server, Channel channel, ArrivalBound arrivalBound) {
@@ -74,6 +75,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.server = server;
     this.channel = channel;
     setTimeout(server.findSecurity() == null ? IDLE_TIMEOUT : AUTHENTICATION_TIMEOUT);
+  }
+
+  /** Returns a handler, to precede TLS, that reports the first byte of the handshake. */
+  ChannelHandler createHandshakeHandler() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        server.markHandshakeStarted(HttpConnection.this);
+        context.fireChannelRead(bytes);
+        context.pipeline().remove(this);
+      }
+    };
   }
 
   /** Returns a handler, to precede the HTTP codec, that dates a request at its first byte. */
@@ -125,6 +138,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelInactive(ChannelHandlerContext context) {
     server.addBufferedBytes(-body.size());
     server.removeConnection(this);
+    caller.release();
     if (exchange != null) {
       exchange.getDisconnection().complete(true);
     }
@@ -151,6 +165,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } catch (ApiException exception) {
       channel.close();
     }
+  }
+
+  /** Ends a stream or a wait. Returns whether the connection has a request to answer. */
+  boolean requestStop() {
+    if (exchange != null && exchange.isStreaming()) {
+      channel.close();
+    } else if (exchange != null) {
+      exchange.getStopRequest().complete(true);
+    }
+    return state == State.HANDLING || state == State.READING_BODY;
+  }
+
+  void close() {
+    channel.close();
   }
 
   /** Refuses a read whose result has arrived while slow readers exhaust the budget. Thread-safe. */
@@ -189,6 +217,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           Authenticator.readCredential(
               server.findSecurity(), channel, request.headers().get("Authorization"));
       principal = credential.principal().get();
+      if (!caller.hasCredential(credential.forwarded())) {
+        caller.release();
+        caller = new HttpCaller(credential.forwarded());
+      }
       server.markAuthenticated(this);
       setTimeout(TRANSFER_TIMEOUT);
     }
@@ -212,7 +244,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             target,
             request.headers(),
             principal,
-            credential == null ? null : credential.forwarded(),
+            caller,
             Objects.requireNonNull(requestStartNanos));
     state = State.READING_BODY;
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -260,6 +292,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (content instanceof LastHttpContent) {
       state = State.HANDLING;
+      server.markBusy(this);
       requestStartNanos = null;
       setTimeout(NO_TIMEOUT);
       // Deferred until the socket is read to its end: after a pause of this process, a request
@@ -275,17 +308,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Exchange started = Objects.requireNonNull(exchange);
     byte[] bytes = body.toByteArray();
     body = new ByteArrayOutputStream(0);
+    started.getCaller().retain();
     server.startHandler(
         () -> {
           try {
             started.runHandler(bytes, server.getListener());
           } finally {
+            started.getCaller().release();
             server.addBufferedBytes(-bytes.length);
           }
         });
   }
 
   private void writeResponse(LastHttpContent response) {
+    keepAlive &= !server.isStopping();
     if (!keepAlive && response instanceof HttpResponse head) {
       head.headers().set("Connection", "close");
     }
@@ -300,6 +336,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               server.addBufferedBytes(-byteCount);
               if (keepAlive && write.isSuccess()) {
                 state = State.AWAITING_HEADERS;
+                server.markIdle(this);
                 setTimeout(IDLE_TIMEOUT);
               } else if (state != State.DRAINING) {
                 channel.close();

@@ -13,12 +13,17 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.ProcessLimits;
 import io.tenure.server.security.ServerSecurity;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -30,12 +35,19 @@ import org.jspecify.annotations.Nullable;
  * An HTTP/1.1 listener with one I/O thread of its own, and the limits that its connections share.
  */
 public final class HttpServer {
-  private static final int MAX_CONNECTIONS = 16_384;
+  /** The main port may take half of the descriptors, and storage and peers need the rest. */
+  private static final int MAX_CONNECTIONS = Math.min(16_384, ProcessLimits.MAX_DESCRIPTORS / 4);
+
+  /** The time that a load balancer has to notice a failing readiness probe. */
+  private static final Duration STOP_NOTICE = Duration.ofSeconds(1);
+
+  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
+
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 256;
   private static final long MAX_BUFFERED_BYTES = 64L << 20;
 
   /** A handler can outlive its connection by a call timeout. */
-  private static final int MAX_HANDLERS = 2 * MAX_CONNECTIONS;
+  private static final int MAX_HANDLERS = 32_768;
 
   /**
    * Observes completed requests, on virtual threads. Method and route are empty for a request that
@@ -50,6 +62,10 @@ public final class HttpServer {
           1, new DefaultThreadFactory("http", true), EpollIoHandler.newFactory());
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Set<HttpConnection> unauthenticatedConnections = new HashSet<>();
+
+  /** The connections without a complete request, longest idle first. */
+  private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
+
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final AtomicLong handlerCount = new AtomicLong();
   private final List<Route> routes;
@@ -60,6 +76,9 @@ public final class HttpServer {
   private @Nullable Channel serverChannel;
   private final LongSupplier clock;
   private final ArrivalBound acceptQueue;
+  private volatile boolean used;
+  private volatile boolean stopping;
+  private int maxConnections = MAX_CONNECTIONS;
 
   /** Creates a server. {@code clock} returns nanoseconds, and counts the time suspended. */
   public HttpServer(
@@ -78,8 +97,52 @@ public final class HttpServer {
     this.listener = listener;
   }
 
-  /** Serves {@code address} until the JVM exits. */
-  public void listen(Address address) {
+  /**
+   * Stops once {@code processExit} has completed, while the process's readiness probe fails.
+   * Answers the accepted requests, and blocks until then.
+   */
+  public void drain(CompletableFuture<?> processExit) throws InterruptedException {
+    stopping = true;
+    if (used) {
+      Thread.sleep(STOP_NOTICE);
+    }
+    processExit.join();
+    while (group.submit(this::requestStop).sync().getNow() || handlerCount.get() > 0) {
+      Thread.sleep(STOP_POLL_INTERVAL);
+    }
+  }
+
+  /** Returns whether a request is unanswered. */
+  private boolean requestStop() {
+    if (serverChannel != null) {
+      var _ = serverChannel.close();
+    }
+
+    return List.copyOf(connections).stream().filter(HttpConnection::requestStop).count() > 0;
+  }
+
+  /** Call this before {@link #listen}. */
+  void setMaxConnections(int maxConnections) {
+    this.maxConnections = maxConnections;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void markBusy(HttpConnection connection) {
+    idleConnections.remove(connection);
+  }
+
+  void markIdle(HttpConnection connection) {
+    if (connections.contains(connection)) {
+      idleConnections.add(connection);
+      updateAccepting();
+    }
+  }
+
+  /** Serves {@code address} until {@link #drain}, and returns this server. */
+  public HttpServer listen(Address address) {
     var _ =
         new ServerBootstrap()
             .group(group)
@@ -98,6 +161,7 @@ public final class HttpServer {
             .bind(address.host(), address.port())
             .syncUninterruptibly();
     var _ = group.scheduleWithFixedDelay(this::checkConnections, 0, 1, TimeUnit.SECONDS);
+    return this;
   }
 
   @Nullable ServerSecurity findSecurity() {
@@ -151,7 +215,8 @@ public final class HttpServer {
     if (bufferedBytes.get() > MAX_BUFFERED_BYTES) {
       throw new ApiException(
           ApiError.OVERLOADED,
-          "the node's HTTP requests and responses exceed %d bytes".formatted(MAX_BUFFERED_BYTES));
+          "this server's HTTP requests and responses exceed %d bytes"
+              .formatted(MAX_BUFFERED_BYTES));
     }
   }
 
@@ -159,7 +224,7 @@ public final class HttpServer {
     if (handlerCount.get() >= MAX_HANDLERS) {
       throw new ApiException(
           ApiError.OVERLOADED,
-          "the node runs its limit of %d HTTP requests".formatted(MAX_HANDLERS));
+          "this server runs its limit of %d HTTP requests".formatted(MAX_HANDLERS));
     }
   }
 
@@ -179,6 +244,12 @@ public final class HttpServer {
     return clock.getAsLong();
   }
 
+  /** A socket counts as unauthenticated from its first byte, so silent ones block no other. */
+  void markHandshakeStarted(HttpConnection connection) {
+    unauthenticatedConnections.add(connection);
+    updateAccepting();
+  }
+
   void markAuthenticated(HttpConnection connection) {
     if (unauthenticatedConnections.remove(connection)) {
       updateAccepting();
@@ -187,6 +258,7 @@ public final class HttpServer {
 
   void removeConnection(HttpConnection connection) {
     connections.remove(connection);
+    idleConnections.remove(connection);
     unauthenticatedConnections.remove(connection);
     updateAccepting();
   }
@@ -201,8 +273,9 @@ public final class HttpServer {
     if (security != null) {
       channel
           .pipeline()
-          .addLast(security.getTlsContexts().getServerContext().newHandler(channel.alloc()));
-      unauthenticatedConnections.add(connection);
+          .addLast(
+              connection.createHandshakeHandler(),
+              security.getTlsContexts().getServerContext().newHandler(channel.alloc()));
     }
     int headerBytes = maxHeaderBytes.getAsInt();
     channel
@@ -215,7 +288,14 @@ public final class HttpServer {
                     .setMaxHeaderSize(headerBytes)),
             connection);
     serverChannel = channel.parent();
+    used = true;
+    if (connections.size() >= maxConnections && !idleConnections.isEmpty()) {
+      HttpConnection longestIdle = idleConnections.getFirst();
+      removeConnection(longestIdle);
+      longestIdle.close();
+    }
     connections.add(connection);
+    idleConnections.add(connection);
     updateAccepting();
   }
 
@@ -228,7 +308,7 @@ public final class HttpServer {
   }
 
   private boolean isAccepting() {
-    return connections.size() < MAX_CONNECTIONS
+    return connections.size() - idleConnections.size() < maxConnections
         && unauthenticatedConnections.size() < MAX_UNAUTHENTICATED_CONNECTIONS;
   }
 

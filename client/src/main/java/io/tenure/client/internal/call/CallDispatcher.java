@@ -23,8 +23,14 @@ import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +42,11 @@ final class CallDispatcher {
   private final EventLoop loop;
   private final RouteTable routes;
   private final NodeLinks links;
+  private final Map<NodeLinks, Integer> callCountsByCaller = new HashMap<>(0);
+
+  /** The callers' links that have had a stream. */
+  private final Set<NodeLinks> streamingCallers = new LinkedHashSet<>(0);
+
   private final MapWatcher watcher;
   private final RelayRoutes relays;
   private final ClientCounters counters;
@@ -76,6 +87,35 @@ final class CallDispatcher {
     return calls.findCall(sequence);
   }
 
+  NodeLinks getLinks(Call call) {
+    return call.callerLinks != null ? call.callerLinks : links;
+  }
+
+  /** Returns the links on which streams may depend. */
+  List<NodeLinks> listStreamLinks() {
+    return streamingCallers.isEmpty()
+        ? List.of(links)
+        : Stream.concat(Stream.of(links), streamingCallers.stream()).toList();
+  }
+
+  void addStreamingCaller(NodeLinks callerLinks) {
+    streamingCallers.add(callerLinks);
+  }
+
+  boolean hasCalls(NodeLinks callerLinks) {
+    return callCountsByCaller.containsKey(callerLinks);
+  }
+
+  /** Fails the calls of a caller that has ended. */
+  void removeCaller(NodeLinks callerLinks) {
+    streamingCallers.remove(callerLinks);
+    if (hasCalls(callerLinks)) {
+      calls
+          .findCalls(call -> call.callerLinks == callerLinks)
+          .forEach(call -> failCall(call, ErrorCode.UNAVAILABLE, "the caller has disconnected"));
+    }
+  }
+
   void requireConfirmedReads() {
     confirmingReads = true;
   }
@@ -90,6 +130,9 @@ final class CallDispatcher {
     call.startNanos = nowNanos;
     call.deadlineNanos = Math.min(call.deadlineNanos, nowNanos + call.timeoutNanos);
     calls.addCall(call);
+    if (call.callerLinks != null) {
+      callCountsByCaller.merge(call.callerLinks, 1, Integer::sum);
+    }
     if (call.ordered) {
       chains.addWrite(call);
     }
@@ -99,7 +142,7 @@ final class CallDispatcher {
 
   /** Refusing new calls ends the backlog together with the overload. */
   private boolean tryRefuseForBacklog(Call call, long nowNanos) {
-    NodeLink link = links.findLink(routes.getPrimary(call.partition));
+    NodeLink link = getLinks(call).findLink(routes.getPrimary(call.partition));
     if (link == null || !link.isOverloaded(call, nowNanos)) {
       return false;
     }
@@ -254,7 +297,8 @@ final class CallDispatcher {
     }
     NodeLink relay = selectRelay(call, nowNanos);
     call.relayed = relay != null;
-    NodeLink link = relay != null ? relay : links.selectLink(primary, address, call, nowNanos);
+    NodeLink link =
+        relay != null ? relay : getLinks(call).selectLink(primary, address, call, nowNanos);
     link.sendCall(call, nowNanos);
     if (link.isSuspected()) {
       monitor.watchPartition(call, nowNanos);
@@ -268,7 +312,7 @@ final class CallDispatcher {
     if (address == null) {
       return null;
     }
-    NodeLink relay = links.getLink(nodeId, address);
+    NodeLink relay = getLinks(call).getLink(nodeId, address);
     if (call.relayed || relay.isSuspected()) {
       relays.removeRoute(call.operation);
       return null;
@@ -321,9 +365,11 @@ final class CallDispatcher {
         monitor.watchIfStalled(call, watchedPartitions, nowNanos);
       }
     }
-    PushListener pushListener = links.getPushListener();
-    if (pushListener != null) {
-      pushListener.onRoutesChanged();
+    for (NodeLinks streamLinks : listStreamLinks()) {
+      PushListener pushListener = streamLinks.getPushListener();
+      if (pushListener != null) {
+        pushListener.onRoutesChanged();
+      }
     }
   }
 
@@ -379,6 +425,10 @@ final class CallDispatcher {
 
   void completeCall(Call call, Result result) {
     calls.removeCall(call);
+    if (call.callerLinks != null) {
+      callCountsByCaller.computeIfPresent(
+          call.callerLinks, (unused, count) -> count == 1 ? null : count - 1);
+    }
     call.leaveLink(Call.State.COMPLETE);
     Call successor = call.successor;
     if (call.ordered) {

@@ -127,7 +127,7 @@ final class CallMonitor {
       }
     }
     watcher.checkPolledLinks(tick, nowNanos);
-    if (!calls.isEmpty() || links.needsTicks()) {
+    if (!calls.isEmpty() || dispatcher.listStreamLinks().stream().anyMatch(NodeLinks::needsTicks)) {
       scheduleTick();
     }
   }
@@ -145,7 +145,7 @@ final class CallMonitor {
       }
     }
     priorities.forEach((link, priority) -> link.checkLiveness(tick, nowNanos, priority));
-    links.checkStreamLinks(tick, nowNanos);
+    dispatcher.listStreamLinks().forEach(owner -> owner.checkStreamLinks(tick, nowNanos));
   }
 
   /** Watches for a new primary if {@code call} is stalled, and returns whether to send it again. */
@@ -159,7 +159,7 @@ final class CallMonitor {
     if (call.state == Call.State.PARKED) {
       return call.priority == Call.Priority.URGENT
           || call.backoff == null
-          || call.backoff.tryRetry(nowNanos, links.getRetryTokens());
+          || call.backoff.tryRetry(nowNanos, dispatcher.getLinks(call).getRetryTokens());
     }
     if (link == null || !isStalled(call, nowNanos)) {
       return false;
@@ -168,8 +168,8 @@ final class CallMonitor {
       // The cluster would have replaced by now a primary that nobody reaches.
       return (nowNanos - call.startNanos
               >= Math.min(DelayEstimator.MAX_TIMEOUT_NANOS, call.timeoutNanos / TIMEOUT_DIVISOR))
-          && links.tryForwarding(link, tick, nowNanos);
+          && dispatcher.getLinks(call).tryForwarding(link, tick, nowNanos);
     }
-    return links.tryOvertakeBulkData(call);
+    return dispatcher.getLinks(call).tryOvertakeBulkData(call);
   }
 }

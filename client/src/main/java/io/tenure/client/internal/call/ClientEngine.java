@@ -2,6 +2,7 @@ package io.tenure.client.internal.call;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.ChannelProvider;
 import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.link.LinkListener;
 import io.tenure.client.internal.link.NodeClock;
@@ -22,6 +23,7 @@ import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.Network;
 import io.tenure.runtime.ScheduledTask;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +50,7 @@ public final class ClientEngine {
   private final ClientCounters counters = new ClientCounters();
   private final BatchQueue batches;
   private final NodeLinks links;
+  private final boolean callerView;
   private final Set<Runnable> closeListeners = new LinkedHashSet<>();
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -59,12 +62,31 @@ public final class ClientEngine {
   private boolean stopped;
 
   public ClientEngine(ClientRuntime runtime, ClientOptions options) {
+    this(runtime, options, null);
+  }
+
+  private ClientEngine(
+      ClientRuntime runtime, ClientOptions options, @Nullable ChannelProvider channels) {
+    this.callerView = channels != null;
     this.runtime = runtime;
     this.loop = runtime.loop();
     this.options = options;
     this.batches = new BatchQueue(loop, this::startCallInTurn);
     this.callTimeoutNanos = options.getCallTimeout().toNanos();
-    this.links = new NodeLinks(runtime, options, counters, new LinkEvents());
+    this.links = new NodeLinks(runtime, options, counters, new LinkEvents(), channels);
+  }
+
+  /**
+   * Returns a view of this connected engine for one caller of a gateway. It shares the map and the
+   * dispatcher, and reaches the nodes with the caller's credential: calls on {@code channels}, and
+   * feed streams on {@code network}. Thread-safe.
+   */
+  public ClientEngine createCallerView(Network network, ChannelProvider channels) {
+    ClientEngine view = new ClientEngine(runtime.withNetwork(network), options, channels);
+    view.links.pinClusterId(getClusterId());
+    view.dispatcher = getDispatcher();
+    view.responses = responses;
+    return view;
   }
 
   public EventLoop getLoop() {
@@ -224,6 +246,7 @@ public final class ClientEngine {
 
         call.deadlineNanos = call.idempotencyKey.deadlineNanos() - runtime.nanoTimeOffset();
       }
+      call.callerLinks = callerView ? links : null;
       getDispatcher().startCall(call);
     }
   }
@@ -279,6 +302,10 @@ public final class ClientEngine {
     if (closeDelayCount > 0) {
       return;
     }
+    if (callerView) {
+      stopEngine();
+      return;
+    }
     ScheduledTask timeout = loop.schedule(CLOSE_TIMEOUT_NANOS, this::stopEngine);
     getDispatcher()
         .awaitDrained(
@@ -292,7 +319,11 @@ public final class ClientEngine {
 
   private void stopEngine() {
     stopped = true;
-    getDispatcher().stop();
+    if (callerView) {
+      getDispatcher().removeCaller(links);
+    } else {
+      getDispatcher().stop();
+    }
     links.closeLinks();
     closed.complete(null);
   }
@@ -348,7 +379,10 @@ public final class ClientEngine {
     @Override
     public void onDisconnect(Link link) {
       if (dispatcher != null && link instanceof NodeLink nodeLink) {
-        dispatcher.handleDisconnect(nodeLink);
+        // A gateway has too many calls to search them whenever an idle caller leaves.
+        if (!callerView || dispatcher.hasCalls(links)) {
+          dispatcher.handleDisconnect(nodeLink);
+        }
       } else if (bootstrap != null) {
         bootstrap.handleDisconnect();
       }
@@ -356,6 +390,9 @@ public final class ClientEngine {
 
     @Override
     public void onTicksNeeded() {
+      if (callerView && !stopped) {
+        getDispatcher().addStreamingCaller(links);
+      }
       getDispatcher().getMonitor().scheduleTick();
     }
   }

@@ -66,9 +66,9 @@ final class ResponseHandler {
       // or of a poll, which replaces the token of a grant from before a restart (R7).
       links.getSearchTokens().recordSuccess();
       if (call.backoff == null) {
-        links.getRetryTokens().recordSuccess();
+        dispatcher.getLinks(call).getRetryTokens().recordSuccess();
       } else {
-        links.getRetryTokens().recordRecovery();
+        dispatcher.getLinks(call).getRetryTokens().recordRecovery();
       }
       dispatcher.completeCall(call, result);
     }

@@ -3,6 +3,7 @@ package io.tenure.client.internal.facade;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.ChannelProvider;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.SharedRuntimes;
@@ -43,6 +44,13 @@ public final class Clients {
       ClientRuntime runtime, ClientOptions options) {
     ClientEngine engine = new ClientEngine(runtime, options);
     return engine.publish(startClient(engine), TenureClient::closeAsync);
+  }
+
+  /** See {@link ClientEngine#createCallerView}. */
+  public static TenureClient createCallerView(
+      TenureClient client, Network network, ChannelProvider channels) {
+    return new DefaultClient(
+        OperationClient.of(client).getEngine().createCallerView(network, channels));
   }
 
   private static CompletableFuture<TenureClient> startClient(ClientEngine engine) {

@@ -37,6 +37,10 @@ public final class OperationClient {
     return ((DefaultClient) client).createOperationClient();
   }
 
+  ClientEngine getEngine() {
+    return engine;
+  }
+
   /** See {@link ClientEngine#requireConfirmedReads}. */
   public void requireConfirmedReads() {
     engine.requireConfirmedReads();

@@ -61,6 +61,9 @@ public final class Call {
   /** Replaces the client's own request id. */
   public @Nullable IdempotencyKey idempotencyKey;
 
+  /** The links of the call's own caller, or null for those of the dispatcher's client. */
+  public @Nullable NodeLinks callerLinks;
+
   /** Whether the call has spent a retry token on a watch of its partition. */
   public boolean watchAllowed;
 

@@ -41,6 +41,7 @@ public final class NodeLinks {
   private final @Nullable UnslewedTime unslewedTime;
   private final ClientCounters counters;
   private final LinkListener listener;
+  private final @Nullable ChannelProvider channels;
   private final long idleTimeoutNanos;
   private final List<Address> endpoints;
   private final DelayEstimator delayEstimator = new DelayEstimator();
@@ -67,11 +68,14 @@ public final class NodeLinks {
   private long restoreId;
   private boolean closed;
 
+  /** With {@code channels}, the node links use those instead of sockets. */
   public NodeLinks(
       ClientRuntime runtime,
       ClientOptions options,
       ClientCounters counters,
-      LinkListener listener) {
+      LinkListener listener,
+      @Nullable ChannelProvider channels) {
+    this.channels = channels;
     this.runtime = runtime;
     this.loop = runtime.loop();
     LongSupplier unslewedClock = runtime.unslewedClock();
@@ -192,7 +196,10 @@ public final class NodeLinks {
    * whether that works now.
    */
   public boolean tryForwarding(NodeLink link, long tick, long nowNanos) {
-    if (link.isForwarded() || link.isGatewayDown() || !prepareForwarder(nowNanos)) {
+    if (channels != null
+        || link.isForwarded()
+        || link.isGatewayDown()
+        || !prepareForwarder(nowNanos)) {
       return false;
     }
     NodeLink forwardedLink = link.forwardedLink;
@@ -285,6 +292,9 @@ public final class NodeLinks {
     if (idleTimer != null) {
       idleTimer.cancel();
     }
+    if (channels != null) {
+      channels.close();
+    }
   }
 
   public List<NodeLink> listHealthyLinks() {
@@ -324,7 +334,10 @@ public final class NodeLinks {
 
   Connection openSocket(Address address, Hello hello, Link link) {
     counters.connectionAttempts.incrementAndGet();
-    Connection connection = getNetwork().connect(address, link);
+    Connection connection =
+        channels != null && link instanceof NodeLink nodeLink
+            ? channels.openChannel(nodeLink.getNodeId(), address, nodeLink.isUrgent(), link)
+            : getNetwork().connect(address, link);
     connection.send(hello);
     connection.prioritizeInput(); // Responses go ahead of the feed streams on the same loop.
     scheduleIdleCheck(idleTimeoutNanos);
@@ -339,7 +352,7 @@ public final class NodeLinks {
   }
 
   /** Returns whether {@code peerClusterId} is the id from the first handshake. */
-  boolean pinClusterId(UUID peerClusterId) {
+  public boolean pinClusterId(UUID peerClusterId) {
     if (clusterId.equals(Hello.ANY_CLUSTER)) {
       clusterId = peerClusterId;
     }

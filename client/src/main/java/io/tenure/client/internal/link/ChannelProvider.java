@@ -1,0 +1,16 @@
+package io.tenure.client.internal.link;
+
+import io.tenure.runtime.Address;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionHandler;
+
+/**
+ * Connects one caller to nodes over connections that it shares with the process's other callers.
+ */
+public interface ChannelProvider {
+  /** Opens a channel with the caller's credential. {@code urgent} is true for its renewals. */
+  Connection openChannel(int nodeId, Address address, boolean urgent, ConnectionHandler handler);
+
+  /** Runs after the caller's last channel is closed. */
+  void close();
+}

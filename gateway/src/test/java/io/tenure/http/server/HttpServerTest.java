@@ -1,0 +1,122 @@
+package io.tenure.http.server;
+
+import static io.tenure.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.server.process.PortReservation;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The life cycle of connections: the limit on their number, and a graceful stop. */
+@Timeout(60)
+class HttpServerTest {
+  private static final int MAX_CONNECTIONS = 8;
+
+  private final CompletableFuture<Boolean> requestStarted = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> answerAllowed = new CompletableFuture<>();
+  private final List<Socket> sockets = new ArrayList<>();
+  private PortReservation ports;
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    ports = PortReservation.reservePorts(0);
+    List<Route> routes =
+        List.of(
+            Route.create("GET", "/fast", exchange -> exchange.sendJson(Json.createObject())),
+            Route.create(
+                "GET",
+                "/slow",
+                exchange -> {
+                  requestStarted.complete(true);
+                  answerAllowed.join();
+                  exchange.sendJson(Json.createObject());
+                }));
+    server =
+        new HttpServer(
+            routes, null, List.of("127.0.0.1"), () -> 8192, (_, _, _, _) -> {}, System::nanoTime);
+    server.setMaxConnections(MAX_CONNECTIONS);
+    server.listen(ports.getAddress(0));
+  }
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    ports.close();
+  }
+
+  @Test
+  void closesTheLongestIdleConnectionAtTheLimit() throws Exception {
+    Socket busy = sendRequest("/slow");
+    requestStarted.get();
+    Socket longestIdle = openSocket();
+    for (int count = 0; count < 5 * MAX_CONNECTIONS; count++) {
+      openSocket();
+    }
+
+    assertThat(readResponse(sendRequest("/fast"))).contains("200 OK");
+    assertThat(longestIdle.getInputStream().read()).isEqualTo(-1);
+    answerAllowed.complete(true);
+    assertThat(readResponse(busy)).contains("200 OK");
+  }
+
+  @Test
+  void answersAnAcceptedRequestBeforeItStops() throws Exception {
+    Socket accepted = sendRequest("/slow");
+    requestStarted.get();
+    FutureTask<Boolean> drain =
+        new FutureTask<>(
+            () -> {
+              server.drain(CompletableFuture.completedFuture(true));
+              return true;
+            });
+    Thread.startVirtualThread(drain);
+
+    waitUntil(this::isRefusingConnections);
+    assertThat(drain.isDone()).isFalse();
+    answerAllowed.complete(true);
+    assertThat(readResponse(accepted)).contains("200 OK").contains("Connection: close");
+    assertThat(drain.get()).isTrue();
+  }
+
+  private boolean isRefusingConnections() {
+    try {
+      openSocket().close();
+      return false;
+    } catch (IOException exception) {
+      return true;
+    }
+  }
+
+  private Socket openSocket() throws IOException {
+    sockets.add(new Socket(ports.getAddress(0).host(), ports.getAddress(0).port()));
+    return sockets.getLast();
+  }
+
+  private Socket sendRequest(String path) throws IOException {
+    Socket socket = openSocket();
+    socket
+        .getOutputStream()
+        .write(
+            "GET %s HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+                .formatted(path)
+                .getBytes(StandardCharsets.UTF_8));
+    return socket;
+  }
+
+  private static String readResponse(Socket socket) throws IOException {
+    return new Scanner(socket.getInputStream(), StandardCharsets.UTF_8).useDelimiter("}").next();
+  }
+}
