@@ -3,6 +3,9 @@ package io.tenure.gateway;
 import io.tenure.client.internal.link.NodeClock;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.feed.FeedSubscribe;
+import io.tenure.protocol.feed.WatchClose;
+import io.tenure.protocol.feed.WatchOpen;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Request;
@@ -12,6 +15,10 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.Message;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Joins a client's channel to a channel of a node connection. It never retries a frame, changes its
@@ -26,6 +33,10 @@ final class ForwardedChannel implements ConnectionHandler {
   private final Channel downstream;
   private final NodeConnection node;
   private final Connection upstream;
+
+  /** The watches that are shared, or wait for the node to accept the channel. */
+  private Map<Integer, WatchMember> watchesByStreamId = Map.of();
+
   private boolean accepted;
   private boolean closed;
 
@@ -54,10 +65,16 @@ final class ForwardedChannel implements ConnectionHandler {
       upstream.send(request);
     } else if (type == FrameTypes.REQUEST) {
       forwardRequest(body);
-    } else if (session.canQueue(body.getRemaining()) || upstream.isWritable()) {
-      forwarder.getRawFrame().send(upstream, type, body);
-    } else {
+    } else if (!upstream.isWritable() && !session.canQueue(body.getRemaining())) {
       close(CloseReason.RESET, session.createRefusal("unsent frames").message());
+    } else if (type == FrameTypes.WATCH_OPEN) {
+      openWatch(WatchOpen.decode(body));
+    } else if (type == FrameTypes.WATCH_CLOSE) {
+      WatchClose frame = WatchClose.decode(body);
+      removeWatch(frame.streamId());
+      upstream.send(frame);
+    } else {
+      forwarder.getRawFrame().send(upstream, type, body);
     }
     if (upstream.getQueuedBytes() > 0) {
       session.addBackloggedChannel(this);
@@ -67,6 +84,53 @@ final class ForwardedChannel implements ConnectionHandler {
   @Override
   public void onClose(CloseReason reason, String detail) {
     close(reason, detail);
+  }
+
+  void sendToNode(Message frame) {
+    upstream.send(frame);
+  }
+
+  /** Sends a copy of a shared watch's frame. A client without memory resumes from its position. */
+  void sendWatchFrame(Message frame, int byteCount) {
+    if (session.canQueue(byteCount)) {
+      downstream.send(frame);
+      session.updateCharge();
+    } else {
+      close(CloseReason.RESET, session.createRefusal("unread changes").message());
+    }
+  }
+
+  void removeWatch(int streamId) {
+    WatchMember member = watchesByStreamId.isEmpty() ? null : watchesByStreamId.remove(streamId);
+    if (member != null) {
+      session.removeSharedWatch();
+      member.stop();
+    }
+  }
+
+  private void openWatch(WatchOpen open) {
+    FeedSubscribe subscription = open.subscription();
+    if (subscription == null
+        || !WatchMember.canShare(subscription)
+        || watchesByStreamId.containsKey(open.streamId())
+        || !session.tryAddSharedWatch()) {
+      upstream.send(open);
+      return;
+    }
+    if (watchesByStreamId.isEmpty()) {
+      watchesByStreamId = new LinkedHashMap<>(2);
+    }
+    WatchMember member = new WatchMember(this, open, subscription);
+    watchesByStreamId.put(open.streamId(), member);
+    if (accepted) {
+      startWatch(member);
+    }
+  }
+
+  private void startWatch(WatchMember member) {
+    if (!closed) {
+      member.start(forwarder.getWatches(), session.getCredential(), node);
+    }
   }
 
   private void forwardRequest(ByteReader body) {
@@ -117,6 +181,7 @@ final class ForwardedChannel implements ConnectionHandler {
   private void close(CloseReason reason, String detail) {
     if (!closed) {
       closed = true;
+      List.copyOf(watchesByStreamId.keySet()).forEach(this::removeWatch);
       upstream.close();
       downstream.close(reason, detail);
       forwarder.getMaps().removeRequest(downstream);
@@ -127,8 +192,11 @@ final class ForwardedChannel implements ConnectionHandler {
   private final class NodeHandler implements ConnectionHandler {
     @Override
     public void onFrame(int type, ByteReader body) {
-      accepted |= type == FrameTypes.WELCOME;
       forwardToClient(type, body);
+      if (type == FrameTypes.WELCOME && !accepted) {
+        accepted = true;
+        List.copyOf(watchesByStreamId.values()).forEach(ForwardedChannel.this::startWatch);
+      }
     }
 
     @Override

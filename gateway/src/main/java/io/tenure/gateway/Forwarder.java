@@ -39,6 +39,7 @@ public final class Forwarder {
   private final CredentialTable credentials;
   private final MemoryBudget memory;
   private final boolean insideNode;
+  private final SharedWatches watches = new SharedWatches(this);
   private final RawFrame rawFrame = new RawFrame();
   private final Set<CallerConnection> callers = new LinkedHashSet<>();
   private final Set<WorkerSession> chargedSessions = new LinkedHashSet<>();
@@ -55,6 +56,7 @@ public final class Forwarder {
       int nodeConnectionCount,
       int channelCount,
       int credentialCount,
+      int sharedWatchCount,
       long queuedBytes) {}
 
   Forwarder(
@@ -140,6 +142,7 @@ public final class Forwarder {
         (int) nodes.streamConnections().filter(node -> node.findClock() != null).count(),
         nodes.streamConnections().mapToInt(NodeConnection::getChannelCount).sum(),
         credentials.getSize(),
+        watches.getSize(),
         memory.getBuffers().getUsedBytes());
   }
 
@@ -153,6 +156,10 @@ public final class Forwarder {
 
   MapCache getMaps() {
     return maps;
+  }
+
+  SharedWatches getWatches() {
+    return watches;
   }
 
   CredentialTable getCredentials() {

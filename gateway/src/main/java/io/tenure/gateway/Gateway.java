@@ -78,7 +78,7 @@ public final class Gateway {
   }
 
   public Forwarder.Usage measureUsage() {
-    return forwarder == null ? new Forwarder.Usage(0, 0, 0, 0, 0, 0) : forwarder.measureUsage();
+    return forwarder == null ? new Forwarder.Usage(0, 0, 0, 0, 0, 0, 0) : forwarder.measureUsage();
   }
 
   /** Returns 0 until the first map has arrived. */

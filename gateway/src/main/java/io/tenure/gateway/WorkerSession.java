@@ -43,6 +43,9 @@ final class WorkerSession extends CallerConnection {
   /** A backlog up to this is never refused, so renewals and small calls need no share. */
   private static final int FREE_BYTES = 4 << 10;
 
+  /** Further watches pass through, so that the node charges them to this client. */
+  private static final int MAX_SHARED_WATCHES = 64;
+
   private static final String MEMORY_LIMIT_NAME = "gateway_memory";
 
   private final Multiplexer multiplexer;
@@ -50,6 +53,7 @@ final class WorkerSession extends CallerConnection {
   private final Set<ForwardedChannel> backloggedChannels = new LinkedHashSet<>();
   private byte[] channelCountsByNodeId = new byte[0];
   private @Nullable Connection adminChannel;
+  private int sharedWatchCount;
 
   WorkerSession(Forwarder forwarder, Connection connection) {
     super(forwarder, connection);
@@ -144,6 +148,16 @@ final class WorkerSession extends CallerConnection {
       }
     }
     return queuedBytes;
+  }
+
+  boolean tryAddSharedWatch() {
+    boolean allowed = sharedWatchCount < MAX_SHARED_WATCHES;
+    sharedWatchCount += allowed ? 1 : 0;
+    return allowed;
+  }
+
+  void removeSharedWatch() {
+    sharedWatchCount--;
   }
 
   void removeChannel(ForwardedChannel channel, int nodeId) {

@@ -153,12 +153,12 @@ final class FaultExecutor {
   private void fillDisks() throws IOException, InterruptedException {
     runPhases(
         server -> {
-          server.setExitExpected(server.isManager);
+          server.setExitExpected(server.isManager());
           server.shim.setDiskFull(true);
         },
         server -> {
           server.shim.setDiskFull(false);
-          if (server.isManager) {
+          if (server.isManager()) {
             restartServer(server, _ -> {});
           }
         });

@@ -78,7 +78,7 @@ record FaultRun(
         new TenureProcess(
             TenureCommand.class,
             LOW_PAUSE_OPTIONS,
-            cluster.addConnectionOptions(arguments),
+            cluster.addLoadOptions(arguments),
             cluster.clients.shim.getEnvironment(),
             outputDirectory.resolve("bench.log"))) {
       bench.awaitOutput("{\"second\":0,");
@@ -107,7 +107,7 @@ record FaultRun(
         new TenureProcess(
             AuditCommand.class,
             LOW_PAUSE_OPTIONS,
-            cluster.addConnectionOptions(arguments),
+            cluster.addLoadOptions(arguments),
             cluster.clients.shim.getEnvironment(),
             outputDirectory.resolve("audit.log"))) {
       audit.awaitOutput(AuditCommand.START_MESSAGE);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class FaultSchedule {
   public int nodes = 3;
   public int managers = 3;
+  public int gateways;
   public int partitions = 64;
   public Map<String, String> settings = Map.of();
   public boolean audit;

@@ -51,6 +51,7 @@ final class HarnessCluster implements Closeable {
             schedule.settings,
             List.of(),
             schedule.audit);
+    cluster.addGateways(schedule.gateways);
     SecurityDirectory security = cluster.findSecurityDirectory();
     if (security != null) {
       String token =
@@ -60,10 +61,9 @@ final class HarnessCluster implements Closeable {
       connectionOptions.add("--ca-file=" + security.getCaFile());
       connectionOptions.add("--access-token-file=" + tokenFile);
     }
-    connectionOptions.add("--endpoints=" + cluster.getEndpoints());
+
     for (LocalProcess process : cluster.getProcesses()) {
-      servers.add(
-          new ServerHost(process, cluster.getManagers().contains(process), library, report));
+      servers.add(new ServerHost(process, getKind(process), library, report));
       process.putEnvironment(servers.getLast().shim.getEnvironment());
     }
   }
@@ -90,7 +90,26 @@ final class HarnessCluster implements Closeable {
 
   /** Returns {@code arguments} with the options that connect a command to this cluster. */
   List<String> addConnectionOptions(List<String> arguments) {
-    return Stream.concat(arguments.stream(), connectionOptions.stream()).toList();
+    return addOptions(arguments, cluster.getEndpoints());
+  }
+
+  /** Like {@link #addConnectionOptions}, through the gateways if the schedule has any. */
+  List<String> addLoadOptions(List<String> arguments) {
+    return addOptions(
+        arguments, schedule.gateways == 0 ? cluster.getEndpoints() : cluster.getGatewayEndpoints());
+  }
+
+  private List<String> addOptions(List<String> arguments, String endpoints) {
+    return Stream.of(arguments, connectionOptions, List.of("--endpoints=" + endpoints))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private ServerHost.Kind getKind(LocalProcess process) {
+    if (cluster.getGateways().contains(process)) {
+      return ServerHost.Kind.GATEWAY;
+    }
+    return cluster.getManagers().contains(process) ? ServerHost.Kind.MANAGER : ServerHost.Kind.NODE;
   }
 
   ClusterHealth awaitManagerLeader() throws IOException, InterruptedException {
@@ -142,9 +161,7 @@ final class HarnessCluster implements Closeable {
     // The map does not show a restart until the node registers, and never shows a manager's
     // progress.
     for (ServerHost server : servers) {
-      if (!server.process.isAlive()
-          || !server.hasLoggedSinceStart(
-              server.isManager ? "is current at log index" : "Registered as node")) {
+      if (!server.process.isAlive() || !server.hasLoggedSinceStart(server.kind.startMessage)) {
         return server + " has not rejoined";
       }
     }

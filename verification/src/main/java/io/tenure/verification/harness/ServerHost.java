@@ -12,27 +12,46 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** The machine of a node or manager. It reports an exit of the process that no fault explains. */
+/**
+ * The machine of a node, manager or gateway. It reports an exit of the process that no fault
+ * explains.
+ */
 final class ServerHost extends Host {
   private static final int CORRUPTION_STRIDE_BYTES = 4096;
 
+  enum Kind {
+    NODE("Registered as node"),
+    MANAGER("is current at log index"),
+    GATEWAY("is listening on");
+
+    /** What the process logs once it has rejoined. */
+    final String startMessage;
+
+    Kind(String startMessage) {
+      this.startMessage = startMessage;
+    }
+  }
+
   final LocalProcess process;
-  final boolean isManager;
+  final Kind kind;
   private final Path backupDirectory;
   private final RunReport report;
   private volatile boolean exitExpected;
   private volatile long logStartOffset;
   private CompletableFuture<?> exitHandler = CompletableFuture.completedFuture(true);
 
-  ServerHost(LocalProcess process, boolean isManager, Path library, RunReport report)
-      throws IOException {
+  ServerHost(LocalProcess process, Kind kind, Path library, RunReport report) throws IOException {
     super(
         process.getName(),
         new FaultShim(library, library.resolveSibling(process.getName()), process.getDirectory()));
     this.process = process;
-    this.isManager = isManager;
+    this.kind = kind;
     this.backupDirectory = library.resolveSibling(name).resolve("backup");
     this.report = report;
+  }
+
+  boolean isManager() {
+    return kind == Kind.MANAGER;
   }
 
   void startProcess() throws IOException {

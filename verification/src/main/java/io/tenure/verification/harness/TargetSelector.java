@@ -23,6 +23,10 @@ final class TargetSelector {
     List<String> names = new ArrayList<>(KEYWORDS);
     IntStream.range(0, schedule.nodes).forEach(index -> names.add("node-" + index));
     IntStream.range(0, schedule.managers).forEach(index -> names.add("manager-" + index));
+    if (schedule.gateways > 0) {
+      names.addAll(List.of("any-gateway", "gateways"));
+      IntStream.range(0, schedule.gateways).forEach(index -> names.add("gateway-" + index));
+    }
     if (allowsClients) {
       names.add("clients");
     }
@@ -57,8 +61,9 @@ final class TargetSelector {
     Predicate<ServerHost> filter =
         switch (target) {
           case "all" -> _ -> true;
-          case "nodes", "any-node" -> server -> !server.isManager;
-          case "managers", "any-manager" -> server -> server.isManager;
+          case "nodes", "any-node" -> server -> server.kind == ServerHost.Kind.NODE;
+          case "gateways", "any-gateway" -> server -> server.kind == ServerHost.Kind.GATEWAY;
+          case "managers", "any-manager" -> ServerHost::isManager;
           case "manager-leader" -> {
             String address =
                 Objects.requireNonNull(cluster.awaitManagerLeader().findManagerStatus())

@@ -8,6 +8,8 @@ import io.tenure.core.manager.ManagerSettings;
 public final class ClusterSpec {
   public int nodeCount = 3;
   public int managerCount = 3;
+  public int gatewayCount;
+  public long gatewayMemoryBytes = 1L << 30;
   public int partitionCount = 1;
   public int scatterWidth = ClusterSettings.DEFAULT_SCATTER_WIDTH;
 

@@ -57,6 +57,7 @@ public final class SimulatedCluster {
   private final Coverage coverage = new Coverage();
   private final List<SimulatedManager> managers = new ArrayList<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final Map<String, SimulatedServer> serversByName = new LinkedHashMap<>();
   private @Nullable Consumer<String> traceSink;
   private @Nullable AssertionError firstFailure;
@@ -107,6 +108,12 @@ public final class SimulatedCluster {
             .bootstrap(getManagerAddresses(), _ -> command, DEFAULT_TIMEOUT));
     runUntil(() -> managers.stream().allMatch(SimulatedManager::isCurrent));
     awaitHealthy();
+    for (int i = 0; i < spec.gatewayCount; i++) {
+      SimulatedGateway gateway = new SimulatedGateway(this, "gateway-" + i);
+      gateways.add(gateway);
+      gateway.start();
+      runUntil(gateway::isReady);
+    }
   }
 
   // Hosts.
@@ -138,6 +145,18 @@ public final class SimulatedCluster {
   public ClientOptions createClientOptions() {
     return ClientOptions.endpoints(
         nodes.stream().map(node -> node.getAddress().toString()).collect(Collectors.joining(",")));
+  }
+
+  /** Returns the default options, with {@code endpoints} as the only ones. */
+  public ClientOptions createClientOptions(List<SimulatedGateway> endpoints) {
+    return ClientOptions.endpoints(
+        endpoints.stream()
+            .map(gateway -> gateway.getAddress().toString())
+            .collect(Collectors.joining(",")));
+  }
+
+  public List<SimulatedGateway> getGateways() {
+    return Collections.unmodifiableList(gateways);
   }
 
   public List<SimulatedNode> getNodes() {

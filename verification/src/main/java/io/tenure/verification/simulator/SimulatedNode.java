@@ -8,6 +8,7 @@ import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.node.Replicas;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.StoreCounter;
+import io.tenure.gateway.Forwarder;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
@@ -81,6 +82,7 @@ public final class SimulatedNode extends SimulatedServer {
                       admission = context.admission();
                       assembly =
                           NodeAssembly.startNode(context, config, storage, new ArrayList<>());
+                      Forwarder.attachToNode(assembly.node(), context);
                     }));
   }
 

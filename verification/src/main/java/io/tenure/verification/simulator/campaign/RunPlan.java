@@ -21,6 +21,8 @@ record RunPlan(
     Duration degradedPhase,
     Duration faultPhase,
     Duration idlePhase) {
+  private static final List<Integer> GATEWAY_COUNTS = List.of(0, 0, 0, 1, 2, 2);
+
   /** Only the idle phases above 200 s can reach this count. */
   static RunPlan drawPlan(long seed) {
     // The complement keeps these draws independent of the simulation's own.
@@ -57,6 +59,8 @@ record RunPlan(
             /* triggerProbability= */ choices.drawElement(List.of(0.0, 0.05, 0.15, 0.4)),
             freezesServers,
             freezesClients);
+    cluster.gatewayCount =
+        GATEWAY_COUNTS.get(new SplittableRandom(seed + 1).nextInt(GATEWAY_COUNTS.size()));
     return new RunPlan(
         cluster,
         workload,
@@ -128,10 +132,11 @@ record RunPlan(
 
   String describePlan() {
     NodeSettings settings = cluster.nodeSettings;
-    return "%d nodes, %d managers, %d partitions, %d zones, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
+    return "%d nodes, %d managers, %d gateways, %d partitions, %d zones, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
         .formatted(
             cluster.nodeCount,
             cluster.managerCount,
+            cluster.gatewayCount,
             cluster.partitionCount,
             cluster.zoneCount,
             settings.readLease,

@@ -2,6 +2,7 @@ package io.tenure.verification.simulator.workload;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedGateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,11 +105,18 @@ final class WorkloadClient {
     context.cluster.getSimulation().schedule(SUPERVISION_INTERVAL, this::superviseHost);
   }
 
+  private ClientOptions selectEndpoints() {
+    List<SimulatedGateway> gateways = context.cluster.getGateways();
+    if (gateways.isEmpty() || context.choices.drawBoolean(0.25)) {
+      return context.cluster.createClientOptions();
+    }
+    context.cluster.getCoverage().increment("client.through_gateway");
+    return context.cluster.createClientOptions(gateways);
+  }
+
   private SimulatedClient startHost() {
     ClientOptions options =
-        context
-            .cluster
-            .createClientOptions()
+        selectEndpoints()
             .callTimeout(context.choices.drawMillis(200, 30_000))
             .idleTimeout(context.choices.drawMillis(1_000, 300_000));
     SimulatedClient started = context.cluster.startClient(options);

@@ -17,6 +17,7 @@ final class VariantCatalog {
             CommitVariants.listVariants(),
             FeedVariants.listVariants(),
             HoldVariants.listVariants(),
+            GatewayVariants.listVariants(),
             JoinVariants.listVariants(),
             ServerClockVariants.listVariants(),
             BaseIndexVariants.listVariants(),

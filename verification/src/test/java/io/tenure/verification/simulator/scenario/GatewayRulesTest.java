@@ -1,0 +1,174 @@
+package io.tenure.verification.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.KeyValue;
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.gateway.GatewayCounters;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedGateway;
+import io.tenure.verification.simulator.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every promise holds through a gateway, and a failed one costs its clients at most a second. */
+class GatewayRulesTest extends GatewayScenario {
+  private static final Duration MAX_STALL = ofSeconds(1);
+
+  private final SimulatedClient workerHost = connectWorker(cluster.getGateways());
+  private final TenureClient worker = workerHost.getApi();
+  private final SimulatedGateway gateway = findUsedGateway();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "power", "pause", "freeze", "nodes", "clients", "drain"})
+  void movesWithinASecondAndKeepsItsLock(String fault) {
+    Lock lock = cluster.awaitResult(worker.acquireLockAsync("lock", LockOptions.ttl(ofSeconds(3))));
+    switch (fault) {
+      case "kill" -> gateway.kill();
+      case "power" -> gateway.losePower();
+      case "pause" -> gateway.pause();
+      case "freeze" -> gateway.freeze();
+      case "nodes" -> cluster.partitionNetwork(List.of(gateway), cluster.getNodes());
+      case "clients" -> cluster.partitionNetwork(List.of(gateway), List.of(workerHost));
+      default -> gateway.shutDown();
+    }
+
+    cluster.runUntil(worker.putAsync("key", "value")::isDone, MAX_STALL);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.awaitResult(directClient.getAsync("key"))).isPresent();
+    assertThat(lock.isHeld()).isTrue();
+  }
+
+  @Test
+  void exitsOnceItsClientsHaveMoved() {
+    gateway.shutDown();
+    cluster.runUntil(() -> !gateway.isAlive(), ofMillis(200));
+  }
+
+  @Test
+  void appliesNothingThatAGatewayForwardsAfterMinutesOfPause() {
+    gateway.pause();
+    cluster.awaitResult(worker.putAsync("key", "old"));
+    putValue("key", "new");
+    cluster.runFor(ofMinutes(3));
+    FrameRules.Rule lateRequests = rules.countFrames(selectEnvelopes(gateway, FrameTypes.REQUEST));
+
+    gateway.resume();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(lateRequests.hasMatched()).isTrue();
+    assertThat(readValue(directClient, "key")).isEqualTo("new");
+  }
+
+  @Test
+  void endsTheLockOfADeadWorkerOnTime() {
+    cluster.awaitResult(worker.acquireLockAsync("lock", LockOptions.ttl(ofSeconds(3))));
+    workerHost.losePower();
+    cluster.runFor(ofMillis(3_500));
+    assertThat(cluster.awaitResult(directClient.getLockInfoAsync("lock"))).isEmpty();
+  }
+
+  @Test
+  void readsNoStaleValueFromAPrimaryThatWasFrozen() {
+    SimulatedNode primary = cluster.getPrimary(0);
+    TenureClient reader = connectWorker(List.of(gateway)).getApi();
+    putValue("key", "old");
+    for (int count = 0; count < 100; count++) {
+      readValue(reader, "key");
+      cluster.runFor(ofMillis(5));
+    }
+    primary.freeze();
+    cluster.partitionNetwork(
+        List.of(primary, gateway),
+        cluster.getServers().stream().filter(server -> !server.equals(primary)).toList());
+    putValue("key", "new");
+    primary.unfreeze();
+
+    CompletableFuture<Optional<KeyValue>> read = reader.getAsync("key");
+    cluster.runFor(ofMillis(50));
+    cluster.healNetwork();
+
+    assertThat(cluster.awaitResult(read).orElseThrow().valueAsString()).isEqualTo("new");
+  }
+
+  @Test
+  void opensNoNodeConnectionForAFurtherWorker() {
+    cluster.awaitResult(worker.acquireLockAsync("lock", LockOptions.ttl(ofSeconds(3))));
+    cluster.runFor(ofSeconds(20));
+    FrameRules.Rule handshakes =
+        rules.countFrames(
+            frame ->
+                frame.type() == FrameTypes.HELLO
+                    && frame.target().equals(cluster.getPrimary(0).getMachine()));
+
+    for (int index = 0; index < 50; index++) {
+      TenureClient next = connectWorker(List.of(gateway)).getApi();
+      cluster.awaitResult(next.acquireLockAsync("lock-" + index, LockOptions.ttl(ofSeconds(3))));
+    }
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(handshakes.getMatchCount()).isZero();
+    assertThat(gateway.getGateway().measureUsage().clientCount()).isEqualTo(51);
+  }
+
+  @Test
+  void refusesOnlyTheWorkerThatDoesNotRead() {
+    putValue("large", "x".repeat(1 << 20));
+    SimulatedClient slowHost = connectWorker(List.of(gateway));
+    readValue(slowHost.getApi(), "large");
+    cluster.blockLink(gateway, slowHost);
+    List<CompletableFuture<Optional<KeyValue>>> reads =
+        IntStream.range(0, 100).mapToObj(_ -> slowHost.getApi().getAsync("large")).toList();
+
+    for (int round = 0; round < 20; round++) {
+      cluster.runUntil(worker.putAsync("key", "x".repeat(10_000))::isDone, ofMillis(200));
+      cluster.runFor(ofMillis(20));
+      assertThat(gateway.getGateway().measureUsage().queuedBytes())
+          .isLessThan(GATEWAY_MEMORY_BYTES / 3);
+    }
+
+    assertThat(getCount(gateway, GatewayCounters.Event.OVERLOAD_REFUSALS)).isPositive();
+    cluster.healNetwork();
+    cluster.runUntil(() -> reads.stream().allMatch(CompletableFuture::isDone));
+    cluster.runFor(ofSeconds(1));
+    assertThat(gateway.getGateway().measureUsage().queuedBytes()).isZero();
+  }
+
+  @Test
+  void forwardsThroughANodeForADirectClientThatCannotReachThePrimary() {
+    SimulatedClient host = cluster.connectClient();
+    cluster.partitionNetwork(List.of(host), List.of(cluster.getPrimary(0)));
+    long epoch = cluster.getConfig(0).primaryEpoch();
+
+    cluster.awaitResult(host.getApi().putAsync("key", "value"));
+
+    assertThat(readValue(host.getApi(), "key")).isEqualTo("value");
+    assertThat(cluster.getConfig(0).primaryEpoch()).isEqualTo(epoch);
+  }
+
+  private String readValue(TenureClient client, String key) {
+    return cluster.awaitResult(client.getAsync(key)).orElseThrow().valueAsString();
+  }
+
+  private SimulatedGateway findUsedGateway() {
+    cluster.awaitResult(worker.putAsync("first", ""));
+    return cluster.getGateways().stream()
+        .filter(candidate -> getCount(candidate, GatewayCounters.Event.REQUESTS) > 0)
+        .findFirst()
+        .orElseThrow();
+  }
+}
