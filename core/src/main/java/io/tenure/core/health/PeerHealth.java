@@ -16,7 +16,10 @@ final class PeerHealth {
   /** How long a replica that has delayed a commit is presumed to be stuck. */
   static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How long a peer must be an outlier before it is slow. A gap shorter than the probation counts too. */
+  /**
+   * How long a peer must be an outlier before it is slow. A gap shorter than the probation counts
+   * too.
+   */
   private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -92,7 +95,7 @@ final class PeerHealth {
             "its acknowledgements take %d ms"
                 .formatted(link.getDelay().getAverageNanos() / 1_000_000));
       }
-      } else if (runningNanos >= probationEndNanos) {
+    } else if (runningNanos >= probationEndNanos) {
       outlierSinceNanos = NEVER;
       if (lagging && runningNanos >= overdueUntilNanos) {
         lagging = false;

@@ -167,7 +167,8 @@ final class FailureDetector {
     return nodeIds.map(nodeId -> state.getNode(nodeId).getProcess().getHost()).distinct().count();
   }
 
-  private long getToleranceNanos(int nodeId, long nowNanos) {
+  /** Returns how long the evidence against the node must last. */
+  long getToleranceNanos(int nodeId, long nowNanos) {
     NodeSession session = links.findSession(nodeId);
     if (session != null
         && !session.isClosed()

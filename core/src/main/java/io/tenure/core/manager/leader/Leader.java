@@ -94,7 +94,8 @@ public final class Leader {
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     suppressor = new Suppressor(state, links, history, queue);
-    recovery = new PartitionRecovery(state, settings, links, publisher, queue, loop.getNanos());
+    recovery =
+        new PartitionRecovery(state, settings, links, detector, publisher, queue, loop.getNanos());
     planner =
         new PlacementPlanner(
             state, settings, history, links::isLinked, links::hasDiskSpace, loop.getRandom());

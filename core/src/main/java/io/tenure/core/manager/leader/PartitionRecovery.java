@@ -39,6 +39,7 @@ final class PartitionRecovery {
   private final long recoveryTimeoutNanos;
   private final long unlinkedTimeoutNanos;
   private final NodeLinks links;
+  private final FailureDetector detector;
   private final MapPublisher publisher;
   private final ChangeQueue queue;
   private final Map<Integer, Map<Integer, PositionReport>> reportsByPartitionAndNode =
@@ -60,11 +61,13 @@ final class PartitionRecovery {
       ClusterState state,
       ManagerSettings settings,
       NodeLinks links,
+      FailureDetector detector,
       MapPublisher publisher,
       ChangeQueue queue,
       long nowNanos) {
     this.state = state;
     this.links = links;
+    this.detector = detector;
     this.unlinkedTimeoutNanos = settings.unlinkedPrimaryTimeout.toNanos();
     this.publisher = publisher;
     this.queue = queue;
@@ -234,8 +237,12 @@ final class PartitionRecovery {
   private void replaceUnlinkedPrimary(PartitionConfig config, long nowNanos) {
     int primaryId = config.primary().nodeId();
     long silenceNanos = links.getSilenceNanos(primaryId);
+
     if (!links.isLinkLost(primaryId)
-        || silenceNanos < 2 * LinkTiming.getSilenceTimeoutNanos(state.getNodeCount())) {
+        || silenceNanos
+            < Math.max(
+                detector.getToleranceNanos(primaryId, nowNanos),
+                2 * LinkTiming.getSilenceTimeoutNanos(state.getNodeCount()))) {
       return;
     }
     long lastChangeNanos = changeNanos[config.partition()];
