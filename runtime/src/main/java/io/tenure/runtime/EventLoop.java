@@ -39,4 +39,9 @@ public interface EventLoop extends Executor {
   ScheduledTask schedule(long delayNanos, Runnable task);
 
   RandomGenerator getRandom();
+
+  /** Returns for how long output has waited for the thread of {@link Connection#offloadSocket}. */
+  default long getOffloadDelayNanos() {
+    return 0;
+  }
 }

@@ -247,6 +247,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return pacer;
   }
 
+  @Override
+  public long getOffloadDelayNanos() {
+    return offloadLoop.getDelayNanos();
+  }
+
   OffloadLoop getOffloadLoop() {
     return offloadLoop;
   }
@@ -327,7 +332,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     if (!stopped) {
       network.flushConnections(pollStartNanos, batching ? IterationPacer.BATCH_INTERVAL_NANOS : 0);
-      offloadLoop.pauseIfBehind();
+
       if (batching) {
         LockSupport.parkNanos(wakeNanos - getNanos());
       }

@@ -12,7 +12,6 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +25,6 @@ final class OffloadLoop {
    * Read once, because the JVM counts the CPUs of the calling thread, which may be pinned later.
    */
   static final boolean HAS_SECOND_CPU = Runtime.getRuntime().availableProcessors() > 1;
-
-  /** The second thread is behind if it has not started a task that is this old. */
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-
-  // A shorter pause per iteration only makes the batches larger.
-  private static final int MAX_PAUSE_STEPS = 16;
-  private static final long PAUSE_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   private final NettyEventLoop loop;
   private final IoBackend backend;
@@ -79,17 +71,9 @@ final class OffloadLoop {
     }
   }
 
-  /**
-   * Leaves the event loop's CPU to the second thread while that is behind. Otherwise a saturated
-   * node would commit more than it can send to its readers. A slow reader does not delay that
-   * thread.
-   */
-  void pauseIfBehind() {
-    if (probePending && System.nanoTime() - probeStartNanos > MAX_DELAY_NANOS) {
-      for (int step = 0; step < MAX_PAUSE_STEPS && probePending; step++) {
-        LockSupport.parkNanos(PAUSE_STEP_NANOS);
-      }
-    }
+  /** Returns the age of a task that the second thread has not started, or 0. */
+  long getDelayNanos() {
+    return probePending ? System.nanoTime() - probeStartNanos : 0;
   }
 
   /** Closes the moved sockets, and waits for that. */

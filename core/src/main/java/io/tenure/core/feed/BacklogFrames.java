@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * journal/overload.md.
  */
 final class BacklogFrames {
-  private static final long MAX_NODE_BYTES = 32 << 20;
+
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Key(PartitionFeed feed, FeedFilter filter) {}
@@ -50,6 +50,7 @@ final class BacklogFrames {
     }
   }
 
+  private final long maxNodeBytes;
   private final EventLoop loop;
 
   /** The inner key is the chunk's {@code afterIndex}. */
@@ -58,7 +59,8 @@ final class BacklogFrames {
   private final Queue<Chunk> encodedChunks = new ArrayDeque<>();
   private long byteCount;
 
-  BacklogFrames(EventLoop loop) {
+  BacklogFrames(EventLoop loop, long maxNodeBytes) {
+    this.maxNodeBytes = maxNodeBytes;
     this.loop = loop;
   }
 
@@ -106,12 +108,12 @@ final class BacklogFrames {
     chunk.expiryNanos = loop.getNanos() + RETENTION_NANOS;
     encodedChunks.add(chunk);
     byteCount += chunk.byteCount;
-    evictChunks(MAX_NODE_BYTES);
+    evictChunks(maxNodeBytes);
   }
 
   /** Evicts the expired chunks, or all of them if the node has no reader. */
   void evictChunks(boolean hasReaders) {
-    evictChunks(hasReaders ? MAX_NODE_BYTES : 0);
+    evictChunks(hasReaders ? maxNodeBytes : 0);
   }
 
   private void evictChunks(long maxBytes) {

@@ -2,6 +2,8 @@ package io.tenure.core.feed;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.WorkClass;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayDeque;
@@ -10,12 +12,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings subscriptions to the live path by reading the log, round-robin over streams and over each
- * stream's partitions.
+ * Brings subscriptions to the live path by reading the log, round-robin over each stream's
+ * partitions, in the background share of the event loop.
  */
 final class BacklogReader {
   // Reads are limited by their expected size, so that many short gaps are read concurrently.
@@ -34,6 +37,9 @@ final class BacklogReader {
   private final RecordCache cache;
   private final BacklogFrames frames;
   private final FrameEncoder encoder;
+  private final LoopScheduler.Job job;
+  private final BacklogTurns turns;
+  private final Consumer<Subscription> onCaughtUp;
   private final SequencedSet<FeedStream> readyStreams = new LinkedHashSet<>();
 
   /**
@@ -53,7 +59,12 @@ final class BacklogReader {
       LogStore store,
       Subscriptions subscriptions,
       RecordCache cache,
-      BacklogFrames frames) {
+      BacklogFrames frames,
+      Consumer<Subscription> onCaughtUp) {
+    this.onCaughtUp = onCaughtUp;
+    this.job =
+        context.admission().scheduler().createJob(WorkClass.BACKGROUND, this::serveNextStream);
+    this.turns = new BacklogTurns(context, job::wake);
     this.counters = context.counters();
     this.logs = logs;
     this.store = store;
@@ -80,7 +91,7 @@ final class BacklogReader {
       subscriptions.removeSubscription(subscription);
     } else if (subscription.isUnbounded()
         && subscription.queuedIndex == feed.getPublishedIndex(logs)) {
-      feed.setLive(subscription.stream, true);
+      onCaughtUp.accept(subscription);
     } else if (subscription.queuedIndex >= getReadLimit(subscription)
         || (subscription.isUnbounded() && subscription.queuedIndex >= feed.cacheFillAfterIndex)) {
       if (subscription.isUnbounded() && subscription.queuedIndex > feed.getPublishedIndex(logs)) {
@@ -118,22 +129,53 @@ final class BacklogReader {
     if (canRead(stream)) {
       readyStreams.add(stream);
     }
-    while (pendingReadBytes < MAX_PENDING_BYTES_PER_NODE && !readyStreams.isEmpty()) {
-      FeedStream next = readyStreams.removeFirst();
-      if (canRead(next)) {
-        Subscription subscription = next.backlog.removeFirst();
-        if (!tryAdvanceWithoutRead(subscription) && serveSubscription(subscription)) {
-          // It keeps its turn, so that it gains on the reader whose frames it follows.
-          readyStreams.addFirst(next);
-        } else {
-          readyStreams.add(next);
-        }
-      }
+    job.wake();
+  }
+
+  /** Notes new records of {@code feed}, which the readers that are behind in it must also pass. */
+  void noteGrowth(PartitionFeed feed, List<LogRecord> records) {
+    int behindCount = feed.subscriptions.size() - feed.liveCount;
+    if (behindCount > 0) {
+      turns.addGrowth(records.stream().mapToLong(LogRecord::getSize).sum(), behindCount);
     }
+  }
+
+  /**
+   * A short gap, as after a failover, is served at once. A long one waits for its stream's turn.
+   */
+  private boolean serveNextStream() {
+    if (pendingReadBytes >= MAX_PENDING_BYTES_PER_NODE) {
+      return false;
+    }
+    boolean hasTurn = readyStreams.isEmpty();
+    FeedStream stream = hasTurn ? turns.takeStream() : readyStreams.removeFirst();
+    if (stream == null || !canRead(stream)) {
+      return stream != null;
+    }
+    Subscription subscription = stream.backlog.removeFirst();
+    if (!tryAdvanceWithoutRead(subscription)) {
+      if (!hasTurn
+          && estimateReadBytes(subscription, getReadLimit(subscription)) == MAX_READ_BYTES) {
+        stream.backlog.addFirst(subscription);
+        turns.addStream(stream);
+        return true;
+      }
+      serveSubscription(subscription);
+    }
+    readyStreams.add(stream);
+    return true;
+  }
+
+  private int estimateReadBytes(Subscription subscription, long lastIndex) {
+    return Math.clamp(
+        2 * Math.min(lastIndex - subscription.queuedIndex, MAX_READ_BYTES) * expectedRecordBytes,
+        MIN_READ_BYTES,
+        MAX_READ_BYTES);
   }
 
   private static boolean canRead(FeedStream stream) {
     return !stream.backlog.isEmpty()
+        && stream.hasMemory()
         && stream.pendingReadBytes + stream.getQueuedBacklogBytes() < MAX_PENDING_BYTES_PER_STREAM;
   }
 
@@ -143,35 +185,33 @@ final class BacklogReader {
         : Math.min(subscription.lastIndex, logs.getAppliedIndex(subscription.feed.partition));
   }
 
-  /** Returns true if cached frames served {@code subscription}, so that it needed no read. */
-  private boolean serveSubscription(Subscription subscription) {
+  private void serveSubscription(Subscription subscription) {
     if (subscription.unverifiedRecord != null) {
       startVerification(subscription, subscription.unverifiedRecord.index());
-      return false;
+      return;
     }
     long readLimit = getReadLimit(subscription);
     if (!subscription.isUnbounded()) {
       startRead(subscription, readLimit, null);
-      return false;
+      return;
     }
     BacklogFrames.Chunk chunk = frames.findChunk(subscription);
     if (chunk != null && chunk.frames.isEmpty()) {
       chunk.waiters.add(subscription);
     } else if (chunk != null && chunk.afterIndex == subscription.queuedIndex) {
-      subscription.queuedIndex = chunk.lastIndex;
+      subscription.advanceTo(chunk.lastIndex);
+      turns.chargeSend(chunk.byteCount);
       subscription.stream.backlog.addFirst(subscription);
       chunk.frames.forEach(subscription.stream::addEncodedFrame);
       // The frames count as a read, which bounds the bytes that one iteration copies to sockets.
       reserveBytes(subscription.stream, chunk.byteCount);
       encoder.awaitEncoded(() -> releaseBytes(subscription.stream, chunk.byteCount));
-      return true;
     } else {
       BacklogFrames.Chunk newChunk =
           frames.addChunk(
               subscription, Math.min(readLimit, subscription.queuedIndex + MAX_CHUNK_RECORDS));
       startRead(subscription, newChunk.lastIndex, newChunk);
     }
-    return false;
   }
 
   private void startVerification(Subscription subscription, long index) {
@@ -195,13 +235,7 @@ final class BacklogReader {
   private void startRead(
       Subscription subscription, long lastIndex, BacklogFrames.@Nullable Chunk chunk) {
     PartitionFeed feed = subscription.feed;
-    int readBytes =
-        Math.clamp(
-            2
-                * Math.min(lastIndex - subscription.queuedIndex, MAX_READ_BYTES)
-                * expectedRecordBytes,
-            MIN_READ_BYTES,
-            MAX_READ_BYTES);
+    int readBytes = estimateReadBytes(subscription, lastIndex);
     if (subscription.isUnbounded()) {
       cache.retainRecords(feed);
       if (readBytes < MAX_READ_BYTES && lastIndex == getReadLimit(subscription)) {
@@ -229,6 +263,7 @@ final class BacklogReader {
           }
           encoder.awaitEncoded(
               () -> {
+                sentFrames.forEach(frame -> turns.chargeSend(frame.payloadBytes));
                 if (chunk != null) {
                   completeChunk(chunk, sentFrames);
                 }
@@ -263,12 +298,12 @@ final class BacklogReader {
       subscriptions.endForMissingHistory(subscription);
       return List.of();
     }
+    int storedBytes = stored.stream().mapToInt(LogRecord::getSize).sum();
+    turns.chargeRead(storedBytes);
     expectedRecordBytes =
-        Math.max(
-            stored.stream().mapToInt(LogRecord::getSize).sum() / stored.size(),
-            expectedRecordBytes - expectedRecordBytes / 8);
+        Math.max(storedBytes / stored.size(), expectedRecordBytes - expectedRecordBytes / 8);
     List<LogRecord> records = new ArrayList<>(stored);
-    subscription.queuedIndex = stored.getLast().getIndex();
+    subscription.advanceTo(stored.getLast().getIndex());
     if (isBacklogCached(subscription)) {
       records.addAll(cache.copyRecordsAfter(feed, subscription.queuedIndex));
       subscription.queuedIndex = records.getLast().getIndex();

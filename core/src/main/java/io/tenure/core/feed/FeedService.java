@@ -1,6 +1,9 @@
 package io.tenure.core.feed;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.WorkClass;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
@@ -23,20 +26,47 @@ import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Serves a node's feed streams (R14). Without readers it has no timer and keeps no record. */
 public final class FeedService implements Acceptor.Service, CommittedLogs.Listener {
-  private static final int MAX_STREAMS = 1024;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** A batch costs a packet per stream, so it spans one tick for every this many streams. */
-  private static final int STREAMS_PER_BATCH_TICK = 16;
+  /**
+   * A send costs a socket write and wakes the reader, so each stream sends on one tick for every
+   * this many streams.
+   */
+  private static final int STREAMS_PER_TICK = 16;
 
-  private static final int MAX_BATCH_TICKS = 4;
+  private static final int MAX_SEND_TICKS = 4;
+
+  /**
+   * A stream with a prefix gets its position this often, or less often to stay within the next
+   * limit.
+   */
+  private static final int MIN_PROGRESS_TICKS = 16;
+
+  private static final int MAX_PROGRESS_RANGES_PER_TICK = 512;
+
+  /**
+   * The shared frames, and each of the two caches, take at most this part of the callers' buffer
+   * memory.
+   */
+  private static final int CACHE_DIVISOR = 8;
+
+  private static final long MIN_CACHE_BYTES = 4 << 20;
+
+  // Between these delays of the thread that writes the sockets, the commit limit falls, but never
+  // to zero.
+  private static final long MIN_THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long THROTTLE_RANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final double MAX_THROTTLE = 0.85;
+
   private static final int TICKS_PER_REPLICA_CHECK = 4;
   private static final int TICKS_PER_SECOND = 40;
 
@@ -47,7 +77,9 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final RecordCache cache;
   private final BacklogFrames backlogFrames;
   private final ReaderBalancer balancer;
-  private final SendPacer pacer;
+  private final LoopScheduler.Job sendJob;
+  private final SequencedSet<FeedStream> sendingStreams = new LinkedHashSet<>();
+  private final BitSet usedStreamIds = new BitSet();
   private final CommittedLogs logs;
   private final LogStore store;
   private final HistoryChecks history;
@@ -55,21 +87,27 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final Map<Integer, FeedStream> streamsById = new TreeMap<>();
   private boolean tickScheduled;
   private long tickCount;
-  private long lastBatchTick;
 
   public FeedService(
       NodeContext context, CommittedLogs logs, LogStore store, ConsumerRegistrar registrar) {
     this.registrar = registrar;
     this.context = context;
     this.logs = logs;
-    pacer = new SendPacer(context.loop(), TICK_NANOS, streamsById::size);
+    sendJob = context.admission().scheduler().createJob(WorkClass.LIVE_FEED, this::sendNextStream);
+    context.admission().commitWindow().addBacklogSource(this::computeThrottle);
+    long cacheBytes =
+        Math.max(
+            MIN_CACHE_BYTES,
+            context.admission().memory().getBuffers().getCapacityBytes() / CACHE_DIVISOR);
     this.store = store;
     history = new HistoryChecks(logs, store);
     subscriptions = new Subscriptions(logs, history);
-    cache = new RecordCache(context.loop(), logs);
-    backlogFrames = new BacklogFrames(context.loop());
-    backlog = new BacklogReader(context, logs, store, subscriptions, cache, backlogFrames);
-    publisher = new LivePublisher(context, backlog, cache, streamsById);
+    cache = new RecordCache(context.loop(), logs, cacheBytes / 2);
+    backlogFrames = new BacklogFrames(context.loop(), cacheBytes);
+    backlog =
+        new BacklogReader(
+            context, logs, store, subscriptions, cache, backlogFrames, this::makeLive);
+    publisher = new LivePublisher(context, logs, cacheBytes, backlog, cache, streamsById);
     balancer = new ReaderBalancer(context, logs, subscriptions);
   }
 
@@ -79,21 +117,22 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
   @Override
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
-    int streamId = 0;
-    while (streamsById.containsKey(streamId)) {
-      streamId++;
-    }
-    FeedStream stream = new FeedStream(context, pacer, streamId, connection);
-    if (streamId == MAX_STREAMS) {
-      connection.send(
-          new Refusal(
-              ErrorCode.OVERLOADED,
-              "this node has reached its limit of %d feed streams".formatted(MAX_STREAMS)));
-      connection.close();
+    int streamId = usedStreamIds.nextClearBit(0);
+    MemoryAccount memory =
+        context
+            .admission()
+            .memory()
+            .createCaller(Principal.getPeer(connection).getName(), streamId)
+            .buffers();
+    FeedStream stream = new FeedStream(context, memory, streamId, connection);
+    if (!memory.canCharge(FeedStream.BYTES)) {
+      stream.refuseForMemory();
     } else {
       connection.setMaxInboundFrameBytes(2 * Limits.MAX_KEY_BYTES);
       connection.offloadSocket();
       streamsById.put(streamId, stream);
+      usedStreamIds.set(streamId);
+      stream.updateCharge();
       scheduleTick();
     }
     return new StreamHandler(stream, connection);
@@ -127,20 +166,12 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
   private void runTick() {
     tickScheduled = false;
-    tickCount++;
-    for (FeedStream stream : streamsById.values()) {
-      publisher.enforceWindow(stream);
-      stream.sendHeartbeatIfIdle();
-    }
-    int batchTicks =
-        Math.min(MAX_BATCH_TICKS, Math.ceilDiv(streamsById.size(), STREAMS_PER_BATCH_TICK));
-    if (tickCount - lastBatchTick >= batchTicks || publisher.hasFullBatch()) {
-      lastBatchTick = tickCount;
-      publisher.publishRecords();
-      publisher.joinFromCache();
-      cache.evictRecords();
-      backlogFrames.evictChunks(/* hasReaders= */ !streamsById.isEmpty());
-    }
+    long sendTick = ++tickCount;
+    List.copyOf(streamsById.values()).forEach(this::checkStream);
+    publisher.publishRecords(() -> scheduleSends(sendTick));
+    publisher.joinFromCache();
+    cache.evictRecords();
+    backlogFrames.evictChunks(/* hasReaders= */ !streamsById.isEmpty());
     if (tickCount % TICKS_PER_REPLICA_CHECK == 0) {
       subscriptions.redirectFromStaleReplicas();
     }
@@ -148,6 +179,76 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       balancer.moveReaders();
     }
     scheduleTick();
+  }
+
+  private void checkStream(FeedStream stream) {
+    stream.updateCharge();
+    if (stream.isStalledOverShare()) {
+      stream.refuseForMemory();
+      removeStream(stream);
+      return;
+    }
+    publisher.enforceWindow(stream);
+    stream.sendHeartbeatIfIdle();
+    long phase = tickCount + stream.id;
+    if (!stream.backlog.isEmpty() && phase % MAX_SEND_TICKS == 0) {
+      stream.countBacklog(logs);
+      backlog.scheduleReads(stream);
+    }
+    int progressTicks =
+        Math.max(MIN_PROGRESS_TICKS, subscriptions.getCount() / MAX_PROGRESS_RANGES_PER_TICK);
+    if (!stream.getFilter().prefix().isEmpty()
+        && tickCount - stream.progressTick >= progressTicks
+        && phase % MIN_PROGRESS_TICKS == 0) {
+      stream.progressTick = tickCount;
+      publisher.sendProgress(stream);
+    }
+  }
+
+  /**
+   * Streams take turns, which spreads the copies of a batch over the ticks. One that was idle need
+   * not wait.
+   */
+  private void scheduleSends(long tick) {
+    int sendTicks = Math.min(MAX_SEND_TICKS, Math.ceilDiv(streamsById.size(), STREAMS_PER_TICK));
+    for (FeedStream stream : streamsById.values()) {
+      if (stream.hasEncodedFrame()
+          && ((tick + stream.id) % sendTicks == 0 || tick - stream.sendTick > sendTicks)) {
+        stream.sendTick = tick;
+        sendingStreams.add(stream);
+        sendJob.wake();
+      }
+    }
+  }
+
+  private boolean sendNextStream() {
+    sendingStreams.removeFirst().sendQueuedFrames();
+    return !sendingStreams.isEmpty();
+  }
+
+  /**
+   * Without this, a saturated node would commit more than it can send. A slow reader does not delay
+   * that thread.
+   */
+  private double computeThrottle() {
+    return Math.clamp(
+        (double) (context.loop().getOffloadDelayNanos() - MIN_THROTTLE_NANOS)
+            / THROTTLE_RANGE_NANOS,
+        0,
+        MAX_THROTTLE);
+  }
+
+  private void makeLive(Subscription subscription) {
+    publisher.makeLive(subscription);
+  }
+
+  private void removeStream(FeedStream stream) {
+    if (streamsById.remove(stream.id, stream)) {
+      usedStreamIds.clear(stream.id);
+      List.copyOf(stream.subscriptionsByPartition.values())
+          .forEach(subscriptions::removeSubscription);
+      stream.releaseMemory();
+    }
   }
 
   /** Handles one reader's frames. */
@@ -209,7 +310,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
             new Refusal(
                 ErrorCode.NOT_AUTHORIZED, principal.describeDenial(Permission.FEED, prefix)));
         connection.close();
-        removeStream();
+        removeStream(stream);
       }
     }
 
@@ -226,9 +327,16 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
     private void startSubscription(FeedSubscribe request) {
       checkNoRequestPending(request.partition());
+      if (!stream.canAddSubscription()) {
+        stream.refuseForMemory();
+        removeStream(stream);
+        return;
+      }
       Subscription subscription =
           subscriptions.addSubscription(stream, request, context.loop().getNanos());
       if (subscription != null) {
+        stream.backlogRecordCount +=
+            logs.getAppliedIndex(request.partition()) - request.afterIndex();
         backlog.catchUp(subscription);
       }
     }
@@ -252,13 +360,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
     @Override
     public void onClose(CloseReason reason, String detail) {
-      removeStream();
-    }
-
-    private void removeStream() {
-      streamsById.remove(stream.id);
-      List.copyOf(stream.subscriptionsByPartition.values())
-          .forEach(subscriptions::removeSubscription);
+      removeStream(stream);
     }
   }
 }

@@ -2,10 +2,13 @@ package io.tenure.core.feed;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.Message;
@@ -15,11 +18,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One reader's connection, with the frames that wait for their encoding or for room in the socket.
  */
 final class FeedStream {
+  /** The approximate heap of an idle stream with its socket. */
+  static final int BYTES = 16 << 10;
+
+  /**
+   * A stream that holds more than its share of scarce memory is closed if it sends nothing for this
+   * long.
+   */
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   final int id;
   final Map<Integer, Subscription> subscriptionsByPartition = new HashMap<>();
 
@@ -28,20 +41,36 @@ final class FeedStream {
 
   int pendingReadBytes;
 
+  /** About how many records the reader lacks in the partitions in which it is behind. */
+  long backlogRecordCount;
+
+  long progressTick;
+  long sendTick;
+
   private final NodeContext context;
-  private final SendPacer pacer;
+  private final MemoryAccount memory;
   private final Connection connection;
   private final ArrayDeque<OutputFrame> queue = new ArrayDeque<>();
   private FeedOpen reader = new FeedOpen(0, FeedFilter.ALL);
   private int queuedNoticeCount;
   private long queuedBacklogBytes;
   private long lastSendNanos;
+  private long chargedBytes;
+  private boolean closed;
 
-  FeedStream(NodeContext context, SendPacer pacer, int id, Connection connection) {
-    this.pacer = pacer;
+  FeedStream(NodeContext context, MemoryAccount memory, int id, Connection connection) {
+    this.memory = memory;
     this.context = context;
     this.id = id;
     this.connection = connection;
+  }
+
+  void countBacklog(CommittedLogs logs) {
+    backlogRecordCount = 0;
+    for (Subscription subscription : backlog) {
+      backlogRecordCount +=
+          logs.getAppliedIndex(subscription.feed.partition) - subscription.queuedIndex;
+    }
   }
 
   void setReader(FeedOpen reader) {
@@ -89,14 +118,63 @@ final class FeedStream {
     if (!frame.shared) {
       queuedBacklogBytes += frame.getRetainedBytes();
       sendQueuedFrames();
-    } else {
-      pacer.scheduleSend(this);
     }
+  }
+
+  /** Returns whether a live frame waits for this stream's turn. */
+  boolean hasEncodedFrame() {
+    return !queue.isEmpty() && queue.element().message != null;
+  }
+
+  boolean hasMemory() {
+    return memory.canCharge(0);
+  }
+
+  boolean canAddSubscription() {
+    updateCharge();
+    return memory.canCharge(getSubscriptionBytes());
+  }
+
+  private int getSubscriptionBytes() {
+    return Subscription.BYTES + getFilter().prefix().length();
+  }
+
+  /** Charges what only this stream holds. Shared frames are bounded for the whole node. */
+  void updateCharge() {
+    long byteCount =
+        closed
+            ? 0
+            : BYTES
+                + (long) subscriptionsByPartition.size() * getSubscriptionBytes()
+                + queuedBacklogBytes
+                + connection.getQueuedBytes();
+    memory.charge(byteCount - chargedBytes);
+    chargedBytes = byteCount;
+  }
+
+  boolean isStalledOverShare() {
+    return !hasMemory()
+        && connection.getQueuedBytes() > 0
+        && context.loop().getNanos() - lastSendNanos > MAX_STALL_NANOS;
+  }
+
+  /**
+   * Tells the reader which limit it has met. It resumes from its position on another connection.
+   */
+  void refuseForMemory() {
+    connection.send(
+        new Refusal(ErrorCode.OVERLOADED, memory.createRefusal("a feed stream").message()));
+    connection.close();
+  }
+
+  void releaseMemory() {
+    closed = true;
+    updateCharge();
   }
 
   void sendQueuedFrames() {
     for (OutputFrame frame = queue.peek();
-        frame != null && frame.message != null && connection.isWritable();
+        frame != null && frame.message != null && canSend();
         frame = queue.peek()) {
       queue.remove();
       if (frame.message instanceof EncodedFrame) {
@@ -106,12 +184,18 @@ final class FeedStream {
         queuedNoticeCount--;
       }
       sendMessage(frame.message);
+      updateCharge();
     }
+  }
+
+  /** A reader that keeps up is served also when memory is scarce, one frame at a time. */
+  private boolean canSend() {
+    return connection.isWritable() && (hasMemory() || connection.getQueuedBytes() == 0);
   }
 
   void sendHeartbeatIfIdle() {
     if (context.loop().getNanos() - lastSendNanos >= FeedOpen.HEARTBEAT_INTERVAL_NANOS
-        && connection.isWritable()) {
+        && canSend()) {
       sendMessage(FeedChanges.EMPTY);
     }
   }

@@ -18,17 +18,30 @@ final class FrameEncoder {
   /** A frame ends with the record that reaches this size, so a transaction is never split. */
   private static final int TARGET_FRAME_BYTES = 256 << 10;
 
-  /** Consecutive records of one partition. There is at least one. */
-  record RecordRun(int partition, List<LogRecord> records) {
-    long getAfterIndex() {
-      return records.getFirst().getPreviousIndex();
+  /**
+   * At least one of a partition's records after {@code afterIndex}. Those that it omits do not pass
+   * the filter.
+   */
+  record RecordRun(int partition, long afterIndex, List<LogRecord> records) {
+    /** Creates a run of consecutive records. */
+    RecordRun(int partition, List<LogRecord> records) {
+      this(partition, records.getFirst().getPreviousIndex(), records);
+    }
+
+    /** Creates a run without changes. */
+    static RecordRun createEmpty(
+        int partition, long afterIndex, long lastIndex, long primaryEpoch) {
+      return new RecordRun(
+          partition,
+          afterIndex,
+          List.of(LogRecord.createEpochStart(lastIndex - 1, lastIndex, primaryEpoch, 0)));
     }
 
     /** The records must have one primary epoch. */
     private IndexRange toRange(int changeCount) {
       LogRecord last = records.getLast();
       return new IndexRange(
-          partition, getAfterIndex(), last.getIndex(), last.getPrimaryEpoch(), changeCount);
+          partition, afterIndex, last.getIndex(), last.getPrimaryEpoch(), changeCount);
     }
   }
 
@@ -68,7 +81,11 @@ final class FrameEncoder {
         if (frameBytes >= TARGET_FRAME_BYTES
             || end == run.records.size()
             || run.records.get(end).getPrimaryEpoch() != run.records.get(start).getPrimaryEpoch()) {
-          frameRuns.add(new RecordRun(run.partition, run.records.subList(start, end)));
+          frameRuns.add(
+              new RecordRun(
+                  run.partition,
+                  start == 0 ? run.afterIndex : run.records.get(start - 1).getIndex(),
+                  run.records.subList(start, end)));
           start = end;
         }
         if (frameBytes >= TARGET_FRAME_BYTES) {

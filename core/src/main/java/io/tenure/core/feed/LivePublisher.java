@@ -18,19 +18,8 @@ import java.util.Map;
  * encoded once per filter, whichever partitions each reader follows on this node.
  */
 final class LivePublisher {
-  /**
-   * The most recent shared frames, which slow readers may keep queued. It bounds their memory for
-   * the whole node.
-   */
-  private static final long WINDOW_BYTES = 32L << 20;
-
-  private static final long MAX_UNENCODED_BYTES = 32L << 20;
-
   /** Bounds how long cached records delay new commits in the encoder. */
   private static final long MAX_UNENCODED_CACHED_BYTES = 4L << 20;
-
-  /** The size from which a larger batch would save no packet. */
-  private static final long FULL_BATCH_BYTES = 96 << 10;
 
   private record Recipients(FeedFilter filter, BitSet streamIds) {}
 
@@ -38,6 +27,14 @@ final class LivePublisher {
 
   private record JoinGroup(FrameEncoder.RecordRun run, Recipients recipients) {}
 
+  /**
+   * Bounds the recent frames that all slow readers together keep queued, and the records that wait
+   * for the encoder.
+   */
+  private final long windowBytes;
+
+  private final CommittedLogs logs;
+  private final List<LiveGroup> matches = new ArrayList<>();
   private final Counters counters;
   private final FrameEncoder encoder;
   private final BacklogReader backlog;
@@ -52,11 +49,15 @@ final class LivePublisher {
 
   LivePublisher(
       NodeContext context,
+      CommittedLogs logs,
+      long windowBytes,
       BacklogReader backlog,
       RecordCache cache,
       Map<Integer, FeedStream> streamsById) {
     this.counters = context.counters();
     this.encoder = new FrameEncoder(context, "feed-live", /* shared= */ true);
+    this.logs = logs;
+    this.windowBytes = windowBytes;
     this.backlog = backlog;
     this.cache = cache;
     this.streamsById = streamsById;
@@ -71,37 +72,109 @@ final class LivePublisher {
     unpublishedBytes += record.getSize();
   }
 
-  boolean hasFullBatch() {
-    return unpublishedBytes >= FULL_BATCH_BYTES;
-  }
-
   /**
-   * Sends the records added since the last call. If the encoder is overloaded, their readers
-   * continue from the log instead.
+   * Queues the records added since the last call, and runs {@code onEncoded} once they can be sent.
+   * If the encoder is overloaded, their readers continue from the log instead.
    */
-  void publishRecords() {
-    boolean overloaded = unencodedBytes > MAX_UNENCODED_BYTES;
+  void publishRecords(Runnable onEncoded) {
+    boolean overloaded = unencodedBytes > windowBytes;
     if (overloaded) {
       // A frame that stayed queued could be dropped after later records were read from the log.
       streamsById.values().forEach(this::dropSharedFrames);
     }
     for (PartitionFeed feed : changedFeeds) {
-      FrameEncoder.RecordRun run =
-          new FrameEncoder.RecordRun(feed.partition, new ArrayList<>(feed.unpublishedRecords));
+      List<LogRecord> records = List.copyOf(feed.unpublishedRecords);
       feed.unpublishedRecords.clear();
-      cache.appendRecords(feed, run.records());
+      feed.publishedEpoch = records.getLast().getPrimaryEpoch();
+      cache.appendRecords(feed, records);
+      backlog.noteGrowth(feed, records);
       if (overloaded) {
-        List.copyOf(feed.subscriptions)
-            .forEach(subscription -> rewindSubscription(subscription, run.getAfterIndex()));
+        Map<Subscription, Long> afterIndexes = new LinkedHashMap<>();
+        for (Subscription subscription : feed.subscriptions) {
+          if (subscription.group != null) {
+            afterIndexes.put(subscription, subscription.group.sentIndex);
+          }
+        }
+        rewindSubscriptions(afterIndexes);
+      } else {
+        addRuns(feed, records);
       }
-      feed.liveStreamIds.forEach(
-          (filter, streamIds) -> addRun(run, new Recipients(filter, streamIds)));
     }
     changedFeeds.clear();
     long batchBytes = unpublishedBytes;
     unpublishedBytes = 0;
     unencodedBytes += batchBytes;
-    sendRuns(() -> unencodedBytes -= batchBytes);
+    sendRuns(
+        () -> {
+          unencodedBytes -= batchBytes;
+          onEncoded.run();
+        });
+  }
+
+  private void addRuns(PartitionFeed feed, List<LogRecord> records) {
+    for (LiveGroup group : feed.broadGroups.values()) {
+      addRun(group, new FrameEncoder.RecordRun(feed.partition, records));
+    }
+    if (feed.prefixGroups.isEmpty()) {
+      return;
+    }
+    List<LiveGroup> matchedGroups = new ArrayList<>();
+    for (LogRecord record : records) {
+      feed.prefixGroups.collectMatches(record, matches);
+      for (LiveGroup group : matches) {
+        if (group.matchedRecords.isEmpty()) {
+          matchedGroups.add(group);
+        }
+        group.matchedRecords.add(record);
+      }
+      matches.clear();
+    }
+    for (LiveGroup group : matchedGroups) {
+      addRun(
+          group,
+          new FrameEncoder.RecordRun(
+              feed.partition, group.sentIndex, List.copyOf(group.matchedRecords)));
+      group.matchedRecords.clear();
+    }
+    feed.joinedGroups.forEach(group -> addProgress(feed, group));
+    feed.joinedGroups.clear();
+  }
+
+  /**
+   * Moves the cursor of {@code stream} past the published records that its prefix did not match.
+   */
+  void sendProgress(FeedStream stream) {
+    for (Subscription subscription : stream.subscriptionsByPartition.values()) {
+      if (subscription.group != null) {
+        addProgress(subscription.feed, subscription.group);
+      }
+    }
+    sendRuns();
+  }
+
+  private void addProgress(PartitionFeed feed, LiveGroup group) {
+    long publishedIndex = feed.getPublishedIndex(logs);
+    if (group.sentIndex < publishedIndex) {
+      addRun(
+          group,
+          FrameEncoder.RecordRun.createEmpty(
+              feed.partition, group.sentIndex, publishedIndex, feed.publishedEpoch));
+    }
+  }
+
+  /** Adds a subscription whose frames will reach the published index to the group of its filter. */
+  void makeLive(Subscription subscription) {
+    PartitionFeed feed = subscription.feed;
+    LiveGroup group = feed.findGroup(subscription.stream.getFilter());
+    long publishedIndex = feed.getPublishedIndex(logs);
+    if (group != null && group.sentIndex < publishedIndex) {
+      encoder.sendRecords(
+          List.of(
+              FrameEncoder.RecordRun.createEmpty(
+                  feed.partition, group.sentIndex, publishedIndex, feed.publishedEpoch)),
+          findStreams(group.streamIds));
+    }
+    feed.joinGroup(subscription, publishedIndex);
   }
 
   /**
@@ -135,8 +208,13 @@ final class LivePublisher {
       groups.put(point, group);
     }
     group.recipients.streamIds.set(subscription.stream.id);
-    subscription.feed.setLive(subscription.stream, true);
+    makeLive(subscription);
     return true;
+  }
+
+  private void addRun(LiveGroup group, FrameEncoder.RecordRun run) {
+    group.sentIndex = run.records().getLast().getIndex();
+    addRun(run, new Recipients(group.filter, group.streamIds));
   }
 
   private void addRun(FrameEncoder.RecordRun run, Recipients recipients) {
@@ -148,12 +226,18 @@ final class LivePublisher {
       onEncoded.run();
       return;
     }
-    runsByRecipients.forEach(
-        (recipients, runs) ->
-            encoder.sendRecords(
-                runs, recipients.streamIds.stream().mapToObj(streamsById::get).toList()));
-    runsByRecipients.clear();
+    sendRuns();
     encoder.awaitEncoded(onEncoded);
+  }
+
+  private void sendRuns() {
+    runsByRecipients.forEach(
+        (recipients, runs) -> encoder.sendRecords(runs, findStreams(recipients.streamIds)));
+    runsByRecipients.clear();
+  }
+
+  private List<FeedStream> findStreams(BitSet streamIds) {
+    return streamIds.stream().mapToObj(streamsById::get).toList();
   }
 
   /**
@@ -161,7 +245,7 @@ final class LivePublisher {
    * records from the log.
    */
   void enforceWindow(FeedStream stream) {
-    if (stream.hasSharedFrameBefore(encoder.getEncodedBytes() - WINDOW_BYTES)) {
+    if (stream.hasSharedFrameBefore(encoder.getEncodedBytes() - windowBytes)) {
       counters.increment(Counters.Event.FEED_WINDOW_OVERRUNS);
       dropSharedFrames(stream);
     }
@@ -182,14 +266,19 @@ final class LivePublisher {
         }
       }
     }
-    afterIndexes.forEach(this::rewindSubscription);
+    rewindSubscriptions(afterIndexes);
   }
 
-  private void rewindSubscription(Subscription subscription, long queuedIndex) {
-    if (subscription.feed.isLive(subscription.stream)) {
-      subscription.feed.setLive(subscription.stream, false);
-      subscription.queuedIndex = queuedIndex;
-      backlog.catchUp(subscription);
-    }
+  /**
+   * All leave their groups first, because one that catches up at once makes its group send a frame.
+   */
+  private void rewindSubscriptions(Map<Subscription, Long> afterIndexes) {
+    afterIndexes.keySet().removeIf(subscription -> subscription.group == null);
+    afterIndexes.forEach(
+        (subscription, afterIndex) -> {
+          subscription.feed.leaveGroup(subscription);
+          subscription.queuedIndex = afterIndex;
+        });
+    afterIndexes.keySet().forEach(backlog::catchUp);
   }
 }

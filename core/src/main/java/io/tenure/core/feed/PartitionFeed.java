@@ -3,26 +3,38 @@ package io.tenure.core.feed;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A partition that has subscriptions, with the records committed since the last batch. */
 final class PartitionFeed {
   final int partition;
   final Set<Subscription> subscriptions = new LinkedHashSet<>();
 
-  /** The ids of the streams that receive this partition's shared frames. No set is empty. */
-  final Map<FeedFilter, BitSet> liveStreamIds = new LinkedHashMap<>();
+  /** The groups without a prefix, which get every record. */
+  final Map<FeedFilter, LiveGroup> broadGroups = new LinkedHashMap<>();
+
+  final FilterIndex<LiveGroup> prefixGroups = new FilterIndex<>();
+
+  /**
+   * The groups with a prefix that a stream has joined since the last batch. It may wait for an
+   * index in the next.
+   */
+  final Set<LiveGroup> joinedGroups = new LinkedHashSet<>(0);
+
+  /** The primary epoch at the published index, once a batch has been published. */
+  long publishedEpoch;
 
   final List<LogRecord> unpublishedRecords = new ArrayList<>();
 
   /** The bytes committed since the {@link ReaderBalancer} last ran. */
   long recentBytes;
 
+  int liveCount;
   int pendingReadCount;
 
   /** The start of a pending read that is expected to reach the {@link RecordCache}, if any. */
@@ -39,16 +51,37 @@ final class PartitionFeed {
         : unpublishedRecords.getFirst().getPreviousIndex();
   }
 
-  boolean isLive(FeedStream stream) {
-    BitSet streamIds = liveStreamIds.get(stream.getFilter());
-    return streamIds != null && streamIds.get(stream.id);
+  @Nullable LiveGroup findGroup(FeedFilter filter) {
+    return filter.prefix().isEmpty() ? broadGroups.get(filter) : prefixGroups.findValue(filter);
   }
 
-  void setLive(FeedStream stream, boolean live) {
-    BitSet streamIds = liveStreamIds.computeIfAbsent(stream.getFilter(), _ -> new BitSet());
-    streamIds.set(stream.id, live);
-    if (streamIds.isEmpty()) {
-      liveStreamIds.remove(stream.getFilter());
+  /** An existing group of that filter must have sent the records up to {@code publishedIndex}. */
+  void joinGroup(Subscription subscription, long publishedIndex) {
+    FeedFilter filter = subscription.stream.getFilter();
+    LiveGroup group;
+    if (filter.prefix().isEmpty()) {
+      group = broadGroups.computeIfAbsent(filter, LiveGroup::new);
+    } else {
+      group = prefixGroups.getOrCreateValue(filter, LiveGroup::new);
+      joinedGroups.add(group);
+    }
+    group.sentIndex = publishedIndex;
+    group.streamIds.set(subscription.stream.id);
+    subscription.group = group;
+    liveCount++;
+  }
+
+  void leaveGroup(Subscription subscription) {
+    LiveGroup group = subscription.group;
+    if (group != null) {
+      subscription.group = null;
+      liveCount--;
+      group.streamIds.clear(subscription.stream.id);
+      if (group.streamIds.isEmpty()) {
+        broadGroups.remove(group.filter);
+        prefixGroups.removeValue(group.filter);
+        joinedGroups.remove(group);
+      }
     }
   }
 }

@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 final class RecordCache {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_PARTITION_BYTES = 1 << 20;
-  private static final long MAX_NODE_BYTES = 16 << 20;
 
   /** Consecutive records that end at the published index. */
   private static final class Entry {
@@ -26,11 +25,13 @@ final class RecordCache {
     long expiryNanos;
   }
 
+  private final long maxNodeBytes;
   private final EventLoop loop;
   private final CommittedLogs logs;
   private final Map<PartitionFeed, Entry> entries = new LinkedHashMap<>();
 
-  RecordCache(EventLoop loop, CommittedLogs logs) {
+  RecordCache(EventLoop loop, CommittedLogs logs, long maxNodeBytes) {
+    this.maxNodeBytes = maxNodeBytes;
     this.loop = loop;
     this.logs = logs;
   }
@@ -87,7 +88,7 @@ final class RecordCache {
                 cached.getKey().subscriptions.isEmpty()
                     || (cached.getKey().pendingReadCount == 0
                         && cached.getValue().expiryNanos <= nowNanos));
-    long freeBytes = MAX_NODE_BYTES;
+    long freeBytes = maxNodeBytes;
     for (Map.Entry<PartitionFeed, Entry> cached : entries.entrySet()) {
       Entry entry = cached.getValue();
       long maxBytes =

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * BacklogReader}.
  */
 final class Subscription {
+  /** The approximate heap of a subscription with a group of its own, without the prefix. */
+  static final int BYTES = 512;
+
   final FeedStream stream;
   final PartitionFeed feed;
   final long lastIndex;
@@ -20,6 +23,9 @@ final class Subscription {
   /** The reader's last record, until the log is known to contain it (R7). */
   @Nullable LogPosition unverifiedRecord;
 
+  /** Null unless the subscription is live. */
+  @Nullable LiveGroup group;
+
   boolean ended;
 
   Subscription(FeedStream stream, PartitionFeed feed, FeedSubscribe request, long startNanos) {
@@ -28,6 +34,11 @@ final class Subscription {
     this.queuedIndex = request.afterIndex();
     this.lastIndex = request.lastIndex();
     this.startNanos = startNanos;
+  }
+
+  void advanceTo(long index) {
+    stream.backlogRecordCount -= index - queuedIndex;
+    queuedIndex = index;
   }
 
   boolean isUnbounded() {

@@ -16,6 +16,7 @@ final class Subscriptions {
   private final HistoryChecks history;
   private final Set<PartitionFeed> feeds = new LinkedHashSet<>();
   private @Nullable PartitionFeed[] feedsByPartition = new PartitionFeed[0];
+  private int subscriptionCount;
 
   Subscriptions(CommittedLogs logs, HistoryChecks history) {
     this.logs = logs;
@@ -24,6 +25,10 @@ final class Subscriptions {
 
   @Nullable PartitionFeed findFeed(int partition) {
     return partition < feedsByPartition.length ? feedsByPartition[partition] : null;
+  }
+
+  int getCount() {
+    return subscriptionCount;
   }
 
   List<PartitionFeed> copyFeeds() {
@@ -44,6 +49,7 @@ final class Subscriptions {
       subscription.unverifiedRecord = request.lastRecord();
     }
     subscription.feed.subscriptions.add(subscription);
+    subscriptionCount++;
     stream.subscriptionsByPartition.put(partition, subscription);
     return subscription;
   }
@@ -82,7 +88,8 @@ final class Subscriptions {
     subscription.ended = true;
     subscription.stream.subscriptionsByPartition.remove(feed.partition);
     subscription.stream.backlog.remove(subscription);
-    feed.setLive(subscription.stream, false);
+    feed.leaveGroup(subscription);
+    subscriptionCount--;
     feed.subscriptions.remove(subscription);
     if (feed.subscriptions.isEmpty()) {
       feedsByPartition[feed.partition] = null;

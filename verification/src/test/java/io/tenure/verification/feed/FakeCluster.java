@@ -4,6 +4,7 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.core.NodeSettings;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
@@ -43,7 +44,19 @@ final class FakeCluster {
   private final List<NavigableMap<Long, LogRecord>> logs = new ArrayList<>();
   private int clientCount;
 
+  final NodeSettings nodeSettings = new NodeSettings();
+
   FakeCluster(long seed, int partitionCount) {
+    this(
+        seed,
+        partitionCount,
+        /* callerMemoryBytes= */ 768 << 20,
+        /* diskBytesPerSecond= */ 1L << 30);
+  }
+
+  FakeCluster(long seed, int partitionCount, long callerMemoryBytes, long diskBytesPerSecond) {
+    nodeSettings.rebuildBytesPerSecond = diskBytesPerSecond;
+    nodeSettings.callerMemoryBytes = callerMemoryBytes;
     simulation = new Simulation(seed);
     clusterId = new UUID(1, seed);
     map = new ClusterMap(partitionCount);

@@ -2,7 +2,6 @@ package io.tenure.verification.feed;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
-import io.tenure.core.NodeSettings;
 import io.tenure.core.feed.CommittedLogs;
 import io.tenure.core.feed.ConsumerRegistrar;
 import io.tenure.core.feed.FeedService;
@@ -92,7 +91,7 @@ final class FakeNode implements CommittedLogs {
         new FeedService(
             new NodeContext(
                 cluster.clusterId,
-                new NodeSettings(),
+                cluster.nodeSettings,
                 process.getEventLoop(),
                 process.getNetwork(),
                 this::createWorker,

@@ -2,13 +2,20 @@ package io.tenure.verification.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
+import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.OverloadedException;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.core.Counters.Event;
 import io.tenure.protocol.log.Effect;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -215,5 +222,88 @@ class FeedFanOutTest {
     assertThat(cluster.nodes)
         .map(replica -> replica.service.getStreamCount())
         .containsExactly(30, 0, 0);
+  }
+
+  @Test
+  void encodesFramesOnlyForThePrefixesThatMatch() {
+    TenureClient client = cluster.connectClient();
+    List<FeedReader> readers =
+        IntStream.range(0, 1_100)
+            .mapToObj(
+                index ->
+                    client.openFeedAsync(
+                        FeedOptions.fromLatest()
+                            .prefix("worker/" + index + "/")
+                            .partitions(List.of(0))))
+            .toList()
+            .stream()
+            .map(cluster::await)
+            .toList();
+    cluster.commitPut(0, "other", 10);
+    cluster.runForMillis(1_000);
+    long frameCount = getCount(Event.FEED_FRAMES_ENCODED);
+    for (int i = 0; i < 2_000; i++) {
+      cluster.commitPut(0, i == 1_000 ? "worker/1099/task" : "other", 10);
+      cluster.runForMillis(1);
+    }
+    // Each reader gets its position every 400 ms. One frame per reader and batch would be 22,000 or
+    // more.
+    assertThat(getCount(Event.FEED_FRAMES_ENCODED) - frameCount).isLessThan(1_100 * 6);
+    FeedBatch batch = cluster.await(readers.getLast().pollAsync(Duration.ZERO)).orElseThrow();
+    assertThat(batch.changes()).map(Change::key).containsExactly("worker/1099/task");
+  }
+
+  @Test
+  void namesTheLimitToReaderThatNodeHasNoMemoryFor() {
+    FakeCluster small = new FakeCluster(1, 1, 1 << 20, 1L << 30);
+    TenureClient client = small.connectClient();
+    List<CompletableFuture<FeedReader>> readers =
+        IntStream.range(0, 40)
+            .mapToObj(_ -> client.openFeedAsync(FeedOptions.fromLatest()))
+            .toList();
+    small.runForMillis(5_000);
+    assertThat(
+            readers.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(CompletableFuture::exceptionNow)
+                .toList())
+        .hasSizeBetween(1, 30)
+        .allSatisfy(
+            failure ->
+                assertThat(failure)
+                    .isInstanceOf(OverloadedException.class)
+                    .hasMessageContaining("caller_memory_bytes"));
+    assertThat(readers.stream().filter(reader -> !reader.isDone()).count()).isZero();
+  }
+
+  @Test
+  void mergesReadersThatAreFurtherApartThanTheCache() {
+    FakeCluster small = new FakeCluster(1, 1, 96 << 20, /* diskBytesPerSecond= */ 8 << 20);
+    List<FeedConsumer> consumers = new ArrayList<>();
+    List<FeedCursor> cursors = new ArrayList<>();
+    TenureClient client = small.connectClient();
+    for (int i = 0; i < 800; i++) {
+      if (i % 100 == 0) {
+        try (FeedReader reader = small.await(client.openFeedAsync(FeedOptions.fromLatest()))) {
+          cursors.add(reader.cursor());
+        }
+      }
+      small.commitPut(0, "key", 50_000);
+    }
+    cursors.forEach(cursor -> consumers.add(small.startConsumer(FeedOptions.from(cursor))));
+    small.runForMillis(2_000);
+    assertThat(small.nodes.getFirst().counters.getCount(Event.FEED_BYTES_SENT))
+        .as("bytes that the token bucket allowed")
+        .isLessThan(70_000_000);
+    small.runForMillis(15_000);
+    // The log takes 80 reads, and the readers would need 360 separately.
+    assertThat(small.nodes.getFirst().counters.getCount(Event.FEED_BACKLOG_READS)).isLessThan(220);
+    assertThat(consumers)
+        .allMatch(
+            consumer ->
+                consumer
+                    .getChangePositions()
+                    .getLast()
+                    .equals(small.getChangePositions(_ -> true).getLast()));
   }
 }

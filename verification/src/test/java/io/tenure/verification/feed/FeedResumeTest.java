@@ -85,7 +85,7 @@ class FeedResumeTest {
             assertThat(keyChanges)
                 .as(key)
                 .map(Change::index)
-                .isEqualTo(getIndexesFrom(keyChanges.getFirst())));
+                .isEqualTo(getExpectedIndexes(keyChanges, changes)));
   }
 
   /** Large values and paused consumers move readers between the window, the cache and the log. */
@@ -128,7 +128,25 @@ class FeedResumeTest {
   }
 
   /** Returns the indexes of the records that change the key of {@code first}, from its index on. */
-  private List<Long> getIndexesFrom(Change first) {
+  /**
+   * Returns every change of the key from the first delivered one on. Before its snapshot row, only
+   * removals come (R15).
+   */
+  private List<Long> getExpectedIndexes(List<Change> keyChanges, List<Change> changes) {
+    Change first = keyChanges.getFirst();
+    boolean precedesPage =
+        changes.subList(changes.indexOf(first), changes.size()).stream()
+            .anyMatch(change -> change.isSnapshot() && change.partition() == first.partition());
+    long rowIndex =
+        !precedesPage
+            ? 0
+            : keyChanges.stream()
+                .filter(
+                    change ->
+                        change.kind() == Change.Kind.PUT || change.kind() == Change.Kind.LOCK_GRANT)
+                .mapToLong(Change::index)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     List<Long> indexes = new ArrayList<>();
     byte[] key = first.key().getBytes(StandardCharsets.UTF_8);
     for (long index = first.index(); index <= cluster.getLastIndex(first.partition()); index++) {
@@ -136,7 +154,10 @@ class FeedResumeTest {
       for (EffectReader effects =
               RecordBody.openEffects(cluster.getRecord(first.partition(), index));
           effects.readNext(); ) {
-        if (Arrays.equals(effects.copyKey(), key)) {
+        if (Arrays.equals(effects.copyKey(), key)
+            && (index >= rowIndex
+                || (effects.getKind() != EffectKind.PUT
+                    && effects.getKind() != EffectKind.LOCK_GRANT))) {
           indexes.add(index);
         }
       }

@@ -96,17 +96,20 @@ public final class BufferedFeedReader implements FeedReader {
     }
   }
 
-  void addDelivery(Delivery delivery) {
-    synchronized (this) {
-      if (closed || ended) {
-        return;
-      }
-      deliveries.add(delivery);
-      bufferedBytes += delivery.getSize();
-      full |= bufferedBytes >= maxBufferedBytes;
-      batchDue |= delivery.frame().plainBytes() > 0 || bufferedBytes >= TARGET_BATCH_BYTES;
+  /** Queues {@code delivery}. The caller decides when to {@link #dispatchPoll}. */
+  synchronized void addDelivery(Delivery delivery) {
+    if (closed || ended) {
+      return;
     }
-    dispatchPoll();
+    deliveries.add(delivery);
+    bufferedBytes += delivery.getSize();
+    full |= bufferedBytes >= maxBufferedBytes;
+    batchDue |= delivery.frame().plainBytes() > 0 || bufferedBytes >= TARGET_BATCH_BYTES;
+  }
+
+  /** Returns whether waiting for more changes would not make the next batch larger. */
+  synchronized boolean hasFullBatch() {
+    return bufferedBytes >= TARGET_BATCH_BYTES;
   }
 
   /** Makes the queued advances of the cursor due, though they have no changes. */

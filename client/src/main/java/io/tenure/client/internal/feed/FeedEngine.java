@@ -34,6 +34,12 @@ public final class FeedEngine implements FollowerHost {
   static final int TICK_MILLIS = 50;
   private static final int CURSOR_FLUSH_TICKS = toTicks(500);
 
+  /**
+   * Later frames wait for the tick or a full batch. Otherwise every node's frame would wake the
+   * consumer.
+   */
+  private static final int MAX_DISPATCHES_PER_TICK = 2;
+
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
 
   private final ClientEngine client;
@@ -54,6 +60,8 @@ public final class FeedEngine implements FollowerHost {
   private long tickCount;
   private boolean reading = true;
   private boolean stopped;
+  private boolean dispatchDeferred;
+  private int dispatchCount;
 
   private FeedEngine(ClientEngine client, FeedOptions options, FeedFilter filter) {
     this.client = client;
@@ -195,6 +203,7 @@ public final class FeedEngine implements FollowerHost {
     }
     scheduleTick();
     tickCount++;
+    dispatchCount = 0;
     if (reading) {
       List.copyOf(streamsByNodeId.values()).forEach(NodeStream::checkTimeouts);
       for (int remaining = delayedSearches.size(); remaining > 0; remaining--) {
@@ -229,9 +238,21 @@ public final class FeedEngine implements FollowerHost {
   @Override
   public void addDelivery(Delivery delivery) {
     reader.addDelivery(delivery);
+    if (reader.hasFullBatch()) {
+      reader.dispatchPoll();
+    } else if (!dispatchDeferred && dispatchCount < MAX_DISPATCHES_PER_TICK) {
+      dispatchDeferred = true;
+      client.getLoop().defer(this::dispatchDeliveries);
+    }
     if (reader.isFull()) {
       setReading(false);
     }
+  }
+
+  private void dispatchDeliveries() {
+    dispatchDeferred = false;
+    dispatchCount += reader.hasWaitingPoll() ? 1 : 0;
+    reader.dispatchPoll();
   }
 
   private void notifyLoop() {

@@ -214,8 +214,8 @@ final class WatchEngine implements FollowerHost {
     watches.addBufferedBytes(delivery.getSize());
     if (delivery.frame().plainBytes() == 0) {
       reader.flushAdvances();
-      reader.dispatchPoll();
     }
+    reader.dispatchPoll();
     if (!isReading()) {
       completeOpening();
     }

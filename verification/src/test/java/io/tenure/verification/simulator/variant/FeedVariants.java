@@ -51,10 +51,10 @@ final class FeedVariants {
                 "historyMissingNodeIds.containsAll(bestReply.assignedNodeIds())",
                 "true"),
         new BrokenVariant(
-                "Slow reader is rewound once per dropped frame",
+                "Slow reader is rewound to its last dropped frame",
                 "verification.feed.FeedFanOutTest.sendsNoRangeTwiceToReadersThatLeaveTheWindowInTurn")
             .replaceSource(
-                "core.feed.LivePublisher", "afterIndexes.putIfAbsent(", "rewindSubscription("),
+                "core.feed.LivePublisher", "afterIndexes.putIfAbsent(", "afterIndexes.put("),
         new BrokenVariant(
                 "Cursor is not checked against the history",
                 "verification.feed.FeedGapTest.refusesCursorWhoseIndexLiesInGap")
