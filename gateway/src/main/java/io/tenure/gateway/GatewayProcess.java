@@ -1,5 +1,6 @@
 package io.tenure.gateway;
 
+import io.tenure.gateway.forward.Gateway;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Network;

@@ -56,7 +56,8 @@ class ArchitectureTest {
               "(io\\.netty|org\\.rocksdb|io\\.tenure\\.transport|io\\.tenure\\.storage\\.disk)\\..*"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"runtime", "protocol", "core", "storage.log", "server.raft"})
+  @ValueSource(
+      strings = {"runtime", "protocol", "core", "storage.log", "server.raft", "gateway.forward"})
   void simulatedCodeUsesOnlyRuntimePorts(String packageName) {
     createDeterminismRule(packageName).check(CLASSES);
   }

@@ -1,7 +1,7 @@
 package io.tenure.cli.server;
 
 import io.tenure.core.NodeSettings;
-import io.tenure.gateway.Forwarder;
+import io.tenure.gateway.forward.Forwarder;
 import io.tenure.http.HttpConfig;
 import io.tenure.http.HttpService;
 import io.tenure.runtime.Address;

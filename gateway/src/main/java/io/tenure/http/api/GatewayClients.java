@@ -8,7 +8,7 @@ import io.tenure.client.internal.facade.OperationClient;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.SharedRuntimes;
 import io.tenure.client.internal.support.TlsCredentials;
-import io.tenure.gateway.LocalCallers;
+import io.tenure.gateway.forward.LocalCallers;
 import io.tenure.http.server.Exchange;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.request.Operation;

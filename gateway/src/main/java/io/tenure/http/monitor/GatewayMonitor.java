@@ -1,8 +1,8 @@
 package io.tenure.http.monitor;
 
-import io.tenure.gateway.Forwarder;
-import io.tenure.gateway.GatewayCounters;
 import io.tenure.gateway.GatewayProcess;
+import io.tenure.gateway.forward.Forwarder;
+import io.tenure.gateway.forward.GatewayCounters;
 import io.tenure.http.server.Json;
 import io.tenure.transport.NettyEventLoop;
 import java.util.Map;

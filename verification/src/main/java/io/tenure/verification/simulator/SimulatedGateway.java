@@ -1,6 +1,6 @@
 package io.tenure.verification.simulator;
 
-import io.tenure.gateway.Gateway;
+import io.tenure.gateway.forward.Gateway;
 import io.tenure.runtime.Address;
 import io.tenure.simulation.SimulatedProcess;
 import java.io.IOException;

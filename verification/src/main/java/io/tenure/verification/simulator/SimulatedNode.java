@@ -8,7 +8,7 @@ import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.node.Replicas;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.StoreCounter;
-import io.tenure.gateway.Forwarder;
+import io.tenure.gateway.forward.Forwarder;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;

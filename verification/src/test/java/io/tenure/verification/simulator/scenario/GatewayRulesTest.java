@@ -9,7 +9,7 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
-import io.tenure.gateway.GatewayCounters;
+import io.tenure.gateway.forward.GatewayCounters;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;

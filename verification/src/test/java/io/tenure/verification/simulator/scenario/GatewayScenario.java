@@ -1,7 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
 import io.tenure.client.TenureClient;
-import io.tenure.gateway.GatewayCounters;
+import io.tenure.gateway.forward.GatewayCounters;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteReader;
 import io.tenure.simulation.SimulatedFrame;

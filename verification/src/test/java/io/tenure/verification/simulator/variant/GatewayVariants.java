@@ -12,23 +12,25 @@ final class GatewayVariants {
                 "A gateway's clock range ignores the time since its sample",
                 "GatewayRulesTest.readsNoStaleValueFromAPrimaryThatWasFrozen")
             .replaceSource(
-                "gateway.ForwardedChannel",
+                "gateway.forward.ForwardedChannel",
                 "clock.createRange(forwarder.getLoop().getNanos())",
                 "new ClockRange(0, 0)"),
         new BrokenVariant(
                 "A gateway queues any backlog",
                 "GatewayRulesTest.refusesOnlyTheWorkerThatDoesNotRead")
             .replaceSource(
-                "gateway.WorkerSession", "if (memory.canCharge(byteCount))", "if (true)"),
+                "gateway.forward.WorkerSession", "if (memory.canCharge(byteCount))", "if (true)"),
         new BrokenVariant(
                 "A shared watch serves an earlier position",
                 "GatewayWatchTest.missesNoChangeAfterAnOldCursor")
             .replaceSource(
-                "gateway.SharedWatch", "subscription.afterIndex() >= replayIndex", "true"),
+                "gateway.forward.SharedWatch", "subscription.afterIndex() >= replayIndex", "true"),
         new BrokenVariant(
                 "A shared watch trusts a member's history",
                 "GatewayWatchTest.refusesACursorIntoAnotherHistory")
             .replaceSource(
-                "gateway.WatchMember", "found.startsAt(subscription.lastRecord())", "true"));
+                "gateway.forward.WatchMember",
+                "found.startsAt(subscription.lastRecord())",
+                "true"));
   }
 }

@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.client.internal.link.NodeClock;
 import io.tenure.protocol.FrameTypes;

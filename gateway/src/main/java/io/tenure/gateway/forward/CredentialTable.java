@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Delegation;

@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.client.internal.link.ChannelProvider;
 import io.tenure.protocol.handshake.Authenticate;

@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.client.internal.link.NodeClock;
 import io.tenure.protocol.FrameTypes;
@@ -192,7 +192,10 @@ final class ForwardedChannel implements ConnectionHandler {
   private final class NodeHandler implements ConnectionHandler {
     @Override
     public void onFrame(int type, ByteReader body) {
-      forwardToClient(type, body);
+      // Relays save packets, which the shared connection already does without their extra hops.
+      if (type != FrameTypes.RELAY_HINT) {
+        forwardToClient(type, body);
+      }
       if (type == FrameTypes.WELCOME && !accepted) {
         accepted = true;
         List.copyOf(watchesByStreamId.values()).forEach(ForwardedChannel.this::startWatch);

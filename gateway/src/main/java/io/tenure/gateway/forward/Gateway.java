@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.core.admission.MemoryBudget;
 import io.tenure.protocol.Role;

@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import java.util.EnumMap;
 import java.util.Map;

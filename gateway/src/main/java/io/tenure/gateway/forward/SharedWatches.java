@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedSubscribe;

@@ -1,4 +1,4 @@
-package io.tenure.gateway;
+package io.tenure.gateway.forward;
 
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
