@@ -20,6 +20,7 @@ public final class FrameTypes {
   public static final int RELAY_HINT = 18;
   public static final int RELAYED_GET = 19;
   public static final int CREDIT = 20;
+  public static final int ROUTE_UPDATE = 24;
 
   // Feed reader and node.
   public static final int FEED_OPEN = 30;

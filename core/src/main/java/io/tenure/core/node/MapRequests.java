@@ -1,6 +1,7 @@
 package io.tenure.core.node;
 
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdateCache;
 import io.tenure.runtime.Connection;
 import java.util.LinkedHashMap;
@@ -10,35 +11,39 @@ import java.util.Map;
 final class MapRequests {
   private final ClusterMap map;
   private final MapUpdateCache updates;
-  private final Map<Connection, Long> knownVersions = new LinkedHashMap<>();
+  private final Map<Connection, MapRequest> requests = new LinkedHashMap<>();
 
   MapRequests(ClusterMap map) {
     this.map = map;
     this.updates = new MapUpdateCache(map);
   }
 
-  void addRequest(Connection connection, long knownVersion) {
+  void addRequest(Connection connection, MapRequest request) {
     // One read can hold thousands of requests, each for the whole map.
-    if (knownVersion < map.getVersion() && connection.isWritable()) {
-      knownVersions.remove(connection);
-      connection.send(updates.getUpdate(knownVersion));
+    if (request.knownVersion() < map.getVersion() && connection.isWritable()) {
+      requests.remove(connection);
+      connection.send(updates.getUpdate(request));
     } else {
-      knownVersions.put(connection, knownVersion);
+      requests.put(connection, request);
     }
   }
 
+  void addRequest(Connection connection, long knownVersion) {
+    addRequest(connection, new MapRequest(knownVersion));
+  }
+
   void retryRequest(Connection connection) {
-    Long knownVersion = knownVersions.get(connection);
-    if (knownVersion != null) {
-      addRequest(connection, knownVersion);
+    MapRequest request = requests.get(connection);
+    if (request != null) {
+      addRequest(connection, request);
     }
   }
 
   void removeRequest(Connection connection) {
-    knownVersions.remove(connection);
+    requests.remove(connection);
   }
 
   void answerRequests() {
-    new LinkedHashMap<>(knownVersions).forEach(this::addRequest);
+    new LinkedHashMap<>(requests).forEach(this::addRequest);
   }
 }

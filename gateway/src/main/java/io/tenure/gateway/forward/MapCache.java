@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** Answers clients' map requests, so that the nodes send each version once per gateway. */
 final class MapCache {
-  private record Waiter(WorkerSession session, long knownVersion) {}
+  private record Waiter(WorkerSession session, MapRequest request) {}
 
   private final ClusterMap map;
   private final MapUpdateCache updates;
@@ -32,7 +32,7 @@ final class MapCache {
 
   /** Answers on {@code connection} once the map is newer and the session has memory for it. */
   void addRequest(WorkerSession session, Connection connection, MapRequest request) {
-    Waiter waiter = new Waiter(session, request.knownVersion());
+    Waiter waiter = new Waiter(session, request);
     if (tryAnswer(connection, waiter)) {
       waiters.remove(connection);
     } else {
@@ -55,10 +55,10 @@ final class MapCache {
   }
 
   private boolean tryAnswer(Connection connection, Waiter waiter) {
-    if (waiter.knownVersion >= map.getVersion()) {
+    if (!isNewer(waiter.request)) {
       return false;
     }
-    MapUpdateCache.EncodedUpdate update = updates.getUpdate(waiter.knownVersion);
+    MapUpdateCache.EncodedUpdate update = updates.getUpdate(waiter.request);
     if (!waiter.session.connection.isWritable() || !waiter.session.canQueue(update.getSize())) {
       hasDelayedAnswer = true;
       return false;

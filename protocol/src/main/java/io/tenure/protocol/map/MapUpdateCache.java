@@ -1,6 +1,5 @@
 package io.tenure.protocol.map;
 
-import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 import java.util.HashMap;
@@ -11,7 +10,7 @@ public final class MapUpdateCache {
   private static final int MAX_CACHED_UPDATES = 8;
 
   private final ClusterMap map;
-  private final Map<Long, EncodedUpdate> updatesByBaseVersion = new HashMap<>();
+  private final Map<MapRequest, EncodedUpdate> updatesByRequest = new HashMap<>();
   private long cachedVersion;
 
   public MapUpdateCache(ClusterMap map) {
@@ -19,19 +18,29 @@ public final class MapUpdateCache {
   }
 
   public EncodedUpdate getUpdate(long baseVersion) {
-    if (cachedVersion != map.getVersion() || updatesByBaseVersion.size() > MAX_CACHED_UPDATES) {
-      cachedVersion = map.getVersion();
-      updatesByBaseVersion.clear();
-    }
-    return updatesByBaseVersion.computeIfAbsent(
-        baseVersion, version -> new EncodedUpdate(map.createUpdate(version)));
+    return getUpdate(new MapRequest(baseVersion));
   }
 
-  /** The bytes of a {@link MapUpdate}. */
+  public EncodedUpdate getUpdate(MapRequest request) {
+    if (cachedVersion != map.getVersion() || updatesByRequest.size() > MAX_CACHED_UPDATES) {
+      cachedVersion = map.getVersion();
+      updatesByRequest.clear();
+    }
+    return updatesByRequest.computeIfAbsent(request, this::encodeUpdate);
+  }
+
+  private EncodedUpdate encodeUpdate(MapRequest request) {
+    MapUpdate update = map.createUpdate(request.knownVersion());
+    return new EncodedUpdate(request.routesOnly() ? RouteUpdate.create(update) : update);
+  }
+
+  /** The bytes of a {@link MapUpdate} or a {@link RouteUpdate}. */
   public static final class EncodedUpdate implements Message {
+    private final int type;
     private final byte[] bytes;
 
-    private EncodedUpdate(MapUpdate update) {
+    private EncodedUpdate(Message update) {
+      type = update.getType();
       ByteWriter writer = new ByteWriter();
       update.encode(writer);
       bytes = writer.toByteArray();
@@ -43,7 +52,7 @@ public final class MapUpdateCache {
 
     @Override
     public int getType() {
-      return FrameTypes.MAP_UPDATE;
+      return type;
     }
 
     @Override

@@ -38,6 +38,7 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.protocol.request.CallOrigin;
@@ -131,7 +132,9 @@ class WireFormatTest {
     addFrame(new Welcome(CLUSTER_ID, MEMBER, 300, 2, 5), Welcome::decode);
     addFrame(new Refusal(ErrorCode.WRONG_CLUSTER, "reason"), Refusal::decode);
     addFrame(new Authenticate("token", DELEGATION), Authenticate::decode);
-    addFrame(new MapRequest(300), MapRequest::decode);
+    addFrame(new MapRequest(300, true), MapRequest::decode);
+    addFrame(
+        new RouteUpdate(1, 300, 8, List.of(), new byte[] {7, 5, 1, 2, 0, 0}), RouteUpdate::decode);
     NodeInfo node =
         new NodeInfo(
             1,

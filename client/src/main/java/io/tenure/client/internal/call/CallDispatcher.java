@@ -13,8 +13,8 @@ import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.RelayHint;
@@ -190,7 +190,7 @@ final class CallDispatcher {
         call.relayed || confirmingReads ? ClockRange.NONE : clock.createRange(nowNanos));
   }
 
-  void handleMapUpdate(MapUpdate update) {
+  void handleMapUpdate(RouteUpdate update) {
     if (update.version() > routes.getVersion()) {
       update.nodes().stream().filter(node -> !node.up()).forEach(node -> links.markDown(node.id()));
     }

@@ -14,8 +14,8 @@ import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.ErrorCode;
-import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
@@ -349,7 +349,7 @@ public final class ClientEngine {
     }
 
     @Override
-    public void onMapUpdate(Link link, MapUpdate update) {
+    public void onMapUpdate(Link link, RouteUpdate update) {
       counters.mapFetches.incrementAndGet();
       if (dispatcher != null) {
         dispatcher.handleMapUpdate(update);
@@ -359,8 +359,7 @@ public final class ClientEngine {
       routes.applyUpdate(update);
       Objects.requireNonNull(bootstrap).stop();
       bootstrap = null;
-      int nodeId = Objects.requireNonNull(link.getWelcome()).sender().nodeId();
-      links.completeBootstrap(link, routes.findAddress(nodeId));
+      links.completeBootstrap(link, routes.getAddressesByNodeId());
       dispatcher = new CallDispatcher(loop, routes, links, counters);
       responses = new ResponseHandler(loop, dispatcher, links, counters);
       connected.complete(null);

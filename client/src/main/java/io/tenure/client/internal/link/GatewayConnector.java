@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayConnector {
   private static final int MAX_DOUBLINGS = 3;
+
+  /** Spreads the standby connections of clients that start or move together. */
+  private static final long MAX_STANDBY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final NodeLinks pool;
   private final List<EndpointLink> gateways = new ArrayList<>();
@@ -40,6 +44,7 @@ final class GatewayConnector {
   private int doublingCount;
   private boolean bypassed;
   private boolean closed;
+  private long standbyNanos = Long.MAX_VALUE;
   private long lastTick;
   private long lastResponseNanos;
 
@@ -70,6 +75,16 @@ final class GatewayConnector {
                 moveTo(preferred, pool.getLoop().getNanos());
               }
             });
+  }
+
+  /**
+   * Keeps a connection to another gateway, if there is one, so that the clients of a failed gateway
+   * do not all wait for handshakes.
+   */
+  void enableStandby() {
+    if (listAddresses().size() > 1) {
+      scheduleStandby(pool.getLoop().getNanos());
+    }
   }
 
   EndpointLink getCurrent() {
@@ -152,17 +167,50 @@ final class GatewayConnector {
             gateway.checkLiveness(tick, nowNanos, priority);
           }
         }
-      } else if (gatewayReturn != null
-          && !gatewayReturn.getPreferred().getAddress().equals(current.getAddress())) {
-        gatewayReturn.runStep(users, tick, nowNanos);
+      } else {
+        checkStandby(nowNanos);
+        if (gatewayReturn != null
+            && !gatewayReturn.getPreferred().getAddress().equals(current.getAddress())) {
+          gatewayReturn.runStep(users, tick, nowNanos);
+        }
       }
     }
+  }
+
+  /** Opens a standby connection, or probes it if it may be needed at the next tick. */
+  private void checkStandby(long nowNanos) {
+    for (EndpointLink gateway : gateways) {
+      if (gateway != current
+          && gateway.isOpen()
+          && !gateway.isSuspected()
+          && !gateway.isDraining()) {
+        gateway.lastUseNanos = nowNanos;
+        if (current.isProbeOverdue()) {
+          gateway.sendProbe(nowNanos);
+        }
+        return;
+      }
+    }
+    if (nowNanos >= standbyNanos) {
+      scheduleStandby(nowNanos);
+      openNextGateway(nowNanos);
+    }
+  }
+
+  private void scheduleStandby(long nowNanos) {
+    standbyNanos =
+        nowNanos
+            + pool.getLoop()
+                .getRandom()
+                .nextLong(MAX_STANDBY_DELAY_NANOS / 4, MAX_STANDBY_DELAY_NANOS);
   }
 
   /** Handles a completed handshake or a drain. */
   void handleStateChange(EndpointLink gateway) {
     long nowNanos = pool.getLoop().getNanos();
-    if (isMoveNeeded()) {
+    if (gateway != current && gateway.isDraining()) {
+      gateway.closeConnection();
+    } else if (isMoveNeeded()) {
       selectGateway(nowNanos);
     } else if (gateway == current) {
       List.copyOf(users).forEach(link -> link.openIfAwaited(nowNanos));
@@ -193,18 +241,24 @@ final class GatewayConnector {
       if (gateway != current
           && gateway.getMultiplexer() != null
           && !gateway.isSuspected()
+          && !gateway.isProbePending()
           && !gateway.isDraining()) {
         moveTo(gateway, nowNanos);
         return;
       }
     }
+    if (gateways.stream()
+        .noneMatch(
+            link ->
+                link != current && link.isOpen() && !link.isSuspected() && !link.isDraining())) {
+      openNextGateway(nowNanos);
+    }
+  }
+
+  private void openNextGateway(long nowNanos) {
     for (int count = 0; count < gateways.size(); count++) {
-      EndpointLink candidate = gateways.get(candidateIndex);
-      if (candidate != current && candidate.isOpen() && !candidate.isSuspected()) {
-        return;
-      }
       candidateIndex = (candidateIndex + 1) % gateways.size();
-      candidate = gateways.get(candidateIndex);
+      EndpointLink candidate = gateways.get(candidateIndex);
       if (candidate != current
           && !candidate.isOpen()
           && candidate.openConnection(nowNanos, false)) {
@@ -223,6 +277,9 @@ final class GatewayConnector {
     }
     if (gatewayReturn != null && gatewayReturn.getPreferred() == previous) {
       gatewayReturn.recordDeparture(nowNanos);
+    }
+    if (standbyNanos != Long.MAX_VALUE) {
+      scheduleStandby(nowNanos);
     }
     previous.closeConnection();
     disconnectUsers();

@@ -7,6 +7,7 @@ import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -145,7 +146,7 @@ public abstract class Link implements ConnectionHandler {
   public void requestMap(long knownVersion, long nowNanos) {
     if (openConnection(nowNanos, false) && !mapRequested) {
       mapRequested = true;
-      sendFrame(new MapRequest(knownVersion));
+      sendFrame(new MapRequest(knownVersion, /* routesOnly= */ true));
     }
   }
 
@@ -182,7 +183,8 @@ public abstract class Link implements ConnectionHandler {
     // while it carries a large frame.
     if (Objects.requireNonNull(connection).getPhase() == Connection.Phase.CONNECTING) {
       probeTicks = Math.max(probeTicks, silentTicks - timeoutTicks);
-    } else if (disconnectTimeout.checkExpiry(silentTicks - probeTicks, priority.disconnectTicks)) {
+    } else if (disconnectTimeout.checkExpiry(
+        silentTicks - probeTicks, priority.getDisconnectTicks())) {
       failConnection(ErrorCode.UNAVAILABLE, "no response", false);
     }
   }
@@ -199,6 +201,15 @@ public abstract class Link implements ConnectionHandler {
 
   int getTimeoutTicks() {
     return pool.getDelayEstimator().getTimeoutTicks();
+  }
+
+  /** Returns whether a probe has been unanswered for a tick. */
+  boolean isProbeOverdue() {
+    return silentTicks > probeTicks;
+  }
+
+  boolean isProbePending() {
+    return probePending;
   }
 
   /** Returns whether something has waited for a timeout since the last frame. */
@@ -222,15 +233,22 @@ public abstract class Link implements ConnectionHandler {
     return connection != null;
   }
 
-  /** Continues the established connection of {@code source}, which is left closed. */
+  /** Continues the connection of {@code source}, if it has one, in whatever phase. */
   void adoptConnection(Link source) {
-    connection = Objects.requireNonNull(source.connection);
+    connection = source.connection;
+    if (connection == null) {
+      return;
+    }
     connection.setHandler(this);
     source.connection = null;
     socketAddress = source.address;
-    welcome = Objects.requireNonNull(source.welcome);
     lastUseNanos = source.lastUseNanos;
-    handleClock(welcome.clockNanos(), source.probeNanos, source.welcomeNanos, true);
+    mapRequested = source.mapRequested;
+    probeNanos = source.probeNanos;
+    welcome = source.welcome;
+    if (welcome != null) {
+      handleClock(welcome.clockNanos(), probeNanos, source.welcomeNanos, true);
+    }
   }
 
   void sendProbe(long nowNanos) {
@@ -306,9 +324,14 @@ public abstract class Link implements ConnectionHandler {
         pool.getRetryTokens().recordRecovery();
       }
       switch (type) {
-        case FrameTypes.MAP_UPDATE -> {
+        case FrameTypes.ROUTE_UPDATE, FrameTypes.MAP_UPDATE -> {
           mapRequested = false;
-          pool.getListener().onMapUpdate(this, MapUpdate.decode(body));
+          pool.getListener()
+              .onMapUpdate(
+                  this,
+                  type == FrameTypes.ROUTE_UPDATE
+                      ? RouteUpdate.decode(body)
+                      : RouteUpdate.create(MapUpdate.decode(body)));
         }
         case FrameTypes.CLOCK_PROBE -> {
           probePending = false;

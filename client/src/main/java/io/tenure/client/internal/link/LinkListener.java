@@ -1,7 +1,7 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
@@ -13,7 +13,7 @@ public interface LinkListener {
 
   void onResponse(NodeLink link, Response response);
 
-  void onMapUpdate(Link link, MapUpdate update);
+  void onMapUpdate(Link link, RouteUpdate update);
 
   void onRouteNotice(RouteNotice notice);
 

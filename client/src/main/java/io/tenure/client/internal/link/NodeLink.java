@@ -294,6 +294,14 @@ public final class NodeLink extends Link {
   @Override
   void handleClock(long peerNanos, long requestNanos, long nowNanos, boolean handshake) {
     if (handshake) {
+      int peerNodeId = Objects.requireNonNull(getWelcome()).sender().nodeId();
+      if (peerNodeId != nodeId) { // The Hello to an endpoint has no target.
+        failConnection(
+            ErrorCode.UNAVAILABLE,
+            "target node id is %d; this server is node %d".formatted(nodeId, peerNodeId),
+            false);
+        return;
+      }
       clock =
           new NodeClock(
               peerNanos, requestNanos, nowNanos, connector == null ? pool.getUnslewedTime() : null);

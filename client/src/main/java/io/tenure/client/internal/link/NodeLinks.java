@@ -261,10 +261,12 @@ public final class NodeLinks {
   }
 
   /**
-   * Ends the bootstrap. The client continues on the connection of {@code source}, which sent the
-   * first map. {@code nodeAddress} is the map's address of that peer, or null if it is no node.
+   * Ends the bootstrap, in which {@code source} sent the first map. The connections to endpoints
+   * continue as those to gateways or nodes, so that no handshake is wasted.
+   *
+   * @param nodeAddresses the map's addresses by node id
    */
-  public void completeBootstrap(Link source, @Nullable Address nodeAddress) {
+  public void completeBootstrap(Link source, List<@Nullable Address> nodeAddresses) {
     Welcome welcome = Objects.requireNonNull(source.getWelcome());
     if (welcome.endpointKind() == EndpointKind.GATEWAY) {
       List<Address> addresses = new ArrayList<>(endpoints);
@@ -276,9 +278,21 @@ public final class NodeLinks {
       addresses.add(0, source.getAddress());
       gateway = new GatewayConnector(this, addresses, Role.CLIENT);
       gateway.preferGateway(endpoints.get(0));
-      gateway.getCurrent().adoptConnection(source);
-    } else if (nodeAddress != null) {
-      getLink(welcome.sender().nodeId(), nodeAddress).adoptConnection(source);
+      gateway.enableStandby();
+      for (EndpointLink link : gateway.getGateways()) {
+        link.adoptConnection(getEndpointLink(link.getAddress()));
+      }
+    } else {
+      for (EndpointLink link : List.copyOf(endpointLinks.values())) {
+        Welcome peer = link.getWelcome();
+        int nodeId =
+            peer != null ? peer.sender().nodeId() : nodeAddresses.indexOf(link.getAddress());
+        Address address =
+            nodeId >= 0 && nodeId < nodeAddresses.size() ? nodeAddresses.get(nodeId) : null;
+        if (address != null && !getLink(nodeId, address).isOpen()) {
+          getLink(nodeId, address).adoptConnection(link);
+        }
+      }
     }
     List.copyOf(endpointLinks.values()).forEach(Link::closeConnection);
     endpointLinks.clear();

@@ -3,25 +3,26 @@ package io.tenure.client.internal.link;
 /** How soon silence on a link causes a probe, by what waits for it. */
 public enum ProbePriority {
   /** A renewal, a lock wait, or every call of a gateway's client. Its probes need no token. */
-  HIGH(1, 20),
+  HIGH(1),
 
   /**
    * An ordinary call. Its age already starts a route watch, and a probe or a reconnect from every
    * client would overload a node that is merely slow.
    */
-  NORMAL(4, 80),
+  NORMAL(4),
 
   /** A route watch. Every client may watch the secondaries that a hot partition's writes need. */
-  LOW(16, 320);
+  LOW(16);
 
   /** The silence before a probe, in timeouts of the {@link DelayEstimator}. */
   final int probeTimeoutCount;
 
-  /** The ticks for which a probe may stay unanswered before the connection is closed. */
-  final int disconnectTicks;
-
-  ProbePriority(int probeTimeoutCount, int disconnectTicks) {
+  ProbePriority(int probeTimeoutCount) {
     this.probeTimeoutCount = probeTimeoutCount;
-    this.disconnectTicks = disconnectTicks;
+  }
+
+  /** Returns the ticks for which a probe may stay unanswered before the connection is closed. */
+  int getDisconnectTicks() {
+    return (int) (probeTimeoutCount * DelayEstimator.MAX_TIMEOUT_NANOS / DelayEstimator.TICK_NANOS);
   }
 }

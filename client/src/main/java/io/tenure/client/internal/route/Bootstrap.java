@@ -21,16 +21,19 @@ public final class Bootstrap {
 
   private final EventLoop loop;
   private final List<Link> endpoints;
-  private final long deadlineNanos;
+  private final long timeoutNanos;
+  private long deadlineNanos;
   private final Consumer<TenureException> onFailure;
   private int startedCount;
+  private boolean wasQueued;
   private boolean stopped;
 
   public Bootstrap(
       EventLoop loop, List<Link> endpoints, Duration timeout, Consumer<TenureException> onFailure) {
     this.loop = loop;
     this.endpoints = new ArrayList<>(endpoints);
-    this.deadlineNanos = loop.getNanos() + timeout.toNanos();
+    this.timeoutNanos = timeout.toNanos();
+    this.deadlineNanos = loop.getNanos() + timeoutNanos;
     this.onFailure = onFailure;
   }
 
@@ -38,16 +41,21 @@ public final class Bootstrap {
     if (stopped) {
       return;
     }
-    long remainingNanos = deadlineNanos - loop.getNanos();
-    if (remainingNanos <= 0) {
-      reportFailure();
-    } else {
-      // A connection that waits in this process says nothing about its endpoint.
-      if (endpoints.stream().noneMatch(Link::isQueued)) {
-        requestMaps();
-      }
-      loop.schedule(Math.min(STEP_NANOS, remainingNanos), this::runStep);
+    // A connection that waits in this process says nothing about its endpoint.
+    boolean queued = endpoints.stream().anyMatch(Link::isQueued);
+    long nowNanos = loop.getNanos();
+    if (queued) {
+      deadlineNanos = Math.max(deadlineNanos, nowNanos + timeoutNanos);
     }
+    if (nowNanos >= deadlineNanos) {
+      reportFailure();
+      return;
+    }
+    if (!queued && !wasQueued) {
+      requestMaps();
+    }
+    wasQueued = queued;
+    loop.schedule(Math.min(STEP_NANOS, deadlineNanos - nowNanos), this::runStep);
   }
 
   /** Fails at once if no endpoint is left that may be starting or slow. */

@@ -132,7 +132,7 @@ public final class MapWatcher {
     candidates.removeAll(triedFallbacks);
     Address address = candidates.get(loop.getRandom().nextInt(candidates.size()));
     triedFallbacks.add(address);
-    int nodeId = routes.findNodeId(address);
+    int nodeId = routes.getAddressesByNodeId().lastIndexOf(address);
     Link link =
         nodeId == PartitionConfig.NO_NODE
             ? links.getEndpointLink(address)

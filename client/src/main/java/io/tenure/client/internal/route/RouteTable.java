@@ -1,13 +1,13 @@
 package io.tenure.client.internal.route;
 
-import io.tenure.protocol.map.MapUpdate;
-import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,9 +78,9 @@ public final class RouteTable {
     return nodeId >= 0 && nodeId < addresses.length ? addresses[nodeId] : null;
   }
 
-  /** Returns the node at {@code address}, or {@link PartitionConfig#NO_NODE}. */
-  int findNodeId(Address address) {
-    return Arrays.asList(addresses).lastIndexOf(address);
+  /** Returns a view with null for an unknown or removed node. */
+  public List<@Nullable Address> getAddressesByNodeId() {
+    return Collections.unmodifiableList(Arrays.asList(addresses));
   }
 
   List<Address> getAddresses() {
@@ -88,7 +88,7 @@ public final class RouteTable {
   }
 
   /** Applies {@code update} unless it is not newer or would leave a gap. */
-  public void applyUpdate(MapUpdate update) {
+  public void applyUpdate(RouteUpdate update) {
     if (update.partitionCount() != primaries.length) {
       throw new MalformedDataException(
           "map has %d partitions; expected %d"
@@ -99,12 +99,7 @@ public final class RouteTable {
     }
     version = update.version();
     update.nodes().forEach(this::storeAddress);
-    for (PartitionConfig config : update.configs()) {
-      // A redirect may have supplied a newer configuration than this map has.
-      if (config.primaryEpoch() >= getPrimaryEpoch(config.partition())) {
-        storeConfig(config);
-      }
-    }
+    update.visitRoutes(this::storeRoute);
   }
 
   /** Applies {@code config} and returns true if it has a new primary epoch. */
@@ -113,7 +108,7 @@ public final class RouteTable {
         || config.primaryEpoch() <= getPrimaryEpoch(config.partition())) {
       return false;
     }
-    storeConfig(config);
+    RouteUpdate.visitConfig(config, this::storeRoute);
     return true;
   }
 
@@ -133,32 +128,25 @@ public final class RouteTable {
     addresses[node.id()] = node.lifecycle() == NodeInfo.Lifecycle.REMOVED ? null : node.address();
   }
 
-  private void storeConfig(PartitionConfig config) {
-    if (config.forciblyRecovered()) {
-      recoveryIndexes.put(config.partition(), config.generationIndex());
+  private void storeRoute(
+      int partition,
+      long primaryEpoch,
+      int primary,
+      int firstSecondary,
+      int secondSecondary,
+      long recoveryIndex) {
+    if (primaryEpoch < getPrimaryEpoch(partition)) {
+      return; // A redirect has supplied a newer route than this map has.
     }
-    int offset = config.partition() * SECONDARY_COUNT;
-    primaries[config.partition()] =
-        (config.primaryEpoch() << NODE_BITS) | (config.primary().nodeId() + 1);
-    Arrays.fill(secondaries, offset, offset + SECONDARY_COUNT, (char) 0);
-    for (Member member : config.inSync()) {
-      addSecondary(config.partition(), member.nodeId());
+    if (recoveryIndex != 0) {
+      recoveryIndexes.put(partition, recoveryIndex);
     }
-    for (int nodeId : config.assigned()) {
-      addSecondary(config.partition(), nodeId);
-    }
+    primaries[partition] = (primaryEpoch << NODE_BITS) | (primary + 1);
+    secondaries[partition * SECONDARY_COUNT] = encodeSecondary(firstSecondary);
+    secondaries[partition * SECONDARY_COUNT + 1] = encodeSecondary(secondSecondary);
   }
 
-  private void addSecondary(int partition, int nodeId) {
-    if (nodeId == getPrimary(partition) || nodeId >= Character.MAX_VALUE) {
-      return;
-    }
-    int offset = partition * SECONDARY_COUNT;
-    for (int i = offset; i < offset + SECONDARY_COUNT && secondaries[i] != nodeId + 1; i++) {
-      if (secondaries[i] == 0) {
-        secondaries[i] = (char) (nodeId + 1);
-        return;
-      }
-    }
+  private static char encodeSecondary(int nodeId) {
+    return nodeId < Character.MAX_VALUE ? (char) (nodeId + 1) : 0;
   }
 }

@@ -1,0 +1,117 @@
+package io.tenure.protocol.map;
+
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Limits;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Message;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a client needs of a {@link MapUpdate}. It is a fraction of the size, and its routes are read
+ * without an allocation, because thousands of clients fetch it when they start.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record RouteUpdate(
+    long baseVersion, long version, int partitionCount, List<NodeInfo> nodes, byte[] routes)
+    implements Message {
+  /** Receives the route of one partition. A missing node is {@link PartitionConfig#NO_NODE}. */
+  public interface RouteVisitor {
+    /** {@code recoveryIndex} is the index after which a forced recovery continued, or 0. */
+    void visitRoute(
+        int partition,
+        long primaryEpoch,
+        int primary,
+        int firstSecondary,
+        int secondSecondary,
+        long recoveryIndex);
+  }
+
+  public static RouteUpdate create(MapUpdate update) {
+    ByteWriter writer = new ByteWriter();
+    RouteVisitor encoder =
+        (partition, primaryEpoch, primary, firstSecondary, secondSecondary, recoveryIndex) -> {
+          writer.writeVarInt(partition);
+          writer.writeVarLong(primaryEpoch);
+          writer.writeVarInt(primary + 1);
+          writer.writeVarInt(firstSecondary + 1);
+          writer.writeVarInt(secondSecondary + 1);
+          writer.writeVarLong(recoveryIndex);
+        };
+    update.configs().forEach(config -> visitConfig(config, encoder));
+    return new RouteUpdate(
+        update.baseVersion(),
+        update.version(),
+        update.partitionCount(),
+        update.nodes(),
+        writer.toByteArray());
+  }
+
+  /** Passes the route of {@code config}, whose secondaries are in-sync members if it has enough. */
+  public static void visitConfig(PartitionConfig config, RouteVisitor visitor) {
+    int primary = config.primary().nodeId();
+    int[] secondaries =
+        Stream.concat(config.inSync().stream().map(Member::nodeId), config.assigned().stream())
+            .mapToInt(Integer::intValue)
+            .filter(nodeId -> nodeId != primary)
+            .distinct()
+            .toArray();
+    visitor.visitRoute(
+        config.partition(),
+        config.primaryEpoch(),
+        primary,
+        secondaries.length > 0 ? secondaries[0] : PartitionConfig.NO_NODE,
+        secondaries.length > 1 ? secondaries[1] : PartitionConfig.NO_NODE,
+        config.forciblyRecovered() ? config.generationIndex() : 0);
+  }
+
+  public void visitRoutes(RouteVisitor visitor) {
+    ByteReader reader = new ByteReader(routes);
+    while (reader.getRemaining() > 0) {
+      int partition = reader.readVarInt();
+      if (partition >= partitionCount) {
+        throw new MalformedDataException(
+            "partition is %d; the map has %d partitions".formatted(partition, partitionCount));
+      }
+      visitor.visitRoute(
+          partition,
+          reader.readVarLong(),
+          reader.readVarInt() - 1,
+          reader.readVarInt() - 1,
+          reader.readVarInt() - 1,
+          reader.readVarLong());
+    }
+  }
+
+  @Override
+  public int getType() {
+    return FrameTypes.ROUTE_UPDATE;
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.writeVarLong(baseVersion);
+    writer.writeVarLong(version);
+    writer.writeVarInt(partitionCount);
+    writer.writeStructures(nodes, NodeInfo::encode);
+    writer.writeBytes(routes);
+  }
+
+  public static RouteUpdate decode(ByteReader reader) {
+    RouteUpdate update =
+        new RouteUpdate(
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readVarInt(),
+            reader.readStructures(NodeInfo::decode),
+            reader.readBytes());
+    if (update.partitionCount < 1 || update.partitionCount > Limits.MAX_PARTITIONS) {
+      throw new MalformedDataException(
+          "partitionCount is %d; the limit is 1 to %d"
+              .formatted(update.partitionCount, Limits.MAX_PARTITIONS));
+    }
+    return update;
+  }
+}
