@@ -1,5 +1,6 @@
 """The cases of `stress` in which greedy clients run beside a calm one, which holds leases of 1 s."""
 import resource
+import shlex
 import statistics
 import subprocess
 from functools import partial
@@ -17,10 +18,10 @@ WARMUP_WORKLOAD = {"leases": {"workers": 300, "period": "1s"}, "keyspaces": [{"k
 
 def start_greedy_clients(cluster, behavior, *numbers):
     """Returns the process, once it is ready. It runs on the JDK and the jars of the nodes."""
-    node_arguments = Path(f"/proc/{cluster.read_node_pid(0)}/cmdline").read_text().split("\0")
-    class_path = node_arguments[node_arguments.index("-cp") + 1]
+    java = Path(f"/proc/{cluster.read_node_pid(0)}/exe").resolve()
+    class_path = shlex.split((cluster.directory / "cluster/node-0/command").read_text().split("CLASSPATH=")[1])[0]
     options = ["-Xmx6g", "-XX:+UseParallelGC", "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-cp", class_path]
-    command = [node_arguments[0], *options, SOURCE_FILE, cluster.get_endpoints(), behavior, GREEDY_SECONDS, *numbers]
+    command = [java, *options, SOURCE_FILE, cluster.get_endpoints(), behavior, GREEDY_SECONDS, *numbers]
     process = cluster.start_process(cluster.get_client_cores()[1:], command, stdin=subprocess.PIPE)
     if process.stdout.readline() != "ready\n":
         raise RuntimeError("the greedy clients did not start")

@@ -60,8 +60,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Frames that were not passed to the channel yet. */
   private @Nullable ByteWriter outboundFrames;
 
-  /** The received prefix of an incomplete frame. */
-  private @Nullable ByteWriter partialFrame;
+  /** The first bytes of a length that the last read split. */
+  private final byte[] partialLength = new byte[LENGTH_BYTES];
+
+  private int partialLengthBytes;
+  private @Nullable PartialFrame partialFrame;
+
+  /** Null on an outbound connection. */
+  private @Nullable PartialFrameBudget partialFrameBudget;
 
   private @Nullable X509Certificate peerCertificate;
   private @Nullable Runnable firstFrameOrCloseListener;
@@ -323,6 +329,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     channel.pipeline().addLast(this);
   }
 
+  /** Limits this connection's incomplete frames, unless it gets priority as a peer's. */
+  void setPartialFrameBudget(PartialFrameBudget budget) {
+    partialFrameBudget = budget;
+  }
+
   boolean hasPriority() {
     return readsPerIteration == PRIORITY_READS_PER_ITERATION;
   }
@@ -392,7 +403,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void closeChannel() {
     open = false;
     notifyFirstFrameOrClose();
-    partialFrame = null;
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
     if (!moving) {
       outboundFrames = null;
       if (channel != null) {
@@ -422,40 +436,43 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void decodeFrames(ByteBuf input) {
     byte[] array = buffers.getDecodeArray();
-    int limit = Math.min(input.readableBytes(), array.length);
-    input.readBytes(array, 0, limit);
+    System.arraycopy(partialLength, 0, array, 0, partialLengthBytes);
+    int limit = Math.min(partialLengthBytes + input.readableBytes(), array.length);
+    input.readBytes(array, partialLengthBytes, limit - partialLengthBytes);
+    partialLengthBytes = 0;
     int offset = 0;
     while (open && limit - offset >= LENGTH_BYTES) {
-      int frameEnd = offset + LENGTH_BYTES + readFrameLength(array, offset);
-      if (frameEnd > limit) {
-        break;
+      int frameBytes = readFrameLength(array, offset);
+      offset += LENGTH_BYTES;
+      if (frameBytes > limit - offset) {
+        partialFrame =
+            new PartialFrame(buffers, frameBytes, hasPriority() ? null : partialFrameBudget);
+        partialFrame.appendBytes(array, offset, limit - offset);
+        return;
       }
-      deliverFrame(array, offset, frameEnd);
-      offset = frameEnd;
+      deliverFrame(array, offset, frameBytes);
+      offset += frameBytes;
     }
-    if (open && offset < limit) {
-      partialFrame = buffers.acquireWriter();
-      partialFrame.writeRaw(array, offset, limit - offset);
+    if (open) {
+      partialLengthBytes = limit - offset;
+      System.arraycopy(array, offset, partialLength, 0, partialLengthBytes);
     }
   }
 
-  /** Grows {@code frame} with the bytes received, so an announced length allocates nothing. */
-  private void extendPartialFrame(ByteWriter frame, ByteBuf input) {
+  private void extendPartialFrame(PartialFrame frame, ByteBuf input) {
     byte[] array = buffers.getDecodeArray();
     int byteCount =
-        Math.min(countMissingBytes(frame), Math.min(input.readableBytes(), array.length));
+        Math.min(frame.countMissingBytes(), Math.min(input.readableBytes(), array.length));
     input.readBytes(array, 0, byteCount);
-    frame.writeRaw(array, 0, byteCount);
-    if (countMissingBytes(frame) == 0) {
+    frame.appendBytes(array, 0, byteCount);
+    if (frame.countMissingBytes() == 0) {
       partialFrame = null;
-      deliverFrame(frame.getArray(), 0, frame.getSize());
-      buffers.releaseWriter(frame);
+      try {
+        deliverFrame(frame.getContent().getArray(), 0, frame.getContent().getSize());
+      } finally {
+        frame.release();
+      }
     }
-  }
-
-  private int countMissingBytes(ByteWriter frame) {
-    int frameBytes = frame.getSize() < LENGTH_BYTES ? 0 : readFrameLength(frame.getArray(), 0);
-    return LENGTH_BYTES + frameBytes - frame.getSize();
   }
 
   private int readFrameLength(byte[] array, int offset) {
@@ -469,7 +486,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return frameBytes;
   }
 
-  private void deliverFrame(byte[] array, int frameOffset, int frameEnd) {
+  private void deliverFrame(byte[] array, int typeOffset, int frameBytes) {
     if (handler == null || loop.isStopped()) {
       return;
     }
@@ -477,10 +494,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!hasPriority()) {
       loop.getPacer().countRequest();
     }
-    int bodyOffset = frameOffset + LENGTH_BYTES + 1;
     try {
       handler.onFrame(
-          array[bodyOffset - 1] & 0xFF, new ByteReader(array, bodyOffset, frameEnd - bodyOffset));
+          array[typeOffset] & 0xFF, new ByteReader(array, typeOffset + 1, frameBytes - 1));
     } catch (MalformedDataException exception) {
       throw exception;
     } catch (Throwable exception) {

@@ -51,6 +51,7 @@ final class NettyNetwork implements Network {
   private final SharedBuffers buffers;
   private final ArrayDeque<NettyConnection> unflushedConnections;
   private final ArrayDeque<NettyConnection> delayedConnections = new ArrayDeque<>();
+  private final PartialFrameBudget partialFrames;
   private final HandshakeQueue handshakes;
   private final OutboundHandshakes outboundHandshakes;
   private final @Nullable TlsContexts tls;
@@ -62,6 +63,8 @@ final class NettyNetwork implements Network {
     this.backend = backend;
     buffers = new SharedBuffers();
     unflushedConnections = new ArrayDeque<>();
+    partialFrames =
+        new PartialFrameBudget(PartialFrameBudget.DEFAULT_CAPACITY_BYTES, loop::getNanos);
     handshakes = new HandshakeQueue(loop);
     outboundHandshakes = new OutboundHandshakes(loop);
     tls = null;
@@ -75,6 +78,7 @@ final class NettyNetwork implements Network {
     backend = base.backend;
     buffers = base.buffers;
     unflushedConnections = base.unflushedConnections;
+    partialFrames = base.partialFrames;
     handshakes = base.handshakes;
     outboundHandshakes = base.outboundHandshakes;
     this.tls = tls;
@@ -281,6 +285,7 @@ final class NettyNetwork implements Network {
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
       NettyConnection connection = new NettyConnection(loop, buffers, unflushedConnections);
+      connection.setPartialFrameBudget(partialFrames);
       if (tls != null) {
         addTlsHandlers(channel, connection, tls.getServerContext().newHandler(channel.alloc()));
         unauthenticated.addConnection(connection);

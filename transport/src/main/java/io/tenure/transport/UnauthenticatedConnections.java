@@ -2,6 +2,7 @@ package io.tenure.transport;
 
 import io.netty.channel.Channel;
 import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.ProcessLimits;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * which carries the credential. At the limit, new connections wait in the kernel's backlog.
  */
 final class UnauthenticatedConnections {
-  static final int MAX_CONNECTIONS = 1024;
+  static final int MAX_CONNECTIONS = Math.min(1024, ProcessLimits.MAX_DESCRIPTORS / 8);
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long TIMEOUT_AT_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -12,6 +12,7 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,9 @@ final class CallerQueue {
 
   private static final Result QUEUE_REFUSAL =
       createRefusal("call_queue", "the caller sends faster than its share of the node allows");
+  private static final Result FRAME_REFUSAL =
+      createRefusal(
+          MemoryBudget.BUFFER_LIMIT_NAME, "the node is receiving too many large requests");
   private static final Result COMMIT_REFUSAL =
       createRefusal("commit_queue", "the node's storage is behind with earlier writes");
 
@@ -89,7 +93,8 @@ final class CallerQueue {
     if (!(urgent && urgentCallCount < MAX_RESERVE_CALLS
         ? memory.canChargeReserve(call.memoryBytes)
         : memory.canCharge(call.memoryBytes))) {
-      refuseRequest(call.getRequest(), createMemoryRefusal());
+      decreaseWindow();
+      refuseRequest(call.getRequest(), memory.createRefusal("a request"));
       return;
     }
     addCharges(call, 1);
@@ -101,11 +106,11 @@ final class CallerQueue {
     }
   }
 
-  /** Returns the refusal of a request that does not fit into the caller's share of memory. */
-  Result createMemoryRefusal() {
-    long nowNanos = queues.getTickNanos();
-    window.decreaseWindow(nowNanos, nowNanos);
-    return memory.createRefusal("a request");
+  /** Refuses a request that the transport had no memory for, given its first bytes. */
+  void refuseDiscardedRequest(ByteReader prefix) {
+    decreaseWindow();
+    queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
+    connection.send(Request.createResponse(prefix, FRAME_REFUSAL, queues.loop.getNanos()));
   }
 
   /** Queues a parked call again, ahead of the caller's later calls (R22). */
@@ -192,6 +197,10 @@ final class CallerQueue {
     memory.release(SESSION_BYTES);
     output.updateCharge();
     resumeReads();
+  }
+
+  private void decreaseWindow() {
+    window.decreaseWindow(queues.getTickNanos(), queues.getTickNanos());
   }
 
   private void resumeReads() {

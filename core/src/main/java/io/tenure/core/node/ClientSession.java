@@ -78,11 +78,13 @@ final class ClientSession implements ConnectionHandler {
       }
       case FrameTypes.MAP_REQUEST ->
           mapRequests.addRequest(connection, MapRequest.decode(body).knownVersion());
-      case FrameTypes.ROUTE_WATCH -> routeWatches.addWatch(connection, RouteWatch.decode(body));
+      case FrameTypes.ROUTE_WATCH ->
+          routeWatches.addWatch(connection, queue.caller.buffers(), RouteWatch.decode(body));
       case FrameTypes.CLOCK_PROBE ->
           connection.send(new ClockProbe(ClockProbe.decode(body).clientNanos(), loop.getNanos()));
       case FrameTypes.WATCH_OPEN, FrameTypes.WATCH_CLOSE -> getWatches().handleFrame(type, body);
       case FrameTypes.ADMIN -> handleAdminRequest(AdminMessage.decode(body));
+      case DISCARDED_FRAME -> handleDiscardedFrame(body);
       default ->
           throw new MalformedDataException(
               "frame type %d is not valid from a client".formatted(type));
@@ -90,6 +92,14 @@ final class ClientSession implements ConnectionHandler {
     if (type != FrameTypes.REQUEST) {
       queue.chargeOutput();
     }
+  }
+
+  private void handleDiscardedFrame(ByteReader prefix) {
+    int type = prefix.readByte();
+    if (type != FrameTypes.REQUEST) {
+      throw new MalformedDataException("no memory for a frame of type " + type);
+    }
+    queue.refuseDiscardedRequest(prefix);
   }
 
   /** Fails only the call whose operation this version lacks. */

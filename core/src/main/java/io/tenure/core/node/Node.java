@@ -20,6 +20,7 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.ProcessLimits;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
@@ -59,7 +60,12 @@ public final class Node {
     this.states = states;
     this.logs = new ReplicaLogs(context, logStore, states);
     this.checkpointer = new Checkpointer(context, logs);
-    this.acceptor = new Acceptor(context.loop(), context.clusterId());
+    this.acceptor =
+        new Acceptor(
+            context.loop(),
+            context.clusterId(),
+            ProcessLimits.MAX_DESCRIPTORS,
+            CallQueues.computeMaxSessionCount(context));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tenure.core.node;
 
 import io.tenure.core.admission.LoopScheduler;
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.RouteNotice;
@@ -11,9 +12,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The clients that wait for a partition's next primary. */
 final class RouteWatches {
+
+  /** The approximate heap of one watch. */
+  private static final int WATCH_BYTES = 96;
+
+  private record ChargedWatch(RouteWatch watch, MemoryAccount account) {}
 
   private record Watcher(Connection connection, int partition) {}
 
@@ -21,7 +28,7 @@ final class RouteWatches {
   private final LoopScheduler.Job sender;
 
   private final ClusterMap map;
-  private final Map<Integer, Map<Connection, RouteWatch>> watchesByPartition = new TreeMap<>();
+  private final Map<Integer, Map<Connection, ChargedWatch>> watchesByPartition = new TreeMap<>();
   private final SequencedMap<Watcher, RouteNotice> unsentNotices = new LinkedHashMap<>();
 
   RouteWatches(LoopScheduler scheduler, ClusterMap map) {
@@ -29,35 +36,49 @@ final class RouteWatches {
     this.map = map;
   }
 
-  void addWatch(Connection connection, RouteWatch watch) {
+  /** Ignores a watch beyond the caller's share. The caller then learns of a change from the map. */
+  void addWatch(Connection connection, MemoryAccount account, RouteWatch watch) {
     RouteNotice notice = watch.findNotice(map);
     if (notice != null) {
       connection.send(notice);
-    } else {
-      watchesByPartition
-          .computeIfAbsent(watch.partition(), _ -> new LinkedHashMap<>())
-          .put(connection, watch);
+    } else if (account.tryCharge(WATCH_BYTES)) {
+      releaseWatch(
+          watchesByPartition
+              .computeIfAbsent(watch.partition(), _ -> new LinkedHashMap<>())
+              .put(connection, new ChargedWatch(watch, account)));
     }
   }
 
   void removeWatches(Connection connection) {
     watchesByPartition
         .values()
-        .removeIf(watches -> watches.remove(connection) != null && watches.isEmpty());
+        .removeIf(
+            watches -> {
+              releaseWatch(watches.remove(connection));
+              return watches.isEmpty();
+            });
+  }
+
+  private static void releaseWatch(@Nullable ChargedWatch watch) {
+    if (watch != null) {
+      watch.account.release(WATCH_BYTES);
+    }
   }
 
   void handleConfigChange(int partition) {
-    Map<Connection, RouteWatch> watches = watchesByPartition.get(partition);
+    Map<Connection, ChargedWatch> watches = watchesByPartition.get(partition);
     if (watches != null) {
       watches.entrySet().removeIf(entry -> tryQueueNotice(entry.getKey(), entry.getValue()));
     }
   }
 
-  private boolean tryQueueNotice(Connection connection, RouteWatch watch) {
+  private boolean tryQueueNotice(Connection connection, ChargedWatch charged) {
+    RouteWatch watch = charged.watch;
     RouteNotice notice = watch.findNotice(map);
     if (notice == null) {
       return false;
     }
+    releaseWatch(charged);
     sender.wake();
     unsentNotices.put(new Watcher(connection, watch.partition()), notice);
     return true;

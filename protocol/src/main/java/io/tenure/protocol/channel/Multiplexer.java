@@ -97,6 +97,15 @@ public final class Multiplexer {
       if (channel != null) {
         channel.handleFrame(body.readByte(), body);
       }
+    } else if (type == ConnectionHandler.DISCARDED_FRAME) {
+      // Only the envelope's channel loses a frame.
+      if (body.readByte() != FrameTypes.ENVELOPE) {
+        throw new MalformedDataException("no memory for a frame that is not an envelope");
+      }
+      Channel channel = findChannel(body.readVarLong());
+      if (channel != null) {
+        channel.handleFrame(type, body);
+      }
     } else if (type == FrameTypes.CHANNEL_CLOSE) {
       ChannelClose frame = ChannelClose.decode(body);
       Channel channel = findChannel(frame.channelId());

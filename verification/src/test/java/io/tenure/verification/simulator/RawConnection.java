@@ -77,6 +77,19 @@ final class RawConnection implements ConnectionHandler {
     return Refusal.decode(new ByteReader(getBodies(FrameTypes.REFUSAL).getFirst())).message();
   }
 
+  void setReading(boolean reading) {
+    process.getEventLoop().execute(() -> connection.setReading(reading));
+  }
+
+  void close() {
+    process.getEventLoop().execute(connection::close);
+  }
+
+  /** Returns whether the server has closed the connection. */
+  boolean isClosed() {
+    return closed;
+  }
+
   List<byte[]> getBodies(int type) {
     return bodiesByType.computeIfAbsent(type, _ -> new ArrayList<>());
   }

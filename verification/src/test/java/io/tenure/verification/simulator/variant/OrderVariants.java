@@ -23,6 +23,10 @@ final class OrderVariants {
   static List<BrokenVariant> listVariants() {
     return List.of(
         new BrokenVariant(
+                "Parked writes resume in reverse order",
+                "verification.simulator.CallQueueTest.resumesParkedWritesAheadOfTheCallersQueuedOnes")
+            .replaceSource("core.node.ParkedCalls", "calls.reversed()", "calls"),
+        new BrokenVariant(
                 "Writes have no order",
                 "WriteOrderTest.keepsOrderOfPutsThatAStalledPartitionRefused")
             .replaceSource(CALL, "this.ordered = write &&", "this.ordered = false &&"),
