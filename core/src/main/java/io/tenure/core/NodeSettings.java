@@ -80,15 +80,11 @@ public final class NodeSettings {
   /** The free space below which puts are refused. Zero selects 5% of the disk, at most 2 GiB. */
   public long diskReserveBytes = 0;
 
-  /** The native memory for the state store's write buffers, indexes and block cache. */
-  public long stateMemoryBytes = 768L << 20;
-
   /**
-   * The size from which the state store keeps values apart from their keys, so that compaction does
-   * not rewrite them. Off (zero) by default, because it was about 10% slower with 512 B values. Try
-   * it when values of many KiB exceed memory. See journal/key-value-separation.md.
+   * The most native memory for the state store: two thirds for the value log's index, and the rest
+   * for RocksDB. With the launcher's heap, the default is about a sixth of the machine's memory.
    */
-  public long separateValueBytes = 0;
+  public long stateMemoryBytes = Math.max(128L << 20, Runtime.getRuntime().maxMemory() / 5 * 2);
 
   /** The heap memory for cached and not yet written rows. The default is a quarter of the heap. */
   public long rowCacheBytes = Runtime.getRuntime().maxMemory() / 4;
@@ -124,7 +120,6 @@ public final class NodeSettings {
     Limits.checkRange("row_cache_bytes", rowCacheBytes, 1024, Runtime.getRuntime().maxMemory() / 2);
     Limits.checkRange(
         "caller_memory_bytes", callerMemoryBytes, 64 << 10, Runtime.getRuntime().maxMemory() / 2);
-    Limits.checkRange("separate_value_bytes", separateValueBytes, 0, Limits.MAX_VALUE_BYTES);
     Limits.checkRange("state_memory_bytes", stateMemoryBytes, 16 << 20, 1L << 40);
   }
 

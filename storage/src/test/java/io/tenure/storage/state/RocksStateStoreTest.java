@@ -30,6 +30,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 
 final class RocksStateStoreTest {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
@@ -294,6 +297,22 @@ final class RocksStateStoreTest {
     Path file = createStoreAndFindFile(nameFragment);
     flipBit(file, Files.size(file) - 3);
     assertThatThrownBy(() -> openStore(path)).isInstanceOf(DataDamagedException.class);
+  }
+
+  @Test
+  void readsValuesThatFirstReleaseKeptInBlobFiles() throws Exception {
+    openStore(path).close();
+    try (Options options = new Options().setEnableBlobFiles(true);
+        RocksDB database = RocksDB.open(options, path.toString());
+        FlushOptions flushOptions = new FlushOptions()) {
+      database.put(createKey(1), new byte[5000]);
+      database.flush(flushOptions);
+    }
+    assertThat(path).isDirectoryContaining("glob:**.blob");
+    try (RocksStateStore store = openStore(path)) {
+      assertThat(store.getValues(List.of(createKey(1))).getFirst()).hasSize(5000);
+      assertThat(scanRows(store.openView(), new byte[0], MAX_KEY)).hasSize(1);
+    }
   }
 
   @Test
