@@ -31,7 +31,7 @@ final class ForwardedChannel implements ConnectionHandler {
   private static final int MAX_SMALL_FRAME_BYTES = 1 << 10;
 
   static final boolean MERGE = System.getenv("X_MERGE") != null;
-private final WorkerSession session;
+  private final WorkerSession session;
   private final Forwarder forwarder;
   private final Channel downstream;
   private final NodeConnection node;

@@ -26,6 +26,9 @@ public final class FaultInjector {
           "client_freeze",
           "client_freeze_before_retry",
           "client_partition",
+          "gateway_pause",
+          "gateway_freeze",
+          "gateway_partition",
           "connection_stall",
           "isolation",
           "one_way_partition",
@@ -56,6 +59,7 @@ public final class FaultInjector {
                 new ProcessFaults(context).listFaults(),
                 new FreezeFaults(context).listFaults(),
                 new DiskFaults(context).listFaults(),
+                new GatewayFaults(context).listFaults(),
                 dataLossFaults.listFaults(),
                 new TopologyFaults(context, dataLossFaults).listFaults())
             .flatMap(List::stream)
