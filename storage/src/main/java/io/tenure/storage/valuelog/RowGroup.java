@@ -49,6 +49,10 @@ final class RowGroup {
     return id;
   }
 
+  static int getPartition(long id) {
+    return (char) (id >>> (2 * Byte.SIZE));
+  }
+
   /** Returns the lowest key of the group with {@code id}. */
   static byte[] getStartKey(long id) {
     byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(id).array();

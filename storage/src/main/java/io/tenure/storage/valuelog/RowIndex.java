@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ final class RowIndex {
   private final StateStore ordered;
   private final ValueLog log;
   private final ConcurrentNavigableMap<Long, RowGroup> groups = new ConcurrentSkipListMap<>();
+
+  /** By partition. A search of {@link #groups} would take as long as the rest of a read. */
+  private final AtomicReferenceArray<@Nullable RowGroup> newestGroups =
+      new AtomicReferenceArray<>(Character.MAX_VALUE + 1);
+
   private final AtomicLong entryCount = new AtomicLong();
   private volatile @Nullable Throwable failure;
 
@@ -50,6 +56,7 @@ final class RowIndex {
   void loadGroups() throws IOException {
     journal.loadGroups(id -> groups.computeIfAbsent(id, _ -> new RowGroup(id, log)));
     for (RowGroup group : groups.values()) {
+      newestGroups.set(RowGroup.getPartition(group.id), group);
       group.shrinkTable();
       group.visitEntries((_, _, location) -> log.restoreRecord(location));
       entryCount.addAndGet(group.getEntryCount());
@@ -58,7 +65,12 @@ final class RowIndex {
 
   /** Returns null unless {@code key} is that of a key row whose keyspace has been written. */
   @Nullable RowGroup findGroup(byte[] key) {
-    return Keyspace.isKeyRow(key) ? groups.get(RowGroup.computeId(key)) : null;
+    if (!Keyspace.isKeyRow(key)) {
+      return null;
+    }
+    long id = RowGroup.computeId(key);
+    RowGroup newest = newestGroups.get(RowGroup.getPartition(id));
+    return newest != null && newest.id == id ? newest : groups.get(id);
   }
 
   /** Returns the groups that can have keys from {@code fromKey} to before {@code toKey}. */
@@ -111,11 +123,11 @@ final class RowIndex {
   }
 
   RowGroup getOrCreateGroup(byte[] key) throws IOException {
-    long id = RowGroup.computeId(key);
-    RowGroup group = groups.get(id);
+    RowGroup group = findGroup(key);
     if (group != null) {
       return group;
     }
+    long id = RowGroup.computeId(key);
     RowGroup created = new RowGroup(id, log);
     // Rows without a group are from release 0.1.0.
     try (StateStore.View view = ordered.openView()) {
@@ -128,6 +140,7 @@ final class RowIndex {
           });
     }
     groups.put(id, created);
+    newestGroups.set(RowGroup.getPartition(id), created);
     journal.markChanged(created);
     return created;
   }
@@ -150,6 +163,15 @@ final class RowIndex {
     journal.deleteGroup(group, batch);
     group.dropRows();
     groups.remove(group.id);
+    int partition = RowGroup.getPartition(group.id);
+    if (group.equals(newestGroups.get(partition))) {
+      // After an aborted snapshot, the partition goes on in its earlier keyspace.
+      List<RowGroup> others =
+          findGroups(
+              new Keyspace(partition, (byte) 0).getSectionStart(0),
+              new Keyspace(partition, (byte) -1).getSectionStart(Keyspace.SECTION_COUNT));
+      newestGroups.set(partition, others.isEmpty() ? null : others.getLast());
+    }
   }
 
   /** Makes every earlier batch durable, after which the segments that were dead are obsolete. */

@@ -11,10 +11,11 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,9 @@ final class ValueLog {
   final ValueLogOptions options;
 
   private final Function<String, FileCache> cacheOpener;
-  private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
+  private final Set<Segment> segments = ConcurrentHashMap.newKeySet();
+  private final AtomicReferenceArray<@Nullable Segment> segmentsById =
+      new AtomicReferenceArray<>(Location.MAX_SEGMENT_ID + 1);
   private final AtomicLong totalBytes = new AtomicLong();
   private final @Nullable Segment[] heads = new Segment[4];
   private final Object directorySyncLock = new Object();
@@ -58,7 +61,7 @@ final class ValueLog {
   synchronized void openSegments() throws IOException {
     for (String name : directory.listFiles()) {
       int id = Segment.parseName(name);
-      if (id != 0) {
+      if (id > 0 && id <= Location.MAX_SEGMENT_ID) {
         openSegment(id, /* relocated= */ false);
       }
     }
@@ -83,11 +86,11 @@ final class ValueLog {
   }
 
   @Nullable Segment findSegment(long location) {
-    return segments.get(Location.getSegmentId(location));
+    return segmentsById.get(Location.getSegmentId(location));
   }
 
   Collection<Segment> getSegments() {
-    return segments.values();
+    return segments;
   }
 
   long getLastSequence() {
@@ -142,7 +145,7 @@ final class ValueLog {
 
   /** Makes durable the records that were appended before this call. */
   void syncRecords() throws IOException {
-    for (Segment segment : segments.values()) {
+    for (Segment segment : segments) {
       segment.syncWrites();
     }
     synchronized (directorySyncLock) {
@@ -167,14 +170,15 @@ final class ValueLog {
   /** Deletes an obsolete segment. If a power loss restores the file, the next start deletes it. */
   void deleteSegment(Segment segment) throws IOException {
     directory.deleteUnusedFile(Segment.formatName(segment.id));
-    segments.remove(segment.id);
+    segments.remove(segment);
+    segmentsById.set(segment.id, null);
     totalBytes.addAndGet(-segment.byteCount);
     segment.close();
   }
 
   void close() throws IOException {
-    for (Segment segment : segments.values()) {
-      segments.remove(segment.id);
+    for (Segment segment : segments) {
+      segments.remove(segment);
       segment.close();
     }
   }
@@ -201,7 +205,7 @@ final class ValueLog {
   private int findUnusedId() throws IOException {
     for (int i = 0; i < Location.MAX_SEGMENT_ID; i++) {
       int id = (lastId + i) % Location.MAX_SEGMENT_ID + 1;
-      if (!segments.containsKey(id)) {
+      if (segmentsById.get(id) == null) {
         return id;
       }
     }
@@ -213,7 +217,8 @@ final class ValueLog {
     String name = Segment.formatName(id);
     DiskFile file = directory.openFile(name);
     Segment segment = new Segment(id, lastSequence + 1, relocated, file, cacheOpener.apply(name));
-    segments.put(id, segment);
+    segmentsById.set(id, segment);
+    segments.add(segment);
     lastSequence = segment.sequence;
     lastId = id;
     segment.byteCount = (int) Math.min(file.getSize(), Integer.MAX_VALUE);

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class ValueLogModelTest {
   private static final int CRASH_COUNT = 6;
-  private static final int PARTITION_COUNT = 3;
+  private static final int PARTITION_COUNT = 2;
   private static final byte[] MAX_KEY = {-1, -1};
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -159,7 +159,7 @@ final class ValueLogModelTest {
   }
 
   private byte[] drawKey() {
-    Keyspace keyspace = new Keyspace(random.nextInt(PARTITION_COUNT), (byte) 0);
+    Keyspace keyspace = new Keyspace(random.nextInt(PARTITION_COUNT), (byte) random.nextInt(2));
     int number = random.nextInt(1 + random.nextInt(keyCount));
     return keyspace.createKey(
         random.nextInt(10) == 0 ? Keyspace.DEADLINES : Keyspace.KEYS,
@@ -181,7 +181,7 @@ final class ValueLogModelTest {
     byte[] key = drawKey();
     int choice = random.nextInt(400);
     if (choice < 2) {
-      Keyspace keyspace = new Keyspace(Keyspace.decodePartition(key), (byte) 0);
+      Keyspace keyspace = new Keyspace(Keyspace.decodePartition(key), (byte) random.nextInt(2));
       byte[] fromKey = choice == 0 ? key : keyspace.getSectionStart(0);
       byte[] toKey = choice == 0 ? drawKey() : keyspace.getSectionStart(Keyspace.SECTION_COUNT);
       if (Arrays.compareUnsigned(fromKey, toKey) <= 0) {
