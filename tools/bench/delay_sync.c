@@ -1,10 +1,25 @@
-// An LD_PRELOAD library that adds 5 ms to every sync. The fault harness's shim also copies every
-// overwritten byte, which would distort throughput.
+// An LD_PRELOAD library that adds 5 ms to every sync. If DELAY_SYNC_FILE is set, it adds the
+// microseconds written in that file instead, while the file exists. The fault harness's shim also
+// copies every overwritten byte, which would distort throughput.
+#include <stdio.h>
+#include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static unsigned read_delay_micros(void) {
+  const char *path = getenv("DELAY_SYNC_FILE");
+  if (path == NULL) return 5000;
+  FILE *file = fopen(path, "r");
+  if (file == NULL) return 0;
+  unsigned micros;
+  if (fscanf(file, "%u", &micros) != 1) micros = 0;
+  fclose(file);
+  return micros;
+}
+
 static int delay_sync(long syscall_number, int fd) {
-  usleep(5000);
+  unsigned micros = read_delay_micros();
+  if (micros > 0) usleep(micros);
   return syscall(syscall_number, fd);
 }
 

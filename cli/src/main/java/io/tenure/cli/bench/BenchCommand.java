@@ -153,6 +153,12 @@ public final class BenchCommand implements Callable<Integer> {
   String shard;
 
   @Option(
+      names = "--reader-shards",
+      paramLabel = "N",
+      description = "Run the feed readers in the last N shards, and nothing else there.")
+  int readerShardCount;
+
+  @Option(
       names = "--start-at",
       paramLabel = "TIME",
       description = "The earliest start, as Unix seconds or in ISO 8601; the same for all shards.")
@@ -268,6 +274,7 @@ public final class BenchCommand implements Callable<Integer> {
     options.seed = Objects.requireNonNullElse(seed, options.seed);
     options.skipPreload = skipPreload;
     options.shard = Shard.parse(shard);
+    options.readerShardCount = readerShardCount;
     options.startAt = startAt == null ? null : parseStartTime(startAt);
     options.historyDirectory = historyDirectory;
     options.historySample = historySample;

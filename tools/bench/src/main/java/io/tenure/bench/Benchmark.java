@@ -178,10 +178,19 @@ public final class Benchmark {
   private RunResult runLoad(
       Driver loadDriver, ClientPool pool, RunCoordinator coordinator, HistorySink history)
       throws IOException, InterruptedException {
-    List<StoreClient> clients =
-        pool.connectAll(loadDriver, shard, Math.max(1, shard.countOwned(workload.clients)));
+    Shard writerShard = options.findWriterShard();
+    Shard readerShard = options.findReaderShard();
+    int clientCount =
+        writerShard == null ? 1 : Math.max(1, writerShard.countOwned(workload.clients));
+    listener.onProgress("connect clients", 0, clientCount);
+    List<StoreClient> clients = pool.connectAll(loadDriver, shard, clientCount);
+    listener.onProgress("connect clients", clientCount, clientCount);
     List<StoreClient> readerClients =
-        pool.connectAll(loadDriver, shard, shard.countOwned(workload.getReaderCount()));
+        readerShard == null
+            ? List.of()
+            : pool.connectAll(
+                loadDriver, readerShard, readerShard.countOwned(workload.getReaderCount()));
+    Shard loadShard = Objects.requireNonNullElse(writerShard, readerShard);
     ChangeStream.Position feedStart =
         readerClients.isEmpty()
             ? ChangeStream.Position.ofSavedCursor("")
@@ -193,10 +202,10 @@ public final class Benchmark {
             TimeUnit.MILLISECONDS.toNanos(namespace.getRunId()));
     long startNanos = coordinator.awaitShards("ready", earliestStartNanos, BARRIER_TIMEOUT);
     try (LoadContext context =
-        new LoadContext(workload, shard, namespace, clients, findings, startNanos)) {
+        new LoadContext(workload, loadShard, namespace, clients, findings, startNanos)) {
       FeedLoad readers = new FeedLoad(context, readerClients, feedStart);
       LockCalls lockCalls = new LockCalls(context);
-      List<Future<?>> writers = startWriters(context, lockCalls);
+      List<Future<?>> writers = writerShard == null ? new ArrayList<>() : startWriters(context, lockCalls);
       watchers.forEach(group -> writers.add(group.startThread(context)));
       Supplier<Losses> totalLosses =
           () -> new Losses(lockCalls.getLostLeaseCount(), pool.countReopenedConnections());

@@ -19,6 +19,11 @@ public final class BenchmarkOptions {
   public Shard shard = Shard.ONLY;
 
   /**
+   * How many of the last shards run only feed readers. With 0, every shard runs its share of them.
+   */
+  public int readerShardCount;
+
+  /**
    * The earliest start of the load. It also identifies the run, so all shards need the same value.
    */
   public @Nullable Instant startAt;
@@ -34,6 +39,21 @@ public final class BenchmarkOptions {
   /** The largest difference between the wall clocks of the shards' machines. */
   public Duration clockError = Duration.ofMillis(50);
 
+  /** Returns this shard among those that send requests, or null if it only reads the feed. */
+  @Nullable Shard findWriterShard() {
+    int writerCount = shard.count() - readerShardCount;
+    return shard.index() < writerCount ? new Shard(shard.index(), writerCount) : null;
+  }
+
+  /** Returns this shard among those that read the feed, or null if it is not one of them. */
+  @Nullable Shard findReaderShard() {
+    if (readerShardCount == 0) {
+      return shard;
+    }
+    int index = shard.index() - (shard.count() - readerShardCount);
+    return index < 0 ? null : new Shard(index, readerShardCount);
+  }
+
   void validate() {
     RangeChecks.checkNumber("--history-sample", historySample, 0, 1);
     RangeChecks.checkNumber("--history-hot-keys", historyHotKeys, 0, 100_000);
@@ -44,6 +64,7 @@ public final class BenchmarkOptions {
       throw new IllegalArgumentException(
           "--key-prefix is '%s'; it must end with its only '/'".formatted(keyPrefix));
     }
+    RangeChecks.checkNumber("--reader-shards", readerShardCount, 0, shard.count() - 1);
     if (shard.count() > 1 && startAt == null) {
       throw new IllegalArgumentException(
           "--shard needs --start-at, with the same time for every shard");

@@ -173,14 +173,16 @@ class BenchmarkTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "FEED_GAP"})
-  void mergeComparesReadersWithWritesOfAllShards(Fault fault) throws Exception {
+  @CsvSource({"NONE, 0", "FEED_GAP, 0", "NONE, 1", "FEED_GAP, 1"})
+  void mergeComparesReadersWithWritesOfAllShards(Fault fault, int readerShardCount)
+      throws Exception {
     MemoryStore store = new MemoryStore(4, fault);
     Instant startAt = Instant.now();
     List<FutureTask<RunResult>> shards = new ArrayList<>();
     for (int index = 0; index < 2; index++) {
       BenchmarkOptions options = createOptions();
       options.shard = new Shard(index, 2);
+      options.readerShardCount = readerShardCount;
       options.startAt = startAt;
       shards.add(new FutureTask<>(() -> runWorkload(store, WORKLOAD, options)));
       new Thread(shards.getLast()).start();
@@ -191,6 +193,8 @@ class BenchmarkTest {
     assertThatThrownBy(() -> ResultFiles.prepareDirectory(directory, 0))
         .hasMessageContaining("earlier run");
     ResultFiles.writeShardResult(directory, shards.get(1).get());
+    assertThat(RunSummary.summarize(shards.get(1).get()).metrics().containsKey("put"))
+        .isEqualTo(readerShardCount == 0);
 
     RunResult merged = ResultFiles.readResults(List.of(directory));
     ResultFiles.writeMergedRun(List.of(directory), merged, directory);
