@@ -63,5 +63,5 @@ def prepare_bundle(inventory_file: Path, directory: Path) -> None:
     if not bundle.security_directory.exists():
         security = f"--security-dir={bundle.security_directory}"
         bundle.run_tenure("security", "init", security, "--hosts", ",".join(bundle.inventory.list_machines()))
-        bundle.run_tenure("security", "role", "worker", security, "--read=bench/", "--write=bench/", "--lock=bench/")
+        bundle.run_tenure("security", "role", "worker", security, "--read=bench/", "--write=bench/", "--lock=bench/", "--feed=")
         (bundle.security_directory / "worker.token").write_text(bundle.run_tenure("security", "token", "worker", "--role=worker", security))

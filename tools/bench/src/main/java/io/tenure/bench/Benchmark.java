@@ -205,7 +205,8 @@ public final class Benchmark {
         new LoadContext(workload, loadShard, namespace, clients, findings, startNanos)) {
       FeedLoad readers = new FeedLoad(context, readerClients, feedStart);
       LockCalls lockCalls = new LockCalls(context);
-      List<Future<?>> writers = writerShard == null ? new ArrayList<>() : startWriters(context, lockCalls);
+      List<Future<?>> writers =
+          writerShard == null ? new ArrayList<>() : startWriters(context, lockCalls);
       watchers.forEach(group -> writers.add(group.startThread(context)));
       Supplier<Losses> totalLosses =
           () -> new Losses(lockCalls.getLostLeaseCount(), pool.countReopenedConnections());
