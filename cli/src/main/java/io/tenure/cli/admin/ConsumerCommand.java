@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,12 +36,11 @@ public final class ConsumerCommand {
   @Command(name = "list", description = "List the consumers with their lag.")
   void listConsumers(@Mixin(name = "client") ClientArguments arguments) {
     try (TenureClient client = arguments.connect()) {
-      List<ConsumerStatus> statuses = new Consumers(client).listStatuses();
       PrintWriter out = spec.commandLine().getOut();
       if (arguments.isJson()) {
-        statuses.forEach(status -> out.println(toJson(status)));
+        new Consumers(client).forEachStatus(status -> out.println(toJson(status)));
       } else {
-        printStatuses(out, statuses);
+        printStatuses(out, new Consumers(client)::forEachStatus);
       }
     }
   }
@@ -57,7 +57,7 @@ public final class ConsumerCommand {
         out.println(toJson(status).put("cursor", status.cursor().toString()));
         return;
       }
-      printStatuses(out, List.of(status));
+      printStatuses(out, List.of(status)::forEach);
       List<List<?>> rows = new ArrayList<>();
       rows.add(List.of("INSTANCE", "LEASE", "PARTITIONS"));
       status
@@ -114,31 +114,33 @@ public final class ConsumerCommand {
         ExitCodes.CONDITION_FAILED, "consumer %s does not exist".formatted(name));
   }
 
-  private static void printStatuses(PrintWriter out, List<ConsumerStatus> statuses) {
+  private static void printStatuses(PrintWriter out, Consumer<Consumer<ConsumerStatus>> statuses) {
+    List<String> warnings = new ArrayList<>();
     List<List<?>> rows = new ArrayList<>();
     rows.add(
         List.of("CONSUMER", "PREFIX", "KINDS", "INSTANCES", "LAG RECORDS", "LAG AGE", "RETENTION"));
-    for (ConsumerStatus status : statuses) {
-      FeedLag lag = status.lag();
-      rows.add(
-          List.of(
-              status.name(),
-              status.prefix().isEmpty() ? "-" : PlainText.escapeText(status.prefix()),
-              status.kinds().size() == Change.Kind.values().length
-                  ? "all"
-                  : status.kinds().stream()
-                      .map(PlainText::formatConstant)
-                      .collect(Collectors.joining(",")),
-              status.instances().size(),
-              lag.recordCount()
-                  + formatPartitionCount(lag.snapshotPartitionCount(), "in snapshot")
-                  + formatPartitionCount(lag.unavailablePartitionCount(), "unavailable"),
-              formatDuration(lag.age()),
-              formatDuration(lag.retention())));
-    }
+    statuses.accept(
+        status -> {
+          status.findWarning().ifPresent(warnings::add);
+          FeedLag lag = status.lag();
+          rows.add(
+              List.of(
+                  status.name(),
+                  status.prefix().isEmpty() ? "-" : PlainText.escapeText(status.prefix()),
+                  status.kinds().size() == Change.Kind.values().length
+                      ? "all"
+                      : status.kinds().stream()
+                          .map(PlainText::formatConstant)
+                          .collect(Collectors.joining(",")),
+                  status.instances().size(),
+                  lag.recordCount()
+                      + formatPartitionCount(lag.snapshotPartitionCount(), "in snapshot")
+                      + formatPartitionCount(lag.unavailablePartitionCount(), "unavailable"),
+                  formatDuration(lag.age()),
+                  formatDuration(lag.retention())));
+        });
     PlainText.printTable(out, rows);
-    statuses.forEach(
-        status -> status.findWarning().ifPresent(warning -> out.println("warning: " + warning)));
+    warnings.forEach(warning -> out.println("warning: " + warning));
   }
 
   private static String formatPartitionCount(int partitionCount, String state) {

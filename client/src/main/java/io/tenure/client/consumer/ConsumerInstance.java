@@ -160,11 +160,13 @@ final class ConsumerInstance {
   }
 
   private CompletableFuture<?> commitIfDue(ConsumerSession current) {
-    return current.hasUncommittedChanges()
-            || target != null
-            || getNanos() - nextIdleCommitNanos >= 0
-        ? commitSession()
-        : completedFuture(true);
+    if (current.hasUncommittedChanges() || target != null) {
+      return commitSession();
+    } else if (getNanos() - nextIdleCommitNanos < 0) {
+      return completedFuture(true);
+    }
+    nextIdleCommitNanos = getNanos() + IDLE_COMMIT_INTERVAL_NANOS;
+    return current.commitIdleProgress();
   }
 
   private CompletableFuture<Boolean> commitSession() {
@@ -185,7 +187,7 @@ final class ConsumerInstance {
             .loadCursors(definition)
             .thenAccept(
                 cursors -> {
-                  if (FeedCursor.merge(cursors).hasReached(expected)) {
+                  if (cursors.computeMergedCursor().hasReached(expected)) {
                     finished = true;
                   }
                 });

@@ -13,6 +13,7 @@ import io.tenure.client.OverloadedException;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
+import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -49,7 +52,17 @@ final class ConsumerSession {
 
   private long committedChangeCount;
 
-  private record OwnedShard(Lock lock, FeedCursor committedCursor) {}
+  /**
+   * The stored overlay of the first owned shard. It may have positions of shards that another
+   * instance owns now.
+   */
+  private @Nullable FeedCursor overlay;
+
+  /**
+   * {@code committedCursor} is {@code storedCursor}, the content of the shard's key, with the
+   * overlays applied.
+   */
+  private record OwnedShard(Lock lock, FeedCursor storedCursor, FeedCursor committedCursor) {}
 
   ConsumerSession(
       TenureClient client,
@@ -141,13 +154,51 @@ final class ConsumerSession {
         .thenRun(() -> committedChangeCount = earlierChangeCount + acknowledgedCount);
   }
 
+  /**
+   * Commits a position that has passed no change since the last commit. See {@link StoredCursors}.
+   */
+  CompletableFuture<?> commitIdleProgress() {
+    if (batch == null) {
+      return completedFuture(true);
+    }
+    PositionCursor cursor = PositionCursor.of(batch.getCursorAfter(batch.getAcknowledgedCount()));
+    PositionCursor stored =
+        PositionCursor.mergeCursors(
+            ownedShards.values().stream().map(OwnedShard::storedCursor).toList());
+    if (hasUncommittedChanges() || !cursor.hasOnlyIndexes() || !stored.hasOnlyIndexes()) {
+      return commitCursors();
+    }
+    List<Integer> advanced = cursor.listAdvancedPartitions(stored);
+    if (advanced.isEmpty()) {
+      return completedFuture(true);
+    }
+    FeedCursor next = addUnownedPositions(cursor.selectPartitions(advanced));
+    Map.Entry<Integer, OwnedShard> first = ownedShards.firstEntry();
+    return next.equals(overlay)
+        ? completedFuture(true)
+        : store
+            .saveOverlay(definition, first.getKey(), first.getValue().lock, next)
+            .thenRun(() -> overlay = next);
+  }
+
+  private FeedCursor addUnownedPositions(FeedCursor owned) {
+    if (overlay == null) {
+      return owned;
+    }
+    Set<Integer> unowned = new TreeSet<>(overlay.partitions());
+    getPartitions().forEach(unowned::remove);
+    return unowned.isEmpty()
+        ? owned
+        : FeedCursor.merge(List.of(owned, overlay.selectPartitions(unowned)));
+  }
+
   private CompletableFuture<?> saveCursor(FeedCursor cursor) {
     Map<Integer, OwnedShard> advancedShards = new TreeMap<>();
     ownedShards.forEach(
         (shard, owned) -> {
           FeedCursor shardCursor = cursor.selectPartitions(partitionsByShard.get(shard));
-          if (!shardCursor.equals(owned.committedCursor)) {
-            advancedShards.put(shard, new OwnedShard(owned.lock, shardCursor));
+          if (!shardCursor.equals(owned.storedCursor)) {
+            advancedShards.put(shard, new OwnedShard(owned.lock, shardCursor, shardCursor));
           }
         });
     return store
@@ -235,8 +286,18 @@ final class ConsumerSession {
                     .get(i)
                     .join()
                     .ifPresent(
-                        lock -> ownedShards.put(shard, new OwnedShard(lock, cursors.get(shard))));
+                        lock ->
+                            ownedShards.put(
+                                shard,
+                                new OwnedShard(
+                                    lock,
+                                    cursors.shardCursors().get(shard),
+                                    cursors.computeCursor(shard))));
               }
+              overlay =
+                  ownedShards.isEmpty()
+                      ? null
+                      : cursors.overlaysByShard().get(ownedShards.firstKey());
             });
   }
 }

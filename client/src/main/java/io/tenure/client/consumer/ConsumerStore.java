@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -175,8 +176,21 @@ final class ConsumerStore {
         .toList();
   }
 
-  /** Returns the committed cursor of each shard. */
-  CompletableFuture<List<FeedCursor>> loadCursors(ConsumerDefinition definition) {
+  /** The definition's version keeps the overlay from a later consumer of the same name. */
+  private String getOverlayKey(ConsumerDefinition definition, int shard) {
+    return getShardKey(shard) + "/overlay/" + definition.version();
+  }
+
+  /** Replaces the overlay of {@code shard}, on the conditions of {@link #saveCursors}. */
+  CompletableFuture<?> saveOverlay(
+      ConsumerDefinition definition, int shard, Lock lock, FeedCursor overlay) {
+    Transaction transaction =
+        client.transaction().ifVersion(getDefinitionKey(), definition.version()).fencedBy(lock);
+    InternalWrites.addPut(transaction, getOverlayKey(definition, shard), overlay.toBytes());
+    return transaction.commitAsync();
+  }
+
+  CompletableFuture<StoredCursors> loadCursors(ConsumerDefinition definition) {
     return readValues(client.scan(keyPrefix + "/shard/"), new HashMap<>())
         .thenApply(valuesByKey -> decodeCursors(definition, valuesByKey));
   }
@@ -193,18 +207,27 @@ final class ConsumerStore {
             });
   }
 
-  private List<FeedCursor> decodeCursors(
+  private StoredCursors decodeCursors(
       ConsumerDefinition definition, Map<String, byte[]> valuesByKey) {
     List<List<Integer>> shards = definition.computeShards();
-    return IntStream.range(0, shards.size())
-        .mapToObj(
-            shard -> {
-              byte[] value = valuesByKey.get(getShardKey(shard));
-              return value == null
-                  ? definition.start().selectPartitions(shards.get(shard))
-                  : FeedCursor.fromBytes(value);
-            })
-        .toList();
+    Map<Integer, FeedCursor> overlays = new TreeMap<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      byte[] value = valuesByKey.get(getOverlayKey(definition, shard));
+      if (value != null) {
+        overlays.put(shard, FeedCursor.fromBytes(value));
+      }
+    }
+    List<FeedCursor> shardCursors =
+        IntStream.range(0, shards.size())
+            .mapToObj(
+                shard -> {
+                  byte[] value = valuesByKey.get(getShardKey(shard));
+                  return value == null
+                      ? definition.start().selectPartitions(shards.get(shard))
+                      : FeedCursor.fromBytes(value);
+                })
+            .toList();
+    return new StoredCursors(shardCursors, overlays);
   }
 
   /**
@@ -253,6 +276,15 @@ final class ConsumerStore {
       InternalWrites.addDelete(transaction, getShardKey(shard));
     }
     transaction.commit();
+    definition.ifPresent(this::deleteOverlays);
     return true;
+  }
+
+  private void deleteOverlays(ConsumerDefinition definition) {
+    Transaction transaction = client.transaction();
+    for (int shard = 0; shard < ConsumerDefinition.MAX_SHARDS; shard++) {
+      InternalWrites.addDelete(transaction, getOverlayKey(definition, shard));
+    }
+    transaction.commit();
   }
 }

@@ -21,13 +21,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Joins, inspects and deletes named consumers: feed readers whose cursor is stored in Tenure, and
  * whose instances share the partitions.
  */
 public final class Consumers {
+  /** A position takes about 300 bytes while its lag is measured. */
+  private static final int MAX_BATCH_POSITIONS = 1 << 16;
+
   private final TenureClient client;
 
   private record StoredConsumer(
@@ -114,27 +119,50 @@ public final class Consumers {
 
   /** Returns every consumer in order of name. It scans all partitions, so all must be available. */
   public List<ConsumerStatus> listStatuses() {
-    return loadStatuses(loadConsumers(ConsumerStore.listNames(client)));
+    List<ConsumerStatus> statuses = new ArrayList<>();
+    forEachStatus(statuses::add);
+    return statuses;
+  }
+
+  /** Like {@link #listStatuses}, in memory that does not grow with the consumers' cursors. */
+  public void forEachStatus(Consumer<ConsumerStatus> action) {
+    streamBatches(ConsumerStore.listNames(client))
+        .forEach(batch -> loadStatuses(batch).forEach(action));
   }
 
   /**
-   * Returns the warnings of {@link #listStatuses}. It measures only one cursor if that rules them
-   * out.
+   * Returns the warnings of {@link #listStatuses}. It measures only one cursor of many if that
+   * rules them out.
    */
   public List<String> listWarnings() {
-    List<StoredConsumer> consumers = loadConsumers(ConsumerStore.listNames(client));
-    if (consumers.size() > 1
-        && consumers.stream().noneMatch(consumer -> isFromAnotherCluster(consumer.definition))) {
-      FeedCursor lowerBound =
-          PositionCursor.computeLowerBound(consumers.stream().map(StoredConsumer::cursor).toList());
-      FeedLag lag = client.measureLag(List.of(lowerBound)).get(0);
-      if (lag.expiredPartitionCount() == 0 && !lag.isAtRisk()) {
-        return List.of();
-      }
+    List<String> warnings = new ArrayList<>();
+    streamBatches(ConsumerStore.listNames(client))
+        .filter(this::mayHaveWarning)
+        .forEach(
+            batch ->
+                loadStatuses(batch)
+                    .forEach(status -> status.findWarning().ifPresent(warnings::add)));
+    return warnings;
+  }
+
+  private boolean mayHaveWarning(List<StoredConsumer> consumers) {
+    if (consumers.size() <= 1
+        || consumers.stream().anyMatch(consumer -> isFromAnotherCluster(consumer.definition))) {
+      return true;
     }
-    return loadStatuses(consumers).stream()
-        .flatMap(status -> status.findWarning().stream())
-        .toList();
+    FeedCursor lowerBound =
+        PositionCursor.computeLowerBound(consumers.stream().map(StoredConsumer::cursor).toList());
+    FeedLag lag = client.measureLag(List.of(lowerBound)).get(0);
+    return lag.expiredPartitionCount() > 0 || lag.isAtRisk();
+  }
+
+  /** Loads each batch when the stream reaches it. */
+  private Stream<List<StoredConsumer>> streamBatches(List<String> names) {
+    int batchSize = MAX_BATCH_POSITIONS / client.getPartitionCount();
+    return IntStream.iterate(0, offset -> offset < names.size(), offset -> offset + batchSize)
+        .mapToObj(
+            offset ->
+                loadConsumers(names.subList(offset, Math.min(names.size(), offset + batchSize))));
   }
 
   /** Returns an empty result if the consumer does not exist. */
@@ -231,7 +259,7 @@ public final class Consumers {
                       new StoredConsumer(
                           store,
                           definition,
-                          FeedCursor.merge(Futures.await(store.loadCursors(definition))))));
+                          Futures.await(store.loadCursors(definition)).computeMergedCursor())));
     }
     return consumers;
   }

@@ -3,13 +3,13 @@ package io.tenure.http.monitor;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.FeedLag;
-import io.tenure.client.consumer.ConsumerStatus;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.http.api.GatewayClients;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Route;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +24,18 @@ public final class ConsumerMonitor {
   private static final Duration MAX_AGE = Duration.ofSeconds(10);
   private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * However many consumers there are, a node measures for at most one part in this many of its
+   * time.
+   */
+  private static final int DUTY_DIVISOR = 10;
+
+  /** A status without its cursor, which has a position for each partition. */
+  private record Summary(String name, int instanceCount, FeedLag lag, Optional<String> warning) {}
+
   private final GatewayClients clients;
-  private @Nullable CompletableFuture<List<ConsumerStatus>> measurement;
-  private long measurementStartNanos;
+  private @Nullable CompletableFuture<List<Summary>> measurement;
+  private volatile long expiryNanos;
 
   public ConsumerMonitor(GatewayClients clients) {
     this.clients = clients;
@@ -38,17 +47,17 @@ public final class ConsumerMonitor {
   }
 
   void addMetrics(MetricList metrics) {
-    Optional<List<ConsumerStatus>> consumers =
+    Optional<List<Summary>> consumers =
         measureLag()
             .thenApply(Optional::of)
             .orTimeout(SCRAPE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
             .exceptionally(_ -> Optional.empty())
             .join();
     metrics.addFlag("consumer_lag_measured", consumers.isPresent());
-    for (ConsumerStatus consumer : consumers.orElse(List.of())) {
+    for (Summary consumer : consumers.orElse(List.of())) {
       FeedLag lag = consumer.lag();
       String[] labels = {"consumer", consumer.name()};
-      metrics.addGauge("consumer_instances", consumer.instances().size(), labels);
+      metrics.addGauge("consumer_instances", consumer.instanceCount(), labels);
       metrics.addGauge("consumer_lag_records", lag.recordCount(), labels);
       metrics.addGauge("consumer_lag_seconds", lag.age().toMillis() / 1e3, labels);
       metrics.addGauge("consumer_expired_partitions", lag.expiredPartitionCount(), labels);
@@ -61,12 +70,12 @@ public final class ConsumerMonitor {
   private void listConsumers(Exchange exchange) {
     ObjectNode json = Json.createObject();
     ArrayNode rows = json.putArray("consumers");
-    for (ConsumerStatus consumer : measureLag().join()) {
+    for (Summary consumer : measureLag().join()) {
       FeedLag lag = consumer.lag();
       ObjectNode row =
           rows.addObject()
               .put("name", consumer.name())
-              .put("instances", consumer.instances().size())
+              .put("instances", consumer.instanceCount())
               .put("lag_records", lag.recordCount())
               .put("lag_ms", lag.age().toMillis())
               .put("retention_ms", lag.retention().toMillis())
@@ -74,21 +83,33 @@ public final class ConsumerMonitor {
               .put("unavailable_partitions", lag.unavailablePartitionCount())
               .put("snapshot_partitions", lag.snapshotPartitionCount())
               .put("at_risk", lag.isAtRisk());
-      consumer.findWarning().ifPresent(warning -> row.put("warning", warning));
+      consumer.warning().ifPresent(warning -> row.put("warning", warning));
     }
     exchange.sendJson(json);
   }
 
-  private synchronized CompletableFuture<List<ConsumerStatus>> measureLag() {
-    if (measurement == null
-        || (measurement.isDone()
-            && System.nanoTime() - measurementStartNanos > MAX_AGE.toNanos())) {
-      measurementStartNanos = System.nanoTime();
-      measurement =
-          CompletableFuture.supplyAsync(
-              () -> new Consumers(clients.getNodeClient()).listStatuses(),
-              Thread::startVirtualThread);
+  private synchronized CompletableFuture<List<Summary>> measureLag() {
+    if (measurement == null || (measurement.isDone() && System.nanoTime() - expiryNanos > 0)) {
+      measurement = CompletableFuture.supplyAsync(this::loadSummaries, Thread::startVirtualThread);
     }
     return measurement;
+  }
+
+  private List<Summary> loadSummaries() {
+    long startNanos = System.nanoTime();
+    expiryNanos = startNanos + MAX_AGE.toNanos();
+    List<Summary> summaries = new ArrayList<>();
+    new Consumers(clients.getNodeClient())
+        .forEachStatus(
+            status ->
+                summaries.add(
+                    new Summary(
+                        status.name(),
+                        status.instances().size(),
+                        status.lag(),
+                        status.findWarning())));
+    expiryNanos =
+        startNanos + Math.max(MAX_AGE.toNanos(), DUTY_DIVISOR * (System.nanoTime() - startNanos));
+    return summaries;
   }
 }

@@ -80,6 +80,17 @@ public final class PositionCursor implements FeedCursor {
     return Arrays.stream(positions).allMatch(position -> position == null || position.isResolved());
   }
 
+  /** Returns whether every position is resolved, outside a snapshot and between two records. */
+  public boolean hasOnlyIndexes() {
+    return Arrays.stream(positions)
+        .allMatch(
+            position ->
+                position == null
+                    || (position.isResolved()
+                        && position.nextOrdinal() == 0
+                        && position.snapshotBound() == null));
+  }
+
   PositionCursor withPositions(@Nullable Position[] newPositions) {
     return new PositionCursor(clusterId, filter, newPositions, keepsVersion1Ids);
   }
@@ -157,6 +168,29 @@ public final class PositionCursor implements FeedCursor {
       selected[partition] = position;
     }
     return withPositions(selected);
+  }
+
+  /**
+   * Returns the partitions in which this cursor is beyond {@code other}, which must cover them all.
+   */
+  public List<Integer> listAdvancedPartitions(FeedCursor other) {
+    PositionCursor base = requireSameCluster(other);
+    return partitions().stream()
+        .filter(partition -> getPosition(partition).index() > base.getPosition(partition).index())
+        .toList();
+  }
+
+  /** Returns this cursor with those positions of {@code overlay} that are beyond its own. */
+  public PositionCursor advanceTo(FeedCursor overlay) {
+    PositionCursor other = requireSameCluster(overlay);
+    @Nullable Position[] advanced = copyPositions();
+    for (int partition : other.partitions()) {
+      Position own = advanced[partition];
+      if (own != null && other.getPosition(partition).index() > own.index()) {
+        advanced[partition] = other.getPosition(partition);
+      }
+    }
+    return withPositions(advanced);
   }
 
   public static PositionCursor mergeCursors(Collection<FeedCursor> cursors) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.KeyValue;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
 import io.tenure.client.consumer.ConsumerOptions;
@@ -176,5 +177,27 @@ class ConsumerRulesTest extends FeedScenario {
 
   private List<String> pollKeys(FeedConsumer consumer) {
     return cluster.awaitResult(consumer.pollAsync(POLL_TIMEOUT)).stream().map(Change::key).toList();
+  }
+
+  @Test
+  void keepsIdleProgressInOneOverlayThatOutlastsRetentionAndCrash() {
+    var crashing = cluster.connectClient();
+    FeedConsumer idle =
+        cluster.awaitResult(new Consumers(crashing.getApi()).openInstanceAsync(NAME, options));
+    long firstIndex = cluster.getCommittedLog(0).getLastIndex();
+    while (cluster.getNodes().stream()
+        .anyMatch(node -> node.getFirstRetainedIndex(0) <= firstIndex + 10)) {
+      assertThat(pollKeys(idle)).isEmpty();
+    }
+    crashing.kill();
+    assertThat(cluster.awaitResult(client.scan(KEY_PREFIX + "shard/").nextPageAsync()))
+        .map(KeyValue::key)
+        .singleElement()
+        .asString()
+        .contains("overlay");
+
+    List<String> keys = putOrders(3);
+    cluster.runFor(Duration.ofSeconds(11));
+    assertThat(pollKeys(openInstance(options))).isEqualTo(keys);
   }
 }
