@@ -24,10 +24,13 @@ public final class FollowerStream {
   private static final int MAX_APPEND_BYTES = 1 << 20;
 
   /**
-   * A learner that lacks more records than this gets a snapshot, if the partition is blocked or the
-   * learner is empty. A transfer neither shares the appends' connection nor passes the journal.
+   * An empty learner gets a snapshot instead of more log than this. A transfer neither shares the
+   * appends' connection nor passes the journal, so it delays no commit.
    */
-  private static final long MAX_CATCH_UP_RECORDS = 50_000;
+  private static final long MAX_INITIAL_CATCH_UP_BYTES = 16 << 20;
+
+  /** A blocked partition sends a snapshot to a learner that lacks more records than this. */
+  private static final long MAX_URGENT_CATCH_UP_RECORDS = 50_000;
 
   /** A member of an idle partition gets an append once its time is behind by more than this. */
   private static final long MAX_IDLE_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
@@ -296,14 +299,7 @@ public final class FollowerStream {
 
   /** Reads and sends the next records that have left the tail. */
   public void readStoredRecords(int maxBytes) {
-    long missingCount =
-        store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
-    if (missingCount > MAX_CATCH_UP_RECORDS
-        && (sentPosition.index() <= primary.getMembership().getConfig().generationIndex()
-            || primary.getMembership().needsReplacement())) {
-      orderSnapshot();
-      return;
-    }
+
     node.counters().increment(Counters.Event.CATCH_UP_READS);
     long readRound = round;
     // With the tail pinned, a read that reaches it can continue from memory however fast the log
@@ -333,7 +329,7 @@ public final class FollowerStream {
   }
 
   private void sendStoredRecords(List<LogRecord> records) {
-    if (records.isEmpty()) {
+    if (records.isEmpty() || isSnapshotPreferred(records)) {
       orderSnapshot();
       return;
     }
@@ -342,6 +338,19 @@ public final class FollowerStream {
     inFlightReadIndex = sentPosition.index();
     mode = sentPosition.index() < log.getTailBaseIndex() ? Mode.READ_IN_FLIGHT : Mode.STREAMING;
     sendRecords();
+  }
+
+  /** Estimates the size of the missing log from its first {@code records}. */
+  private boolean isSnapshotPreferred(List<LogRecord> records) {
+    Membership membership = primary.getMembership();
+    long missingCount =
+        store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
+    if (missingCount > MAX_URGENT_CATCH_UP_RECORDS && membership.needsReplacement()) {
+      return true;
+    }
+    return sentPosition.index() <= membership.getConfig().generationIndex()
+        && missingCount * records.stream().mapToLong(LogRecord::getSize).sum() / records.size()
+            > MAX_INITIAL_CATCH_UP_BYTES;
   }
 
   private void holdRecords(long afterIndex) {

@@ -45,6 +45,23 @@ class TransferWindowTest {
         .isGreaterThanOrEqualTo(3);
   }
 
+  @Test
+  void sendsSnapshotAndWholeHistoryToEmptyLearnerOfLongLog() {
+    TenureClient client = cluster.connectClient().getApi();
+    for (int index = 0; index < 200; index++) {
+      cluster.awaitResult(client.putAsync("key-" + index % 10, new byte[100_000]));
+    }
+    SimulatedNode learner = cluster.getSecondaries(0).getFirst();
+    learner.kill();
+    learner.wipeDisk();
+    learner.start();
+
+    cluster.awaitHealthy();
+
+    assertThat(cluster.getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    assertThat(learner.getFirstRetainedIndex(0)).isOne();
+  }
+
   private void writeValues(String keyPrefix) {
     TenureClient client = cluster.connectClient().getApi();
     for (int index = 0; index < 1500; index++) {
