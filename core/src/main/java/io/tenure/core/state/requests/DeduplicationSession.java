@@ -115,7 +115,8 @@ public final class DeduplicationSession {
     int newStart = findSlot(firstIncompleteSequence);
     if (results != null) {
       for (int slot = start; slot < newStart; slot++) {
-        refusalBytes -= estimateRefusalBytes(results[slot]);
+        // Without refusals, no old result needs to be read from memory.
+        refusalBytes -= refusalBytes == 0 ? 0 : estimateRefusalBytes(results[slot]);
         results[slot] = null;
       }
     }
@@ -142,7 +143,7 @@ public final class DeduplicationSession {
   long estimateBytes() {
     return OVERHEAD_BYTES
         + 8L * pairs.length
-        + (results == null ? 0 : 36L * results.length)
+        + (results == null ? 0 : 18L * pairs.length)
         + refusalBytes;
   }
 
