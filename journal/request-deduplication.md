@@ -9,7 +9,7 @@ nothing. Over 90 s that makes 8.1 million (client, partition) sessions: about 16
 three replicas on 150 nodes. A pipelining client is the opposite case, with thousands of results in
 one session.
 
-## Decisions
+## Decisions of 0.1.0
 
 - **Memory.** A session keeps (sequence, index) pairs in one sorted `long[]`. A put's result follows
   from its index; only other results are stored, in the record and in the session. By object layout, a
@@ -33,3 +33,19 @@ of the profile's samples with 4,096 partitions, so an open-addressing map with a
 expected to be clearly faster. The event loop's µs per put went from 4.45, 5.49 and 5.06 to 4.68, 4.41
 and 5.51 (method in `state-cache.md`), which is within the noise. It stayed because it saves a map node
 and a boxed key per session.
+
+## Many clients in a small heap
+
+400 clients that wrote 12,000 times a second to 4,096 partitions filled the request ids' budget of a 700 MiB heap after 80 s, and 27 to 40% of their puts were refused. A session took about 150 B, and one caller's
+ids refused everybody. The options were compared by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Keep ids for 40 s | Safe, because of the discard floor, but idempotency keys are promised 90 s |
+| Immutable generations of encoded sessions | About 22 B per write, but a lookup needs an index over all of them, and R10's trimming changes |
+| Rounded clocks in slots of 32 B | A floor that is rounded up refuses new calls after a frozen primary |
+| **Slots of 40 B for sessions with one ordinary result** | Chosen. The stored rows and the rules are unchanged, and any other session is still an object |
+
+A packed session is charged 64 B, on the primary to its caller. A refused retry is charged too, instead of counting against a limit per node.
+
+Only a record discards ids, so an idle partition kept them, and its callers' charges, for ever. A primary with over 2 KiB of them now appends one empty record when they are due.

@@ -21,8 +21,7 @@ public final class Checkpointer {
     this.logs = logs;
   }
 
-  /** Runs on every tick. */
-  public void startCheckpointIfDue(long nowNanos) {
+  public void handleTick(long nowNanos) {
     if (!running && logs.getAppliedBytes() != checkpointedBytes) {
       startCheckpoint(nowNanos);
     }

@@ -123,7 +123,7 @@ public final class Node {
     long nowNanos = context.loop().getNanos();
     getServices().replicas.handleTick(nowNanos);
     getServices().gateway.handleTick(nowNanos);
-    checkpointer.startCheckpointIfDue(nowNanos);
+    checkpointer.handleTick(nowNanos);
     Runnable stopCallback = onStopped;
     if (stopCallback != null && getServices().replicas.canStop()) {
       onStopped = null;

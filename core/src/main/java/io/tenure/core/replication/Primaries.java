@@ -39,7 +39,6 @@ public final class Primaries {
     this.rebuildLimiter = rebuildLimiter;
     this.advisorFactory = advisorFactory;
     this.unsentPrimaries = new DeferredBatch<>(node.loop(), Primary::sendRecords);
-    node.admission().commitWindow().addBacklogSource(() -> logs.getStates().isBacklogged() ? 1 : 0);
   }
 
   public void handleTick(long nowNanos) {

@@ -64,6 +64,7 @@ public final class StoreWriter {
     this.flusher = context.workers().createWorker("state-flusher");
     this.targetDirtyBytes = context.settings().rowCacheBytes / 2;
     this.backlogBytes = Math.max(context.settings().rowCacheBytes, 4L * TARGET_BATCH_BYTES);
+    context.admission().commitWindow().addBacklogSource(this::computeBacklog);
   }
 
   /** Notes a change to {@code state} that added {@code addedBytes} to its dirty rows. */
@@ -85,6 +86,14 @@ public final class StoreWriter {
 
   public boolean isBacklogged() {
     return dirtyBytes + submittedBytes > backlogBytes;
+  }
+
+  /**
+   * Rises from 0 to 1 over the last quarter before {@link #isBacklogged}, which slows the writers.
+   */
+  private double computeBacklog() {
+    return Math.clamp(
+        4.0 * (double) (dirtyBytes + submittedBytes) / (double) backlogBytes - 3, 0, 1);
   }
 
   /** Submits the unwritten changes of {@code state} now. */

@@ -4,6 +4,7 @@ import static io.tenure.core.state.machine.StateFixture.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.format.ChecksummedStateStore;
 import io.tenure.core.state.format.Keyspace;
@@ -39,9 +40,14 @@ final class StateMachinesTest {
   void reportsBacklogUntilStoreCatchesUp() {
     putLargeValues();
     assertThat(node.machines.isBacklogged()).isTrue();
+    CommitWindow window = node.context.admission().commitWindow();
+    window.handleTick(0);
+    assertThat(window.isClosed()).isTrue();
 
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(node.machines.isBacklogged()).isFalse();
+    window.handleTick(1);
+    assertThat(window.isClosed()).isFalse();
     assertThat(node.machines.getCacheBytes()).isLessThanOrEqualTo(ROW_CACHE_BYTES);
   }
 
