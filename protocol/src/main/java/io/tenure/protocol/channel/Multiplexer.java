@@ -10,7 +10,9 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class Multiplexer {
   private final BitSet usedIndexes = new BitSet();
   private final Set<Channel> backloggedChannels = new LinkedHashSet<>();
   private @Nullable Channel[] channels = new Channel[0];
+  private final Map<Integer, Integer> channelCountsByCredential = new HashMap<>(0);
   private int channelCount;
   private long queuedBytes;
   private long lastSerialNumber;
@@ -138,6 +141,9 @@ public final class Multiplexer {
   }
 
   void abortChannels(Set<Integer> credentialIndexes, String detail) {
+    if (credentialIndexes.stream().noneMatch(channelCountsByCredential::containsKey)) {
+      return;
+    }
     for (Channel channel : channels) {
       if (channel != null && credentialIndexes.contains(channel.credentialIndex)) {
         channel.abort(CloseReason.RESET, detail);
@@ -179,6 +185,8 @@ public final class Multiplexer {
     channels[index] = null;
     usedIndexes.clear(index);
     channelCount--;
+    channelCountsByCredential.computeIfPresent(
+        channel.credentialIndex, (unused, count) -> count == 1 ? null : count - 1);
     backloggedChannels.remove(channel);
   }
 
@@ -189,6 +197,7 @@ public final class Multiplexer {
     channels[index] = channel;
     usedIndexes.set(index);
     channelCount++;
+    channelCountsByCredential.merge(channel.credentialIndex, 1, Integer::sum);
   }
 
   private @Nullable Channel findChannel(long channelId) {
