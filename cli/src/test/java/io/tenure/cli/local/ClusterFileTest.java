@@ -37,6 +37,18 @@ class ClusterFileTest {
     assertThat(file.getDataDirectory(file.getHost("c"))).isEqualTo(Path.of("/data"));
   }
 
+  @Test
+  void runsOnlyAGatewayOnAGatewayHost() throws IOException {
+    ClusterFile file = readFile(VALID_FILE + "  - {name: floor, gateway: true}\n");
+    HostProcesses processes = new HostProcesses(file, file.getHost("floor"), directory);
+
+    assertThat(processes.createNodes()).isEmpty();
+    assertThat(processes.createGateways())
+        .map(LocalProcess::getAddress)
+        .containsExactly(Address.parse("floor:7450"));
+    assertThat(file.listNodeAddresses()).hasSize(7);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

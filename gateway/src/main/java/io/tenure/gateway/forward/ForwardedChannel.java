@@ -69,6 +69,8 @@ final class ForwardedChannel implements ConnectionHandler {
       upstream.send(request);
     } else if (type == FrameTypes.REQUEST) {
       forwardRequest(body);
+    } else if (type == DISCARDED_FRAME) {
+      refuseDiscardedFrame(body);
     } else if (!upstream.isWritable() && !session.canQueue(body.getRemaining())) {
       close(CloseReason.RESET, session.createRefusal("unsent frames").message());
     } else if (type == FrameTypes.WATCH_OPEN) {
@@ -166,9 +168,7 @@ final class ForwardedChannel implements ConnectionHandler {
     forwarder.getCounters().increment(GatewayCounters.Event.REQUESTS);
     NodeClock clock = node.findClock();
     if (clock != null && !session.canQueue(body.getRemaining())) {
-      downstream.send(
-          Request.createResponse(
-              body, session.createRefusal("a request"), clock.getLatestSampleNanos()));
+      refuseRequest(body, clock);
       return;
     }
     // For R21 the gateway is the caller. A node that forwards may freeze with the primary.
@@ -188,6 +188,22 @@ final class ForwardedChannel implements ConnectionHandler {
       }
     }
     forwarder.getRawFrame().send(upstream, FrameTypes.REQUEST, body);
+  }
+
+  private void refuseDiscardedFrame(ByteReader prefix) {
+    NodeClock clock = node.findClock();
+    if (prefix.readByte() == FrameTypes.REQUEST && clock != null) {
+      refuseRequest(prefix, clock);
+    } else {
+      close(CloseReason.RESET, session.createRefusal("an incomplete frame").message());
+    }
+  }
+
+  /** An old reading of the node's clock only shortens the client's deadlines. */
+  private void refuseRequest(ByteReader encodedRequest, NodeClock clock) {
+    downstream.send(
+        Request.createResponse(
+            encodedRequest, session.createRefusal("a request"), clock.getLatestSampleNanos()));
   }
 
   private void forwardToClient(int type, ByteReader body) {

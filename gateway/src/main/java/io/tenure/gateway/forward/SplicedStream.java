@@ -1,6 +1,8 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.channel.RawFrame;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.NodeInfo;
@@ -21,11 +23,13 @@ final class SplicedStream extends CallerConnection {
 
   private final Hello hello;
   private final RawFrame frame = new RawFrame();
+  private final MemoryAccount memory;
   private @Nullable Connection nodeConnection;
 
   SplicedStream(Forwarder forwarder, Connection connection, Hello hello) {
     super(forwarder, connection);
     this.hello = hello;
+    this.memory = forwarder.createAccount(Principal.getPeer(connection));
     connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
   }
 
@@ -48,6 +52,7 @@ final class SplicedStream extends CallerConnection {
 
   @Override
   public void onWritable() {
+    updateCharge();
     if (nodeConnection != null) {
       nodeConnection.setReading(true);
     }
@@ -55,9 +60,15 @@ final class SplicedStream extends CallerConnection {
 
   @Override
   void handleEnd() {
+    memory.release(memory.getUsedBytes());
     if (nodeConnection != null) {
       nodeConnection.close();
     }
+  }
+
+  /** A node's heartbeats keep the charge current. */
+  private void updateCharge() {
+    memory.charge((connection.isOpen() ? connection.getQueuedBytes() : 0) - memory.getUsedBytes());
   }
 
   private void copyFrame(Connection source, Connection target, int type, ByteReader body) {
@@ -70,7 +81,17 @@ final class SplicedStream extends CallerConnection {
   private final class NodeHandler implements ConnectionHandler {
     @Override
     public void onFrame(int type, ByteReader body) {
+      updateCharge();
+      if (memory.getUsedBytes() > 0 && !memory.canCharge(body.getRemaining())) {
+        forwarder.getCounters().increment(GatewayCounters.Event.OVERLOAD_REFUSALS);
+        refuse(
+            ErrorCode.OVERLOADED,
+            "%d unread bytes exceed the reader's share of %s"
+                .formatted(memory.getUsedBytes(), WorkerSession.MEMORY_LIMIT_NAME));
+        return;
+      }
       copyFrame(Objects.requireNonNull(nodeConnection), connection, type, body);
+      updateCharge();
     }
 
     @Override

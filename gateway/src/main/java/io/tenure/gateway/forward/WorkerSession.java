@@ -46,7 +46,7 @@ final class WorkerSession extends CallerConnection {
   /** Further watches pass through, so that the node charges them to this client. */
   private static final int MAX_SHARED_WATCHES = 64;
 
-  private static final String MEMORY_LIMIT_NAME = "gateway_memory";
+  static final String MEMORY_LIMIT_NAME = "gateway_memory";
 
   private final Multiplexer multiplexer;
   private final MemoryAccount memory;

@@ -66,7 +66,7 @@ public final class ChannelService implements Acceptor.Service {
         principal = null;
         refusal = String.valueOf(exception.getMessage());
       }
-      return previous != null && !previous.equals(principal);
+      return previous != null && !Objects.equals(previous, principal);
     }
   }
 
