@@ -30,7 +30,6 @@ final class ForwardedChannel implements ConnectionHandler {
   /** Only a longer response is ever replaced by a refusal. */
   private static final int MAX_SMALL_FRAME_BYTES = 1 << 10;
 
-  static final boolean MERGE = System.getenv("X_MERGE") != null;
   private final WorkerSession session;
   private final Forwarder forwarder;
   private final Channel downstream;
@@ -177,7 +176,7 @@ final class ForwardedChannel implements ConnectionHandler {
         clock == null || forwarder.isInsideNode()
             ? ClockRange.NONE
             : clock.createRange(forwarder.getLoop().getNanos()));
-    if (MERGE && body.getRemaining() < MAX_SMALL_FRAME_BYTES && accepted) {
+    if (body.getRemaining() < MAX_SMALL_FRAME_BYTES && accepted) {
       Request request =
           Request.decode(new ByteReader(body.getArray(), body.getOffset(), body.getRemaining()));
       if (request.operation() instanceof Operation.Get get

@@ -35,8 +35,7 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     this.serverName = serverName;
     loop = NettyEventLoop.start(serverName + "-loop", BootClock::getNanos, this::stopWithFailure);
     loop.execute(SchedulingAttributes::requestShortSlice);
-    if (!serverName.equals("gateway") || System.getenv("X_NOPACE") == null)
-      loop.execute(loop::enablePacing);
+    loop.execute(loop::enablePacing);
   }
 
   public NettyEventLoop getLoop() {

@@ -118,13 +118,7 @@ public final class NodeLinks {
 
   public EndpointLink getEndpointLink(Address address) {
     return endpointLinks.computeIfAbsent(
-        address,
-        unused ->
-            new EndpointLink(
-                this,
-                address,
-                System.getenv("X_FORWARD") != null ? Role.FORWARDING : Role.CLIENT,
-                null));
+        address, unused -> new EndpointLink(this, address, Role.CLIENT, null));
   }
 
   /** Returns the link to the current gateway, or null for a direct client. */
