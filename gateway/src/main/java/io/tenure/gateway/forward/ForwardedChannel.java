@@ -8,12 +8,10 @@ import io.tenure.protocol.feed.WatchClose;
 import io.tenure.protocol.feed.WatchOpen;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.request.ClockRange;
-import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteReader;
-import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
@@ -39,7 +37,6 @@ final class ForwardedChannel implements ConnectionHandler {
   /** The watches that are shared, or wait for the node to accept the channel. */
   private Map<Integer, WatchMember> watchesByStreamId = Map.of();
 
-  private final Map<Long, GetMerger.Group> groupsBySequence = new LinkedHashMap<>(0);
   private boolean accepted;
   private boolean closed;
 
@@ -89,31 +86,6 @@ final class ForwardedChannel implements ConnectionHandler {
   @Override
   public void onClose(CloseReason reason, String detail) {
     close(reason, detail);
-  }
-
-  boolean isClosed() {
-    return closed;
-  }
-
-  void sendMergedGet(Request request, GetMerger.Group group) {
-    groupsBySequence.put(request.sequence(), group);
-    ByteWriter writer = new ByteWriter();
-    request.encode(writer);
-    ByteReader body = new ByteReader(writer.getArray(), 0, writer.getSize());
-    NodeClock clock = node.findClock();
-    // The range must be later than the arrival of every get that this one answers (R21).
-    Request.replaceClockRange(
-        body,
-        clock == null || forwarder.isInsideNode()
-            ? ClockRange.NONE
-            : clock.createRange(forwarder.getLoop().getNanos()));
-    forwarder.getRawFrame().send(upstream, FrameTypes.REQUEST, body);
-  }
-
-  void sendMergedResponse(Response response) {
-    int byteCount = response.result() instanceof Result.Found found ? found.valueLength() : 0;
-    downstream.send(session.canQueue(byteCount) ? response : refuseRead(response));
-    session.updateCharge();
   }
 
   void sendToNode(Message frame) {
@@ -176,16 +148,6 @@ final class ForwardedChannel implements ConnectionHandler {
         clock == null || forwarder.isInsideNode()
             ? ClockRange.NONE
             : clock.createRange(forwarder.getLoop().getNanos()));
-    if (body.getRemaining() < MAX_SMALL_FRAME_BYTES && accepted) {
-      Request request =
-          Request.decode(new ByteReader(body.getArray(), body.getOffset(), body.getRemaining()));
-      if (request.operation() instanceof Operation.Get get
-          && request.attempt() == 1
-          && !groupsBySequence.containsKey(request.sequence())) {
-        forwarder.getGetMerger().addGet(this, session.getCredential(), node, request, get.key());
-        return;
-      }
-    }
     forwarder.getRawFrame().send(upstream, FrameTypes.REQUEST, body);
   }
 
@@ -237,8 +199,7 @@ final class ForwardedChannel implements ConnectionHandler {
       closed = true;
       List.copyOf(watchesByStreamId.keySet()).forEach(this::removeWatch);
       upstream.close();
-      List.copyOf(groupsBySequence.values()).forEach(GetMerger.Group::handleClose);
-      groupsBySequence.clear();
+
       downstream.close(reason, detail);
       forwarder.getMaps().removeRequest(downstream);
       session.removeChannel(this, node.getNodeId());
@@ -248,15 +209,6 @@ final class ForwardedChannel implements ConnectionHandler {
   private final class NodeHandler implements ConnectionHandler {
     @Override
     public void onFrame(int type, ByteReader body) {
-      if (type == FrameTypes.RESPONSE && !groupsBySequence.isEmpty()) {
-        ByteReader copy = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
-        GetMerger.Group group = groupsBySequence.remove(copy.readVarLong());
-        if (group != null) {
-          group.handleResponse(
-              Response.decode(
-                  new ByteReader(body.getArray(), body.getOffset(), body.getRemaining())));
-        }
-      }
       // Relays save packets, which the shared connection already does without their extra hops.
       if (type != FrameTypes.RELAY_HINT) {
         forwardToClient(type, body);

@@ -40,7 +40,6 @@ public final class Forwarder {
   private final MemoryBudget memory;
   private final boolean insideNode;
   private final SharedWatches watches = new SharedWatches(this);
-  private final GetMerger getMerger = new GetMerger();
   private final RawFrame rawFrame = new RawFrame();
   private final Set<CallerConnection> callers = new LinkedHashSet<>();
   private final Set<WorkerSession> chargedSessions = new LinkedHashSet<>();
@@ -157,10 +156,6 @@ public final class Forwarder {
 
   MapCache getMaps() {
     return maps;
-  }
-
-  GetMerger getGetMerger() {
-    return getMerger;
   }
 
   SharedWatches getWatches() {
