@@ -18,6 +18,9 @@ final class HandshakeQueue {
   /** These go first, so that under overload a started handshake completes before its timeout. */
   private final ArrayDeque<Runnable> laterSteps = new ArrayDeque<>();
 
+  /** These go last, so that a busy process starts no more handshakes than it can finish. */
+  private final ArrayDeque<Runnable> outboundStarts = new ArrayDeque<>();
+
   private boolean scheduled;
 
   HandshakeQueue(NettyEventLoop loop) {
@@ -26,6 +29,15 @@ final class HandshakeQueue {
 
   void addStep(Runnable step, boolean handshakeStarted) {
     (handshakeStarted ? laterSteps : firstSteps).add(step);
+    scheduleSteps();
+  }
+
+  void addOutboundStart(Runnable start) {
+    outboundStarts.add(start);
+    scheduleSteps();
+  }
+
+  private void scheduleSteps() {
     if (!scheduled) {
       scheduled = true;
       loop.enqueueTask(this::runSteps);
@@ -33,13 +45,15 @@ final class HandshakeQueue {
   }
 
   private boolean hasSteps() {
-    return !firstSteps.isEmpty() || !laterSteps.isEmpty();
+    return !firstSteps.isEmpty() || !laterSteps.isEmpty() || !outboundStarts.isEmpty();
   }
 
   private void runSteps() {
     long startNanos = loop.getNanos();
     do {
-      loop.runTask((laterSteps.isEmpty() ? firstSteps : laterSteps).remove());
+      ArrayDeque<Runnable> steps =
+          !laterSteps.isEmpty() ? laterSteps : !firstSteps.isEmpty() ? firstSteps : outboundStarts;
+      loop.runTask(steps.remove());
     } while (hasSteps() && loop.getNanos() - startNanos < NANOS_PER_ITERATION);
     scheduled = hasSteps();
     if (scheduled) {

@@ -23,6 +23,7 @@ import java.nio.ByteOrder;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private @Nullable X509Certificate peerCertificate;
   private @Nullable Runnable firstFrameOrCloseListener;
+  private @Nullable BooleanSupplier queueCheck;
   private boolean encrypted;
   private boolean receivedInput;
   private int maxInboundFrameBytes = MAX_FRAME_BYTES;
@@ -141,6 +143,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public boolean isOpen() {
     return open;
+  }
+
+  @Override
+  public Phase getPhase() {
+    if (connected) {
+      return Phase.ESTABLISHED;
+    }
+    return queueCheck != null && queueCheck.getAsBoolean() ? Phase.QUEUED : Phase.CONNECTING;
+  }
+
+  /** Sets what tells whether the unstarted connection waits only for this process. */
+  void setQueueCheck(@Nullable BooleanSupplier check) {
+    queueCheck = check;
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -39,6 +40,10 @@ import org.slf4j.LoggerFactory;
 final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  /** A server's queue of handshakes is silent, and a new attempt would only join its end. */
+  private static final int OUTBOUND_HANDSHAKE_TIMEOUT_MILLIS = 20_000;
+
   private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
   /** Host name lookups and certificate reloads block, so they run off the loop. */
@@ -66,7 +71,7 @@ final class NettyNetwork implements Network {
     partialFrames =
         new PartialFrameBudget(PartialFrameBudget.DEFAULT_CAPACITY_BYTES, loop::getNanos);
     handshakes = new HandshakeQueue(loop);
-    outboundHandshakes = new OutboundHandshakes(loop);
+    outboundHandshakes = new OutboundHandshakes(loop, handshakes);
     tls = null;
     serverVerifier = certificate -> null;
   }
@@ -193,9 +198,11 @@ final class NettyNetwork implements Network {
       return;
     }
     if (tls != null) {
-      // Without a port no session is resumed, so every handshake verifies the certificates.
-      addTlsHandlers(
-          channel, connection, tls.getClientContext().newHandler(channel.alloc(), host, -1));
+      // The host and port select a session to resume. Reloaded files start new sessions.
+      SslHandler sslHandler =
+          tls.getClientContext().newHandler(channel.alloc(), host, address.getPort());
+      sslHandler.setHandshakeTimeoutMillis(OUTBOUND_HANDSHAKE_TIMEOUT_MILLIS);
+      addTlsHandlers(channel, connection, sslHandler);
     }
     registerChannel(channel, connection);
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
@@ -220,10 +227,11 @@ final class NettyNetwork implements Network {
     return detail.contains("reset") ? CloseReason.RESET : CloseReason.UNREACHABLE;
   }
 
-  private void addTlsHandlers(Channel channel, NettyConnection connection, SslHandler sslHandler) {
-    sslHandler.setHandshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+  private TlsHandshake addTlsHandlers(
+      Channel channel, NettyConnection connection, SslHandler sslHandler) {
     sslHandler.setCloseNotifyFlushTimeoutMillis(1);
-    channel.pipeline().addLast(new TlsHandshake(handshakes, sslHandler, connection), sslHandler);
+    TlsHandshake handshake = new TlsHandshake(loop, handshakes, sslHandler, connection);
+    channel.pipeline().addLast(handshake, sslHandler);
     sslHandler
         .handshakeFuture()
         .addListener(
@@ -234,6 +242,7 @@ final class NettyNetwork implements Network {
                 connection.closeAfterFailure(result.cause());
               }
             });
+    return handshake;
   }
 
   private void completeHandshake(NettyConnection connection, SslHandler sslHandler) {
@@ -245,13 +254,22 @@ final class NettyNetwork implements Network {
     }
     String rejection =
         sslHandler.engine().getUseClientMode()
-            ? serverVerifier.findRejection(Objects.requireNonNull(certificate))
+            ? findServerRejection(Objects.requireNonNull(certificate))
             : null;
     if (rejection == null) {
       connection.markConnected(certificate);
     } else {
       connection.closeWithReason(CloseReason.TLS_FAILURE, rejection);
     }
+  }
+
+  private @Nullable String findServerRejection(X509Certificate certificate) {
+    try {
+      certificate.checkValidity(); // A resumed session skips the trust manager.
+    } catch (CertificateException exception) {
+      return TlsFailures.describeFailure(exception);
+    }
+    return serverVerifier.findRejection(certificate);
   }
 
   /** Completes the pipeline of an inbound or outbound channel. */
@@ -287,8 +305,9 @@ final class NettyNetwork implements Network {
       NettyConnection connection = new NettyConnection(loop, buffers, unflushedConnections);
       connection.setPartialFrameBudget(partialFrames);
       if (tls != null) {
-        addTlsHandlers(channel, connection, tls.getServerContext().newHandler(channel.alloc()));
-        unauthenticated.addConnection(connection);
+        SslHandler sslHandler = tls.getServerContext().newHandler(channel.alloc());
+        sslHandler.setHandshakeTimeoutMillis(0); // It would count the wait in the queue.
+        unauthenticated.addConnection(connection, addTlsHandlers(channel, connection, sslHandler));
       }
       registerChannel(channel, connection);
       loop.runTask(() -> connection.setHandler(acceptor.apply(connection)));

@@ -4,6 +4,7 @@ import io.tenure.runtime.Address;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Limits one loop's concurrent TLS handshakes with each address. Thousands that start together
@@ -12,18 +13,28 @@ import java.util.Map;
 final class OutboundHandshakes {
   private static final int MAX_HANDSHAKES_PER_ADDRESS = 16;
 
+  /** An address that completes no handshake for this long is the cause of its queue. */
+  private static final long MAX_COMPLETION_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private record Attempt(NettyConnection connection, Runnable start) {}
 
   private static final class Destination {
     final ArrayDeque<Attempt> waitingAttempts = new ArrayDeque<>();
     int activeCount;
+
+    /** The active attempts that still wait in the {@link HandshakeQueue}. */
+    int unstartedCount;
+
+    long lastProgressNanos;
   }
 
   private final NettyEventLoop loop;
+  private final HandshakeQueue queue;
   private final Map<Address, Destination> destinations = new HashMap<>();
 
-  OutboundHandshakes(NettyEventLoop loop) {
+  OutboundHandshakes(NettyEventLoop loop, HandshakeQueue queue) {
     this.loop = loop;
+    this.queue = queue;
   }
 
   /**
@@ -32,6 +43,13 @@ final class OutboundHandshakes {
    */
   void addAttempt(Address address, NettyConnection connection, Runnable start) {
     Destination destination = destinations.computeIfAbsent(address, unused -> new Destination());
+    if (destination.activeCount == 0) {
+      destination.lastProgressNanos = loop.getNanos();
+    }
+    connection.setQueueCheck(
+        () ->
+            destination.unstartedCount > 0
+                || loop.getNanos() - destination.lastProgressNanos < MAX_COMPLETION_GAP_NANOS);
     destination.waitingAttempts.add(new Attempt(connection, start));
     startAttempts(address, destination);
   }
@@ -43,8 +61,19 @@ final class OutboundHandshakes {
       if (attempt.connection.isOpen()) {
         destination.activeCount++;
         attempt.connection.setFirstFrameOrCloseListener(
-            () -> loop.enqueueTask(() -> releaseSlot(address, destination)));
-        attempt.start.run();
+            () -> {
+              if (attempt.connection.isOpen()) {
+                destination.lastProgressNanos = loop.getNanos();
+              }
+              loop.enqueueTask(() -> releaseSlot(address, destination));
+            });
+        destination.unstartedCount++;
+        queue.addOutboundStart(
+            () -> {
+              destination.unstartedCount--;
+              attempt.connection.setQueueCheck(null);
+              attempt.start.run();
+            });
       }
     }
     if (destination.activeCount == 0) {

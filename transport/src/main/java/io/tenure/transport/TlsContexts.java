@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * TLS 1.3 contexts from a file of trusted certificate authorities and a file with a certificate
  * chain and its private key. Thread-safe.
  *
- * <p>Servers use BoringSSL. Clients use it if netty-tcnative is on the class path, and otherwise
- * the JDK's engine.
+ * <p>Servers use BoringSSL. Clients use it on Linux, and otherwise the JDK's engine.
  */
 public final class TlsContexts {
   private static final String PROTOCOL = "TLSv1.3";

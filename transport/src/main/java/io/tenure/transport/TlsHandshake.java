@@ -7,6 +7,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.tenure.runtime.CloseReason;
+import io.tenure.runtime.EventLoop;
 
 /**
  * Precedes the {@link SslHandler}. Until the handshake is complete, it limits the input and passes
@@ -16,16 +17,27 @@ import io.tenure.runtime.CloseReason;
 final class TlsHandshake extends ChannelInboundHandlerAdapter {
   private static final int MAX_HANDSHAKE_BYTES = 32 << 10;
 
+  private final EventLoop loop;
   private final HandshakeQueue queue;
   private final SslHandler sslHandler;
   private final NettyConnection connection;
   private int queuedStepCount;
   private long receivedBytes;
+  private long peerDelayNanos;
+  private long lastStepNanos;
 
-  TlsHandshake(HandshakeQueue queue, SslHandler sslHandler, NettyConnection connection) {
+  TlsHandshake(
+      EventLoop loop, HandshakeQueue queue, SslHandler sslHandler, NettyConnection connection) {
     this.queue = queue;
     this.sslHandler = sslHandler;
     this.connection = connection;
+    this.loop = loop;
+    this.lastStepNanos = loop.getNanos();
+  }
+
+  /** Returns the connection's age, less the time for which its steps were queued or ran here. */
+  long getPeerDelayNanos() {
+    return peerDelayNanos + (queuedStepCount == 0 ? loop.getNanos() - lastStepNanos : 0);
   }
 
   @Override
@@ -70,10 +82,12 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   private void addStep(ChannelHandlerContext context, Runnable step) {
     // A step must not overtake a queued one of the same connection.
     boolean handshakeStarted = receivedBytes > 0 && queuedStepCount == 0;
+    peerDelayNanos = getPeerDelayNanos();
     queuedStepCount++;
     queue.addStep(
         () -> {
           step.run();
+          lastStepNanos = loop.getNanos();
           if (--queuedStepCount == 0 && connection.isOpen()) {
             resumeReading(context);
           }

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the number and age of a TLS listener's connections that have not sent their first frame,
- * which carries the credential. At the limit, new connections wait in the kernel's backlog.
+ * which carries the credential. At the limit, new connections wait in the kernel's backlog. The age
+ * counts only the peer's delays, so a long queue here discards no handshake.
  */
 final class UnauthenticatedConnections {
   static final int MAX_CONNECTIONS = Math.min(1024, ProcessLimits.MAX_DESCRIPTORS / 8);
@@ -20,7 +21,7 @@ final class UnauthenticatedConnections {
 
   private final NettyEventLoop loop;
   private final Channel serverChannel;
-  private final Map<NettyConnection, Long> acceptNanosByConnection = new LinkedHashMap<>();
+  private final Map<NettyConnection, TlsHandshake> handshakes = new LinkedHashMap<>();
   private boolean checkScheduled;
 
   UnauthenticatedConnections(NettyEventLoop loop, Channel serverChannel) {
@@ -28,24 +29,24 @@ final class UnauthenticatedConnections {
     this.serverChannel = serverChannel;
   }
 
-  void addConnection(NettyConnection connection) {
-    acceptNanosByConnection.put(connection, loop.getNanos());
+  void addConnection(NettyConnection connection, TlsHandshake handshake) {
+    handshakes.put(connection, handshake);
     connection.setFirstFrameOrCloseListener(() -> removeConnection(connection));
-    if (acceptNanosByConnection.size() >= MAX_CONNECTIONS) {
+    if (handshakes.size() >= MAX_CONNECTIONS) {
       serverChannel.config().setAutoRead(false);
     }
     scheduleCheck();
   }
 
   private void removeConnection(NettyConnection connection) {
-    acceptNanosByConnection.remove(connection);
-    if (acceptNanosByConnection.size() == MAX_CONNECTIONS - 1) {
+    handshakes.remove(connection);
+    if (handshakes.size() == MAX_CONNECTIONS - 1) {
       serverChannel.config().setAutoRead(true);
     }
   }
 
   private void scheduleCheck() {
-    if (!checkScheduled && !acceptNanosByConnection.isEmpty()) {
+    if (!checkScheduled && !handshakes.isEmpty()) {
       checkScheduled = true;
       loop.schedule(CHECK_INTERVAL_NANOS, this::closeExpiredConnections);
     }
@@ -53,13 +54,10 @@ final class UnauthenticatedConnections {
 
   private void closeExpiredConnections() {
     checkScheduled = false;
-    long cutoffNanos =
-        loop.getNanos()
-            - (acceptNanosByConnection.size() >= MAX_CONNECTIONS
-                ? TIMEOUT_AT_LIMIT_NANOS
-                : TIMEOUT_NANOS);
-    acceptNanosByConnection.entrySet().stream()
-        .takeWhile(entry -> entry.getValue() <= cutoffNanos)
+    long timeoutNanos =
+        handshakes.size() >= MAX_CONNECTIONS ? TIMEOUT_AT_LIMIT_NANOS : TIMEOUT_NANOS;
+    handshakes.entrySet().stream()
+        .filter(entry -> entry.getValue().getPeerDelayNanos() >= timeoutNanos)
         .map(Map.Entry::getKey)
         .toList()
         .forEach(

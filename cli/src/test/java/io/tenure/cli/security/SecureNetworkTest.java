@@ -5,6 +5,8 @@ import static io.tenure.cli.security.SecureCluster.exchangeFrames;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.tenure.client.Credentials;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.FrameTypes;
@@ -63,6 +65,7 @@ class SecureNetworkTest {
 
   @TempDir Path directory;
   private SecurityDirectory security;
+  private ServerSecurity serverSecurity;
   private Credentials admin;
   private Address address;
 
@@ -126,6 +129,18 @@ class SecureNetworkTest {
     for (int i = 0; i < 50; i++) {
       assertThat(clientEvents.take()).isInstanceOf(ByteBuffer.class);
     }
+  }
+
+  @Test
+  void resumesTheSessionOfAnEarlierConnection() throws Exception {
+    var sessions =
+        (OpenSslSessionContext) serverSecurity.getTlsContexts().getServerContext().sessionContext();
+    // Resumptions are counted only for an explicit key.
+    sessions.setTicketKeys(new OpenSslSessionTicketKey(new byte[16], new byte[16], new byte[16]));
+    for (int i = 0; i < 3; i++) {
+      assertThat(exchangeFrames(address, admin, HELLO)).isEqualTo(ECHOED);
+    }
+    assertThat(sessions.stats().ticketKeyResume()).isEqualTo(2);
   }
 
   @Test
@@ -248,16 +263,16 @@ class SecureNetworkTest {
 
   private Network createServerNetwork(NettyEventLoop loop, CertificateKind kind)
       throws IOException {
-    return new ServerSecurity(security.path(), kind)
-        .createNetwork(
-            loop,
-            _ ->
-                new Worker() {
-                  @Override
-                  public <T> void submit(Callable<T> task, Consumer<T> callback) {
-                    var _ = loop.submit(task).thenAccept(callback);
-                  }
-                });
+    serverSecurity = new ServerSecurity(security.path(), kind);
+    return serverSecurity.createNetwork(
+        loop,
+        _ ->
+            new Worker() {
+              @Override
+              public <T> void submit(Callable<T> task, Consumer<T> callback) {
+                var _ = loop.submit(task).thenAccept(callback);
+              }
+            });
   }
 
   private Address startEchoServer(Network network) throws Exception {

@@ -68,6 +68,7 @@ public final class ScriptedCluster {
     public final List<Map.Entry<Connection, RouteWatch>> routeWatches = new ArrayList<>();
     public final List<Connection> connections = new ArrayList<>();
     public SimulatedProcess process;
+    public int helloCount;
     public int probeCount;
     public int unansweredRelayedGetCount;
     public boolean cutOffFromManagers;
@@ -91,6 +92,7 @@ public final class ScriptedCluster {
       acceptor.addService(
           Role.CLIENT,
           (connection, hello) -> {
+            helloCount++;
             connections.add(connection);
             return new Session(this, connection);
           });

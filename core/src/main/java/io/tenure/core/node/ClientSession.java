@@ -76,8 +76,7 @@ final class ClientSession implements ConnectionHandler {
         int frameBytes = body.getRemaining();
         handleRequest(RelayedGet.decode(body).request(), frameBytes, /* relayed= */ true);
       }
-      case FrameTypes.MAP_REQUEST ->
-          mapRequests.addRequest(connection, MapRequest.decode(body).knownVersion());
+      case FrameTypes.MAP_REQUEST -> mapRequests.addRequest(connection, MapRequest.decode(body));
       case FrameTypes.ROUTE_WATCH ->
           routeWatches.addWatch(connection, queue.caller.buffers(), RouteWatch.decode(body));
       case FrameTypes.CLOCK_PROBE ->

@@ -28,10 +28,6 @@ final class MapRequests {
     }
   }
 
-  void addRequest(Connection connection, long knownVersion) {
-    addRequest(connection, new MapRequest(knownVersion));
-  }
-
   void retryRequest(Connection connection) {
     MapRequest request = requests.get(connection);
     if (request != null) {
