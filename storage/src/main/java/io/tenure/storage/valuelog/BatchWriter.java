@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,8 +85,7 @@ final class BatchWriter implements StateStore.Batch {
       producer.accept(this);
       appendRecords();
     } catch (UncheckedIOException failure) {
-      index.recordFailure(failure.getCause());
-      throw failure.getCause();
+      throw index.recordFailure(Objects.requireNonNull(failure.getCause()));
     } catch (RuntimeException | Error failure) {
       index.recordFailure(failure);
       throw failure;

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,9 +16,13 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The hash index: the groups, their journal and their memory limit. */
 final class RowIndex {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowIndex.class);
+
   /** Smaller rows may take only half of the entries, because they gain least from the log. */
   private static final int MIN_MEDIUM_VALUE_BYTES = 128;
 
@@ -45,6 +50,7 @@ final class RowIndex {
 
   private final AtomicLong entryCount = new AtomicLong();
   private volatile @Nullable Throwable failure;
+  private boolean reportedLimit;
 
   RowIndex(StateStore ordered, ValueLog log, RandomGenerator random) throws IOException {
     this.ordered = ordered;
@@ -95,7 +101,16 @@ final class RowIndex {
         valueLength < MIN_MEDIUM_VALUE_BYTES
             ? maxCount / 2
             : valueLength < MIN_LARGE_VALUE_BYTES ? maxCount - maxCount / 16 : maxCount;
-    return entryCount.get() + pendingCount < limit;
+    boolean admitted = entryCount.get() + pendingCount < limit;
+    if (!admitted && !reportedLimit) {
+      reportedLimit = true;
+      LOGGER.info(
+          "The value log's index has {} keys, its limit for values of {} bytes. Further keys stay"
+              + " in RocksDB, which is slower; state_memory_bytes raises the limit",
+          limit,
+          valueLength);
+    }
+    return admitted;
   }
 
   /** Runs {@code change} under the commit lock. The methods below are for its use. */
@@ -112,8 +127,7 @@ final class RowIndex {
             }
           });
     } catch (UncheckedIOException cause) {
-      recordFailure(cause.getCause());
-      throw cause.getCause();
+      throw recordFailure(Objects.requireNonNull(cause.getCause()));
     } catch (IOException | RuntimeException | Error cause) {
       recordFailure(cause);
       throw cause;
@@ -194,10 +208,11 @@ final class RowIndex {
   }
 
   /** Fails every later change: the index may now differ from what the ordered store has. */
-  void recordFailure(Throwable cause) {
+  <T extends Throwable> T recordFailure(T cause) {
     if (failure == null) {
       failure = cause;
     }
+    return cause;
   }
 
   void checkHealthy() throws IOException {

@@ -178,9 +178,9 @@ final class ValueLog {
 
   void close() throws IOException {
     for (Segment segment : segments) {
-      segments.remove(segment);
       segment.close();
     }
+    segments.clear();
   }
 
   private synchronized Chunk reserveChunk(int length, boolean relocated, boolean cold)

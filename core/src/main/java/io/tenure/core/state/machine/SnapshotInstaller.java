@@ -74,6 +74,7 @@ final class SnapshotInstaller implements PartitionState.SnapshotSink {
   }
 
   private void writeRows(ByteReader rows, StateStore.Batch batch) {
+    batch.setCold(true);
     while (rows.getRemaining() > 0) {
       byte[] storeKey = readStoreKey(rows);
       int valueLength = rows.readVarInt();
