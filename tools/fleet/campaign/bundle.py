@@ -37,11 +37,11 @@ class Bundle:
     def run_tenure(self, *arguments: object, check: bool = True) -> str:
         return subprocess.run([self.launcher, *map(str, arguments)], stdout=subprocess.PIPE, text=True, check=check).stdout
 
-    def write_cluster_file(self, file: Path, data_directory: Path) -> None:
+    def write_cluster_file(self, file: Path, data_directory: Path, addresses: list[str]) -> None:
         inventory = self.inventory
         memory = {"memory": inventory.host_memory} if inventory.host_memory else {}
         hosts = [{"name": inventory.get_host_name(address), "address": address, "zone": f"zone{inventory.get_zone(address)}", "manager": address in inventory.list_managers()} | memory
-                 for address in inventory.list_hosts()]
+                 for address in addresses]
         cluster = {"partitions": inventory.partitions, "nodes_per_host": inventory.nodes_per_host, "node_port": NODE_PORT, "manager_port": MANAGER_PORT,
                    "security_dir": str(self.security_directory), "data_dir": str(data_directory), "hosts": hosts}
         # JSON is a subset of YAML.

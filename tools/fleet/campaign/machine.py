@@ -43,7 +43,8 @@ class Machine:
         self.tls_context = ssl.create_default_context(cafile=bundle.security_directory / "ca.pem")
         self.tls_context.load_cert_chain(bundle.security_directory / "admin.pem")
         self.directory.mkdir(parents=True, exist_ok=True)
-        bundle.write_cluster_file(self.cluster_file, self.host_directory)
+        # The first placement waits for every node in the file that `init` reads.
+        bundle.write_cluster_file(self.cluster_file, self.host_directory, self.inventory.list_hosts() if address in self.inventory.spares else self.inventory.servers)
 
     def start(self) -> None:
         if self.address in self.inventory.servers or self.host_directory.exists():
