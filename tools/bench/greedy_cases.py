@@ -51,7 +51,7 @@ GREEDY_CASES = {
     "greedy-gets": partial(run_greedy, "get", 4, 50_000, 512, 100_000),
     "greedy-puts": partial(run_greedy, "put", 4, 20_000, 512, 100_000),
     "greedy-2000": partial(run_greedy, "put", 2000, 16, 512, 100_000),
-    "open-puts": partial(run_greedy, "open-put", 20, 25_000, 512, 100_000),
+    "open-puts": partial(run_greedy, "open-put", 20, 20_000, 512, 100_000),
     "large-gets": partial(run_greedy, "get", 200, 8, 2**20, 30),
     "uncached-gets": partial(run_greedy, "get", 200, 8, 2**20, 400),
     "large-puts": partial(run_greedy, "put", 200, 4, 2**20, 100),

@@ -80,6 +80,7 @@ public final class FairQueue {
       }
       flow.deficitBytes -= costBytes;
       stepBytes += costBytes;
+      job.setMinStepCost(stepBytes); // Copying and sending take about 1 ns per byte.
     }
     return true;
   }

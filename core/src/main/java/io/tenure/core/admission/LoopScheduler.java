@@ -88,6 +88,14 @@ public final class LoopScheduler {
       this.step = step;
     }
 
+    /**
+     * Has the current step count as at least {@code costNanos}, for work that it leaves to the end
+     * of the iteration, such as writing to sockets.
+     */
+    public void setMinStepCost(long costNanos) {
+      lane.minStepNanos = Math.max(MIN_STEP_NANOS, costNanos);
+    }
+
     /** Has the job take steps until one returns false. None runs during this call. */
     public void wake() {
       if (!ready) {
@@ -111,6 +119,8 @@ public final class LoopScheduler {
     /** Negative after a step that overran its slice. */
     long creditNanos;
 
+    long minStepNanos;
+
     Lane(WorkClass workClass) {
       this.workClass = workClass;
     }
@@ -124,11 +134,12 @@ public final class LoopScheduler {
       while (creditNanos > 0 && !readyJobs.isEmpty()) {
         Job job = readyJobs.remove();
         job.ready = false;
+        minStepNanos = MIN_STEP_NANOS;
         if (job.step.getAsBoolean()) {
           job.wake();
         }
         long endNanos = loop.getNanos();
-        creditNanos -= Math.max(MIN_STEP_NANOS, endNanos - startNanos);
+        creditNanos -= Math.max(minStepNanos, endNanos - startNanos);
         startNanos = endNanos;
       }
     }

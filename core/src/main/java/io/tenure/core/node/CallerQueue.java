@@ -16,6 +16,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One caller's calls, from admission to response. Every call passes through a queue, so overload
@@ -27,6 +28,8 @@ final class CallerQueue {
 
   /** Up to this many unanswered renewals and releases may use the memory reserve. */
   private static final int MAX_RESERVE_CALLS = 1024;
+
+  private static final int MAX_UNQUEUED_RESULT_BYTES = 16 << 10;
 
   private static final Result QUEUE_REFUSAL =
       createRefusal("call_queue", "the caller sends faster than its share of the node allows");
@@ -45,8 +48,15 @@ final class CallerQueue {
   private final CallFlow holdCalls;
   private final CallFlow reads;
   private final CallFlow writes;
+
+  /**
+   * Reads with a large result. They hold memory, so they never wait behind a read that needs it.
+   */
+  private final CallFlow results;
+
   private final CreditWindow window;
   private final ResponseBuffer output;
+  private @Nullable PendingCall servedCall;
   private int urgentCallCount;
 
   /** Whether a response did not fit since the last tick. */
@@ -72,6 +82,7 @@ final class CallerQueue {
     this.holdCalls = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.HOLD)));
     this.reads = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.READ)));
     this.writes = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.WRITE)));
+    this.results = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.READ)));
     this.window = new CreditWindow(connection);
     this.output = new ResponseBuffer(queues, connection, memory, this::resumeReads, onStalled);
     memory.charge(SESSION_BYTES);
@@ -86,7 +97,7 @@ final class CallerQueue {
       window.decreaseWindow(nowNanos - delayNanos, nowNanos);
     }
     boolean urgent = call.isUrgent();
-    if (flow.updateOverload(nowNanos) && window.isExceeded() && !urgent) {
+    if (flow.updateOverload(nowNanos) && window.isExceeded(nowNanos) && !urgent) {
       refuseRequest(call.getRequest(), QUEUE_REFUSAL);
       return;
     }
@@ -123,6 +134,22 @@ final class CallerQueue {
 
   /** Routes the first call of {@code flow} and returns its cost, unless it must wait. */
   int serveCall(CallFlow flow, PendingCall call) {
+    servedCall = call;
+    int costBytes =
+        call.queuedResult == null
+            ? startCall(flow, call)
+            : sendQueuedResult(call, call.queuedResult);
+    servedCall = null;
+    return costBytes;
+  }
+
+  private int sendQueuedResult(PendingCall call, Result result) {
+    results.removeFirst(call);
+    call.sendResult(result);
+    return call.knownResponseBytes;
+  }
+
+  private int startCall(CallFlow flow, PendingCall call) {
     boolean refused = false;
     if (flow == reads && connection.isOpen()) {
       if (!reserveResponse(call)) {
@@ -147,7 +174,6 @@ final class CallerQueue {
         && memory.canCharge(call.memoryBytes)) {
       window.increaseWindow();
     }
-    int costBytes = call.memoryBytes + call.reservedBytes;
     if (refused) {
       queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
       call.sendResult(COMMIT_REFUSAL);
@@ -156,20 +182,30 @@ final class CallerQueue {
     } else {
       queues.router.accept(call);
     }
-    return costBytes;
+    return call.memoryBytes + Math.max(call.reservedBytes, call.knownResponseBytes);
   }
 
   /**
-   * Answers {@code call} and returns true. A read whose response does not fit into the caller's
-   * share is instead evaluated again when it does.
+   * Answers {@code call} and returns true. Returns false if a read's result waits for its turn, or
+   * if the read will be evaluated again once its response fits into the caller's share.
    */
   boolean completeCall(PendingCall call, Result result) {
-    if (call.kind == CallKind.READ && !admitResponse(call, result)) {
-      releaseReservation(call);
-      reads.addFirst(call);
-      readsDeferred = true;
-      output.requestTick();
-      return false;
+    if (call.kind == CallKind.READ && call.queuedResult == null) {
+      if (!admitResponse(call, result)) {
+        releaseReservation(call);
+        reads.addFirst(call);
+        readsDeferred = true;
+        output.requestTick();
+        return false;
+      }
+      // One confirmation or load can complete many reads, whose encoding would stall the loop.
+      if (call.knownResponseBytes > MAX_UNQUEUED_RESULT_BYTES && !call.equals(servedCall)) {
+        memory.charge(call.knownResponseBytes - call.reservedBytes);
+        call.reservedBytes = call.knownResponseBytes;
+        call.queuedResult = result;
+        results.addLast(call);
+        return false;
+      }
     }
     addCharges(call, -1);
     sendResponse(call.getRequest(), result);
@@ -251,6 +287,7 @@ final class CallerQueue {
       return byteCount <= call.reservedBytes || memory.canCharge(byteCount - call.reservedBytes);
     }
     expectedResponseBytes /= 2;
+    call.knownResponseBytes = 0;
     return !(result instanceof Result.Failure failure
         && failure.limitName().equals(MemoryBudget.BUFFER_LIMIT_NAME)
         && !call.isExpired());

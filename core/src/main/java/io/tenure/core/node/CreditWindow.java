@@ -2,6 +2,7 @@ package io.tenure.core.node;
 
 import io.tenure.protocol.request.Credit;
 import io.tenure.runtime.Connection;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The {@link Credit} of one caller. It halves while the caller's calls queue, so that the excess
@@ -11,10 +12,15 @@ final class CreditWindow {
   static final int MIN_WINDOW_BYTES = 16 << 10;
   private static final int MAX_WINDOW_BYTES = 64 << 20;
 
+  /** A caller has this long to learn of a smaller window and to drain what it had sent. */
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Connection connection;
   private int windowBytes = Credit.INITIAL_WINDOW_BYTES;
   private long pendingBytes;
   private long lastDecreaseNanos = -1;
+  private int earlierWindowBytes;
+  private long graceEndNanos;
 
   CreditWindow(Connection connection) {
     this.connection = connection;
@@ -25,14 +31,19 @@ final class CreditWindow {
   }
 
   /** The factor allows for the envelope, which a caller does not count. */
-  boolean isExceeded() {
-    return pendingBytes > 2L * windowBytes;
+  boolean isExceeded(long nowNanos) {
+    return pendingBytes
+        > 2L * Math.max(windowBytes, nowNanos < graceEndNanos ? earlierWindowBytes : 0);
   }
 
   /** Halves the window, unless it has fallen since {@code causeNanos}. */
   void decreaseWindow(long causeNanos, long nowNanos) {
     if (causeNanos > lastDecreaseNanos) {
       lastDecreaseNanos = nowNanos;
+      if (nowNanos >= graceEndNanos || windowBytes > earlierWindowBytes) {
+        graceEndNanos = nowNanos + GRACE_NANOS;
+        earlierWindowBytes = windowBytes;
+      }
       setWindow(Math.min(windowBytes, pendingBytes) / 2);
     }
   }

@@ -46,6 +46,9 @@ final class PendingCall implements ClientCall {
   /** The size of a large response that an earlier evaluation of this read produced. */
   int knownResponseBytes;
 
+  /** A large result that waits for its turn to be encoded. */
+  @Nullable Result queuedResult;
+
   PendingCall(CallerQueue owner, Request request, int frameBytes, boolean relayed) {
     this.owner = owner;
     this.request = request;

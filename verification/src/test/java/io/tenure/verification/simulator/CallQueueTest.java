@@ -131,7 +131,7 @@ class CallQueueTest {
             .mapToObj(index -> pipelining.putAsync("key", "" + index))
             .toList();
     RawConnection flood = connectToPrimary();
-    for (int count = 0; count < 8; count++) {
+    for (int count = 0; count < 12; count++) {
       flood.sendFrames(createRequests(1_500, SMALL_PUT));
       assertThat(measureLatency(calm.putAsync("calm", "value"))).isLessThan(ofMillis(20));
     }

@@ -60,6 +60,7 @@ public final class FaultInjector {
                 new FreezeFaults(context).listFaults(),
                 new DiskFaults(context).listFaults(),
                 new GatewayFaults(context).listFaults(),
+                new LoadFaults(context).listFaults(),
                 dataLossFaults.listFaults(),
                 new TopologyFaults(context, dataLossFaults).listFaults())
             .flatMap(List::stream)
