@@ -36,6 +36,13 @@ A consumer of 0.1.0 is registered when it next opens. Before that, a recovery fr
 A restored cluster has no witness of a consumer that was created after the backup. Starting unknown names at the restore would replay changes to new ones, so they
 are refused unless their start skips nothing, until the operator says once that all earlier consumers are back.
 
+## Idle and abandoned consumers
+
+Each commit is a record, which advances every other consumer's cursor, so 60 idle consumers rewrote about 60 shards each every 3 s. A longer interval would show as lag, and could outlast a
+short retention. An instance that has passed no change now writes one overlay with only the advanced positions. Losing an overlay can repeat no change.
+
+A scrape of `/metrics` held the cursors and lag answers of all consumers, at 16,384 objects each. They are now measured in batches of 65,536 positions, and a node spends at most a tenth of its time on that.
+
 ## A command that outlived its feed
 
 The command of `feed --exec` kept running after `tenure feed` got SIGTERM or SIGKILL. The next run repeated its batch and delivered newer changes,

@@ -61,10 +61,13 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
   private static final long MIN_CACHE_BYTES = 4 << 20;
 
-  // Between these delays of the thread that writes the sockets, the commit limit falls, but never
-  // to zero.
-  private static final long MIN_THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-  private static final long THROTTLE_RANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  /**
+   * While the thread that writes the sockets is this late on most ticks, the commit limit falls,
+   * but never to zero.
+   */
+  private static final long MAX_OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private static final double THROTTLE_STEP = 0.02;
   private static final double MAX_THROTTLE = 0.85;
 
   private static final int TICKS_PER_REPLICA_CHECK = 4;
@@ -85,6 +88,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final HistoryChecks history;
   private final ConsumerRegistrar registrar;
   private final Map<Integer, FeedStream> streamsById = new TreeMap<>();
+  private double throttle;
   private boolean tickScheduled;
   private long tickCount;
 
@@ -94,7 +98,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     this.context = context;
     this.logs = logs;
     sendJob = context.admission().scheduler().createJob(WorkClass.LIVE_FEED, this::sendNextStream);
-    context.admission().commitWindow().addBacklogSource(this::computeThrottle);
+    context.admission().commitWindow().addBacklogSource(() -> throttle);
     long cacheBytes =
         Math.max(
             MIN_CACHE_BYTES,
@@ -167,6 +171,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private void runTick() {
     tickScheduled = false;
     long sendTick = ++tickCount;
+    updateThrottle();
     List.copyOf(streamsById.values()).forEach(this::checkStream);
     publisher.publishRecords(() -> scheduleSends(sendTick));
     publisher.joinFromCache();
@@ -227,15 +232,15 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   }
 
   /**
-   * Without this, a saturated node would commit more than it can send. A slow reader does not delay
-   * that thread.
+   * Without this, a saturated node would commit more than it can send. A slow reader or a short
+   * stall has no effect.
    */
-  private double computeThrottle() {
-    return Math.clamp(
-        (double) (context.loop().getOffloadDelayNanos() - MIN_THROTTLE_NANOS)
-            / THROTTLE_RANGE_NANOS,
-        0,
-        MAX_THROTTLE);
+  private void updateThrottle() {
+    boolean late = context.loop().getOffloadDelayNanos() > MAX_OFFLOAD_DELAY_NANOS;
+    throttle =
+        streamsById.isEmpty()
+            ? 0
+            : Math.clamp(throttle + (late ? THROTTLE_STEP : -THROTTLE_STEP), 0, MAX_THROTTLE);
   }
 
   private void makeLive(Subscription subscription) {

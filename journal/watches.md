@@ -1,0 +1,27 @@
+# Watches, and an index of filters
+
+12,000 workers each want to follow one key. As filtered feed readers they took a stream on every node, the 1,025th stream was refused without a word to its
+reader, and every record was filtered and framed once per prefix. On 0.1.0, 1,000 such readers beside 50,000 puts/s delayed notifications by over 80 s.
+
+## Design
+
+The rejected options were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The current value | The feed's snapshot: confirm an index, read by an ordinary call, subscribe. It takes four round trips, and brings cursors, epoch checks and the search of replicas unchanged | Subscribing first and dropping pushes up to the read's index saves two round trips, but leaves a position without an epoch, and a prefix's pages without a cursor |
+| The index | A hash table of names, probed once per length that any prefix has, with an incremental hash | A trie takes an object per byte of every name |
+| A slow watcher | Its stream ends or falls behind, and continues from the log | Stopping the socket would stop the client's calls. Keeping only the newest value skips changes |
+| Catching up | One read per partition serves every watch that it reaches, through a temporary index | The feed's cache of frames is per filter, so each of 12,000 filters would scan the same records |
+| An idle watch | It gets its position every 2 s | Otherwise it reads hours of log after a failover, or expires |
+| A shared key | Watches of large groups have a queue of their own, and the two queues alternate | In one queue, a worker's own key waits behind 12,000 socket writes |
+
+In `WatchRulesTest`, 300 watches that fail over need at most 30 reads of the log.
+
+Feed readers with a prefix use the same index. Their frames then skip the records in between, and their positions are sent on a timer whose period grows with
+the number of subscriptions. 1,500 such readers beside 20,000 puts/s got their notifications with a p99 of 110 ms and lost no lease, in one run on a machine with a load average of about 90.
+
+## Wrong guesses
+
+- **That a resumed watch never starts with a removal.** A cursor that was saved before the first batch is inside a snapshot, so it gets every removal since. The first version of `WatchMatchesLog` failed seed 28 for that.
+- **That `FeedResumeTest` knew this rule.** It required every change after a key's first, also when that was a removal ahead of the key's page. A change of timing produced the case.
