@@ -60,8 +60,7 @@ public final class HealthMonitor {
     List<Member> slowPeers = new ArrayList<>(0);
     for (PeerLink link : peers.listLinks()) {
       PeerHealth peer = getPeerHealth(link);
-      peer.recordComparison(
-          !link.isSuspected() && link.getDelay().getAverageNanos() > thresholdNanos);
+      peer.recordComparison(link.getDelay().getAverageNanos() > thresholdNanos);
       if (peer.isLagging()) {
         laggingPeers.add(link.getMember());
       }

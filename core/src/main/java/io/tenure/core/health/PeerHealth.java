@@ -86,7 +86,10 @@ final class PeerHealth {
   /** Reports, on every tick, whether the peer's delay far exceeds that of the others. */
   void recordComparison(boolean outlier) {
     long runningNanos = clock.getNanos();
-    if (outlier) {
+    if (link.isSuspected()) {
+      outlierSinceNanos = NEVER;
+      probationEndNanos = runningNanos + probationNanos;
+    } else if (outlier) {
       outlierSinceNanos = Math.min(outlierSinceNanos, runningNanos);
       probationEndNanos = runningNanos + probationNanos;
       if (!slow && runningNanos - outlierSinceNanos >= SLOW_PERIOD_NANOS) {
