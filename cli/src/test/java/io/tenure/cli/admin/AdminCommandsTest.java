@@ -102,6 +102,10 @@ final class AdminCommandsTest {
   void recoversPartitionByForceFromOnlyRemainingReplica() throws Exception {
     startCluster(3, 1);
     long version = runJsonCommand("put key stored-value").get("version").asLong();
+    // After this, the managers know the consumer and the partition does not, as if it were lost.
+    String consumerCommand = "feed --consumer billing --until-caught-up --exec true";
+    runCommand(consumerCommand).requireExitCode(ExitCodes.SUCCESS);
+    runJsonCommand("consumer delete billing");
     stopNodesAndRemoveDirectories(0, 1);
     cluster.getNodes().get(1).start();
     cluster.getNodes().get(2).start();
@@ -119,7 +123,8 @@ final class AdminCommandsTest {
         .isGreaterThan(version + (1L << 39));
     assertOutput("partition show key", ExitCodes.SUCCESS, "base_index     " + (1L << 40));
 
-    String consumerCommand = "feed --consumer billing --until-caught-up --exec true";
+    runCommand("feed --consumer new --until-caught-up --exec true")
+        .requireExitCode(ExitCodes.SUCCESS);
     assertOutput(consumerCommand, ExitCodes.CONDITION_FAILED, "tenure consumer delete billing");
     runJsonCommand("consumer delete billing");
     runCommand(consumerCommand).requireExitCode(ExitCodes.SUCCESS);
