@@ -29,7 +29,7 @@ public abstract class Cluster implements AutoCloseable {
   }
 
   /**
-   * Starts the processes. The one that holds a server's data is named by {@link #getServerName}.
+   * Starts the processes. The names of those that hold a server's data start with {@link #getServerName}.
    */
   public abstract void startProcesses() throws IOException, InterruptedException;
 

@@ -61,12 +61,12 @@ public final class ProcessGroup implements AutoCloseable {
     return Files.createDirectories(spec.getDataDirectory().resolve(name));
   }
 
-  public synchronized void sendSignal(String name, String signal)
+  /** Signals every process whose name starts with {@code namePrefix}. */
+  public synchronized void sendSignal(String namePrefix, String signal)
       throws IOException, InterruptedException {
-    runCommand(
-        "kill",
-        "-" + signal,
-        Long.toString(Objects.requireNonNull(processesByName.get(name)).pid()));
+    List<String> command = new ArrayList<>(List.of("kill", "-" + signal));
+    processesByName.forEach((name, process) -> { if (name.startsWith(namePrefix)) { command.add(Long.toString(process.pid())); } });
+    runCommand(command.toArray(String[]::new));
   }
 
   /** Returns the user and system CPU time of the running processes. */

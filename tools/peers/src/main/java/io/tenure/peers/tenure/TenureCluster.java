@@ -16,14 +16,18 @@ import java.util.Map;
 
 /** A node and a manager on each server's CPUs, started by the product's own launcher. */
 public final class TenureCluster extends Cluster {
-  private static final int MANAGER_PORT_OFFSET = 10;
+  public static final int MAX_NODES_PER_SERVER = 3;
+
+ private static final int MANAGER_PORT_OFFSET = 10;
   private static final int HTTP_PORT_OFFSET = 50;
 
-  private final List<String> nodeSettings;
+  private static final int SERVER_HEAP_MIB = 4096;
+
+ private final int nodesPerServer; private final List<String> nodeSettings;
   private final List<String> nodeJavaOptions;
 
-  public TenureCluster(ClusterSpec spec, List<String> nodeSettings, List<String> nodeJavaOptions) {
-    super(spec);
+  public TenureCluster(ClusterSpec spec, int nodesPerServer, List<String> nodeSettings, List<String> nodeJavaOptions) {
+    super(spec); this.nodesPerServer = nodesPerServer;
     this.nodeSettings = nodeSettings;
     this.nodeJavaOptions = nodeJavaOptions;
   }
@@ -44,26 +48,24 @@ public final class TenureCluster extends Cluster {
               "--data-dir=manager",
               "--http-listen=" + spec.formatAddress(HTTP_PORT_OFFSET + MANAGER_PORT_OFFSET + i),
               "--listen=" + spec.formatAddress(MANAGER_PORT_OFFSET + i)));
-      String name = getServerName(i);
-      List<String> arguments =
-          new ArrayList<>(
-              List.of(
-                  "node",
-                  "run",
-                  "--name=" + name,
-                  "--host=" + name,
-                  "--data-dir=node",
-                  "--http-listen=" + spec.formatAddress(HTTP_PORT_OFFSET + i),
-                  "--listen=" + spec.formatAddress(i),
-                  managers));
-      nodeSettings.forEach(setting -> arguments.add("--set=" + setting));
-      processes.startProcess(
-          name,
-          i,
-          Map.of("TENURE_JAVA_OPTS", "-Xms4g -Xmx4g " + String.join(" ", nodeJavaOptions)),
-          arguments);
+      for (int nodeIndex = 0; nodeIndex < nodesPerServer; nodeIndex++) {
+        startNode(i, nodeIndex, managers);
+      }
     }
-    runJsonCommand("init", managers, "--partitions=" + spec.partitionCount());
+    runJsonCommand("init", managers, "--partitions=" + spec.partitionCount(), "--nodes=" + nodesPerServer * Lane.SERVER_COUNT);
+  }
+
+  private void startNode(int serverIndex, int nodeIndex, String managers) throws IOException {
+    String name = getServerName(serverIndex) + "-" + nodeIndex;
+    int portOffset = nodeIndex * Lane.SERVER_COUNT + serverIndex;
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("node", "run", "--name=" + name, "--host=" + getServerName(serverIndex), "--data-dir=node",
+                "--http-listen=" + spec.formatAddress(HTTP_PORT_OFFSET + portOffset),
+                "--listen=" + spec.formatAddress(portOffset), managers));
+    nodeSettings.forEach(setting -> arguments.add("--set=" + setting));
+    String javaOptions = "-Xms%1$dm -Xmx%1$dm %2$s".formatted(SERVER_HEAP_MIB / nodesPerServer, String.join(" ", nodeJavaOptions));
+    processes.startProcess(name, serverIndex, Map.of("TENURE_JAVA_OPTS", javaOptions), arguments);
   }
 
   @Override
@@ -85,7 +87,7 @@ public final class TenureCluster extends Cluster {
         runJsonCommand("partition", "show", key, "--endpoints=" + getEndpoints())
             .path("primary")
             .asText();
-    return Integer.parseInt(name.substring(name.indexOf('-') + 1));
+    return Integer.parseInt(name.split("-", -1)[1]);
   }
 
   private JsonNode runJsonCommand(String... arguments) throws IOException, InterruptedException {
