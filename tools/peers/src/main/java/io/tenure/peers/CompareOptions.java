@@ -1,8 +1,8 @@
 package io.tenure.peers;
 
-import io.tenure.peers.tenure.TenureCluster;
 import io.tenure.peers.cluster.ClusterSpec;
 import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.tenure.TenureCluster;
 import io.tenure.protocol.Limits;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,10 +127,14 @@ final class CompareOptions {
       description = "The launcher of Tenure's servers. Default: this checkout's.")
   Path tenureLauncher;
 
-  @Option(names = "--nodes-per-server", paramLabel = "N", description = "Tenure's nodes on each server, which share 4 GiB of heap. Default: ${DEFAULT-VALUE}.")
-int nodesPerServer = 1;
+  @Option(
+      names = "--nodes-per-server",
+      paramLabel = "N",
+      description =
+          "Tenure's nodes on each server, which share 4 GiB of heap. Default: ${DEFAULT-VALUE}.")
+  int nodesPerServer = 1;
 
-@Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of Tenure's nodes.")
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of Tenure's nodes.")
   List<String> nodeSettings = new ArrayList<>();
 
   @Option(
@@ -172,7 +176,7 @@ int nodesPerServer = 1;
         "--partitions", Objects.requireNonNullElse(partitionCount, 1), 1, Limits.MAX_PARTITIONS);
     Limits.checkRange("--rate", Objects.requireNonNullElse(fixedRate, 1), 1, 10_000_000);
     Limits.checkRange("--nodes-per-server", nodesPerServer, 1, TenureCluster.MAX_NODES_PER_SERVER);
-Limits.checkRange("--stall-rate", stallRate, 1, 10_000_000);
+    Limits.checkRange("--stall-rate", stallRate, 1, 10_000_000);
     Limits.checkRange(
         "--base-port", basePort, 1024, 65_536 - (long) lanes.size() * ClusterSpec.PORT_COUNT);
     Set<Integer> usedCpus = new HashSet<>();

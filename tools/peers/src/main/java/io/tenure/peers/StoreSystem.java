@@ -44,7 +44,9 @@ enum StoreSystem {
 
   Cluster createCluster(ClusterSpec spec, CompareOptions options) {
     return switch (this) {
-      case TENURE -> new TenureCluster(spec, options.nodesPerServer, options.nodeSettings, options.nodeJavaOptions);
+      case TENURE ->
+          new TenureCluster(
+              spec, options.nodesPerServer, options.nodeSettings, options.nodeJavaOptions);
       case OXIA -> new OxiaCluster(spec);
       case ETCD -> new EtcdCluster(spec);
       case ZOOKEEPER -> new ZooKeeperCluster(spec);

@@ -29,7 +29,8 @@ public abstract class Cluster implements AutoCloseable {
   }
 
   /**
-   * Starts the processes. The names of those that hold a server's data start with {@link #getServerName}.
+   * Starts the processes. The names of those that hold a server's data start with {@link
+   * #getServerName}.
    */
   public abstract void startProcesses() throws IOException, InterruptedException;
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +64,12 @@ public final class ProcessGroup implements AutoCloseable {
   public synchronized void sendSignal(String namePrefix, String signal)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("kill", "-" + signal));
-    processesByName.forEach((name, process) -> { if (name.startsWith(namePrefix)) { command.add(Long.toString(process.pid())); } });
+    processesByName.forEach(
+        (name, process) -> {
+          if (name.startsWith(namePrefix)) {
+            command.add(Long.toString(process.pid()));
+          }
+        });
     runCommand(command.toArray(String[]::new));
   }
 

@@ -18,16 +18,22 @@ import java.util.Map;
 public final class TenureCluster extends Cluster {
   public static final int MAX_NODES_PER_SERVER = 3;
 
- private static final int MANAGER_PORT_OFFSET = 10;
+  private static final int MANAGER_PORT_OFFSET = 10;
   private static final int HTTP_PORT_OFFSET = 50;
 
   private static final int SERVER_HEAP_MIB = 4096;
 
- private final int nodesPerServer; private final List<String> nodeSettings;
+  private final int nodesPerServer;
+  private final List<String> nodeSettings;
   private final List<String> nodeJavaOptions;
 
-  public TenureCluster(ClusterSpec spec, int nodesPerServer, List<String> nodeSettings, List<String> nodeJavaOptions) {
-    super(spec); this.nodesPerServer = nodesPerServer;
+  public TenureCluster(
+      ClusterSpec spec,
+      int nodesPerServer,
+      List<String> nodeSettings,
+      List<String> nodeJavaOptions) {
+    super(spec);
+    this.nodesPerServer = nodesPerServer;
     this.nodeSettings = nodeSettings;
     this.nodeJavaOptions = nodeJavaOptions;
   }
@@ -52,7 +58,11 @@ public final class TenureCluster extends Cluster {
         startNode(i, nodeIndex, managers);
       }
     }
-    runJsonCommand("init", managers, "--partitions=" + spec.partitionCount(), "--nodes=" + nodesPerServer * Lane.SERVER_COUNT);
+    runJsonCommand(
+        "init",
+        managers,
+        "--partitions=" + spec.partitionCount(),
+        "--nodes=" + nodesPerServer * Lane.SERVER_COUNT);
   }
 
   private void startNode(int serverIndex, int nodeIndex, String managers) throws IOException {
@@ -60,11 +70,19 @@ public final class TenureCluster extends Cluster {
     int portOffset = nodeIndex * Lane.SERVER_COUNT + serverIndex;
     List<String> arguments =
         new ArrayList<>(
-            List.of("node", "run", "--name=" + name, "--host=" + getServerName(serverIndex), "--data-dir=node",
+            List.of(
+                "node",
+                "run",
+                "--name=" + name,
+                "--host=" + getServerName(serverIndex),
+                "--data-dir=node",
                 "--http-listen=" + spec.formatAddress(HTTP_PORT_OFFSET + portOffset),
-                "--listen=" + spec.formatAddress(portOffset), managers));
+                "--listen=" + spec.formatAddress(portOffset),
+                managers));
     nodeSettings.forEach(setting -> arguments.add("--set=" + setting));
-    String javaOptions = "-Xms%1$dm -Xmx%1$dm %2$s".formatted(SERVER_HEAP_MIB / nodesPerServer, String.join(" ", nodeJavaOptions));
+    String javaOptions =
+        "-Xms%1$dm -Xmx%1$dm %2$s"
+            .formatted(SERVER_HEAP_MIB / nodesPerServer, String.join(" ", nodeJavaOptions));
     processes.startProcess(name, serverIndex, Map.of("TENURE_JAVA_OPTS", javaOptions), arguments);
   }
 
