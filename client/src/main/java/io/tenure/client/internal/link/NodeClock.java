@@ -102,7 +102,7 @@ public final class NodeClock {
   public ClockRange createRange(long nowNanos) {
     advanceRangeSample(nowNanos);
     long elapsedNanos = nowNanos - rangeSample.requestNanos;
-    if (unslewedTime != null && elapsedNanos > MAX_RANGE_SAMPLE_AGE_NANOS) {
+    if (unslewedTime != null && elapsedNanos > 2 * MIN_RANGE_SAMPLE_AGE_NANOS) {
       long unslewedNanos = unslewedTime.getNanos() - rangeSample.unslewedNanos;
       long driftNanos = unslewedNanos - Limits.discountDrift(unslewedNanos);
       return new ClockRange(
@@ -116,7 +116,7 @@ public final class NodeClock {
   private void advanceRangeSample(long nowNanos) {
     if (hasNextRangeSample
         && (nowNanos - nextRangeSample.receiveNanos >= MIN_RANGE_SAMPLE_AGE_NANOS
-            || nowNanos - rangeSample.requestNanos > MAX_RANGE_SAMPLE_AGE_NANOS)) {
+            || (unslewedTime == null && nowNanos - rangeSample.requestNanos > MAX_RANGE_SAMPLE_AGE_NANOS))) {
       rangeSample.copyFrom(nextRangeSample);
       hasNextRangeSample = false;
     }

@@ -453,7 +453,7 @@ public final class NodeLinks {
     if (forwarder != null && forwarder.listAddresses().stream().anyMatch(addresses::contains)) {
       return true;
     }
-    if (addresses.isEmpty() || !retryTokens.tryAcquire(nowNanos)) {
+    if (addresses.isEmpty() || (forwarder != null && !retryTokens.tryAcquire(nowNanos))) {
       return false;
     }
     GatewayConnector previous = forwarder;
