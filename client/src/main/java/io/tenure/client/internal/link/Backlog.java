@@ -35,7 +35,7 @@ final class Backlog {
     Call predecessor = call.predecessor;
     call.state = Call.State.QUEUED;
     call.queuedAsLarge =
-        predecessor != null && isQueued(predecessor)
+        (predecessor != null && isQueued(predecessor))
             ? predecessor.queuedAsLarge
             : call.windowBytes > MAX_SMALL_CALL_BYTES;
     (call.queuedAsLarge ? largeCalls : smallCalls).add(call);
@@ -43,8 +43,8 @@ final class Backlog {
 
   /** Returns the call whose turn it is, or null. */
   @Nullable Call peekCall() {
-    Call small = peekCall(smallCalls);
-    Call large = peekCall(largeCalls);
+    Call small = peekCall(false);
+    Call large = peekCall(true);
     return large == null || (small != null && deficitBytes > 0) ? small : large;
   }
 
@@ -57,7 +57,7 @@ final class Backlog {
 
   /** Returns when the oldest call of the queue that {@code call} would join was dispatched. */
   long getOldestDispatchNanos(Call call) {
-    Call oldest = peekCall(call.windowBytes > MAX_SMALL_CALL_BYTES ? largeCalls : smallCalls);
+    Call oldest = peekCall(call.windowBytes > MAX_SMALL_CALL_BYTES);
     return oldest == null ? Long.MAX_VALUE : oldest.dispatchNanos;
   }
 
@@ -78,9 +78,10 @@ final class Backlog {
     largeCalls.clear();
   }
 
-  private @Nullable Call peekCall(ArrayDeque<Call> queue) {
+  private @Nullable Call peekCall(boolean large) {
+    ArrayDeque<Call> queue = large ? largeCalls : smallCalls;
     while (!queue.isEmpty()
-        && !(isQueued(queue.element()) && queue.element().queuedAsLarge == (queue == largeCalls))) {
+        && !(isQueued(queue.element()) && queue.element().queuedAsLarge == large)) {
       queue.remove();
     }
     return queue.peek();
