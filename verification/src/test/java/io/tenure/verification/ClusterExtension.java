@@ -34,8 +34,12 @@ public class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
     directory = Files.createTempDirectory("tenure-test-");
     ClusterLayout layout = ClusterLayout.createOnFreePorts(3, managerCount, partitionCount);
     cluster = LocalCluster.open(directory, layout, settings, List.of(), secure);
+    configureCluster(cluster);
     cluster.start();
   }
+
+  /** Runs before the processes start. */
+  protected void configureCluster(LocalCluster newCluster) throws IOException {}
 
   @Override
   public void afterAll(ExtensionContext context) throws IOException {

@@ -1,5 +1,8 @@
 package io.tenure.verification.simulator;
 
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Hello;
 import io.tenure.simulation.FrameFilter;
 import io.tenure.simulation.SimulatedFrame;
 import io.tenure.simulation.SimulatedNetwork;
@@ -72,6 +75,14 @@ public final class FrameRules {
   /** Loses each selected frame and resets its connection. */
   public Rule dropFrames(Predicate<SimulatedFrame> selector) {
     return addRule(selector, FrameFilter.Action.DROP);
+  }
+
+  /** Keeps direct clients from bypassing another rule through a node that forwards. */
+  public Rule blockForwarding() {
+    return dropFrames(
+        frame ->
+            frame.type() == FrameTypes.HELLO
+                && Hello.decode(frame.body()).role() == Role.FORWARDING);
   }
 
   /** Counts the selected frames that no earlier rule holds or drops. */

@@ -2,10 +2,12 @@ package io.tenure.verification.http;
 
 import static io.tenure.testing.Polling.waitUntil;
 
+import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.http.HttpConfig;
 import io.tenure.runtime.Address;
 import io.tenure.verification.ClusterExtension;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.Map;
@@ -16,8 +18,28 @@ final class HttpCluster extends ClusterExtension {
 
   private static final HttpClient PLAINTEXT_CLIENT = HttpClient.newHttpClient();
 
+  private int gatewayCount;
+
   HttpCluster(int partitionCount, Map<String, String> settings, boolean secure) {
     super(1, partitionCount, settings, secure);
+  }
+
+  HttpCluster withGateway() {
+    gatewayCount = 1;
+    return this;
+  }
+
+  @Override
+  protected void configureCluster(LocalCluster newCluster) throws IOException {
+    if (gatewayCount > 0) {
+      newCluster.addGateways(gatewayCount);
+    }
+  }
+
+  ApiClient getGateway() {
+    Address address =
+        HttpConfig.getDefaultAddress(getCluster().getGateways().getFirst().getAddress());
+    return new ApiClient(PLAINTEXT_CLIENT, "http://" + address, Map.of());
   }
 
   LocalProcess getProcess(int nodeIndex) {

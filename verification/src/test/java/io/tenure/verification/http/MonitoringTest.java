@@ -31,7 +31,8 @@ class MonitoringTest {
   @RegisterExtension
   static final HttpCluster CLUSTER =
       new HttpCluster(
-          16, Map.of("retention", "5s", "checkpoint_interval", "1s"), /* secure= */ false);
+              16, Map.of("retention", "5s", "checkpoint_interval", "1s"), /* secure= */ false)
+          .withGateway();
 
   private static String initialCursor;
 
@@ -219,6 +220,7 @@ class MonitoringTest {
 
   private static String scrapeAllProcesses() {
     StringBuilder text = new StringBuilder(CLUSTER.getManager().getText("/metrics"));
+    text.append(CLUSTER.getGateway().getText("/metrics"));
     for (int i = 0; i < 3; i++) {
       text.append(CLUSTER.getNode(i).getText("/metrics"));
     }

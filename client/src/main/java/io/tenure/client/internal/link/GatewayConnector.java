@@ -119,6 +119,9 @@ final class GatewayConnector {
     doublingCount = 0;
     bypassed = false;
     current.recordResponse();
+    if (nowNanos >= standbyNanos) { // A client with few calls has hardly any in flight at a tick.
+      checkStandby(nowNanos);
+    }
   }
 
   /** Starts a move, because another gateway reaches nodes while this one delivers no response. */
@@ -179,6 +182,10 @@ final class GatewayConnector {
 
   /** Opens a standby connection, or probes it if it may be needed at the next tick. */
   private void checkStandby(long nowNanos) {
+    boolean due = nowNanos >= standbyNanos;
+    if (due) {
+      scheduleStandby(nowNanos);
+    }
     for (EndpointLink gateway : gateways) {
       if (gateway != current
           && gateway.isOpen()
@@ -191,8 +198,7 @@ final class GatewayConnector {
         return;
       }
     }
-    if (nowNanos >= standbyNanos) {
-      scheduleStandby(nowNanos);
+    if (due) {
       openNextGateway(nowNanos);
     }
   }

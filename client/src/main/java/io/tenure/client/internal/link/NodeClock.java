@@ -116,7 +116,8 @@ public final class NodeClock {
   private void advanceRangeSample(long nowNanos) {
     if (hasNextRangeSample
         && (nowNanos - nextRangeSample.receiveNanos >= MIN_RANGE_SAMPLE_AGE_NANOS
-            || (unslewedTime == null && nowNanos - rangeSample.requestNanos > MAX_RANGE_SAMPLE_AGE_NANOS))) {
+            || (unslewedTime == null
+                && nowNanos - rangeSample.requestNanos > MAX_RANGE_SAMPLE_AGE_NANOS))) {
       rangeSample.copyFrom(nextRangeSample);
       hasNextRangeSample = false;
     }

@@ -100,6 +100,7 @@ class AcquireDuringRestartTest extends ScriptedPartition {
 
   private FrameRules.Rule startDroppingFrames(boolean requests) {
     cluster.awaitResult(callerHost.getApi().putAsync("key", "value"));
+    rules.blockForwarding();
     return rules.dropFrames(
         requests
             ? FrameRules.selectFrames(callerHost, nodeA, FrameTypes.REQUEST)

@@ -143,6 +143,7 @@ class ClientClockTest {
   @Test
   void appliesNoAttemptAfterTheTimeoutOfClientWithFastClock() {
     host.setClockSlew(SimulatedClient.MAX_CLOCK_SLEW);
+    cluster.getFrameRules().blockForwarding();
     FrameRules.Rule attempts =
         cluster.getFrameRules().holdFrames(selectFrames(host, primary, FrameTypes.REQUEST));
     CompletableFuture<Long> put = client.putAsync(KEY, "late");

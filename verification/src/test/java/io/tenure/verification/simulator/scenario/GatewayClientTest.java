@@ -41,6 +41,14 @@ class GatewayClientTest extends GatewayScenario {
   }
 
   @Test
+  void opensAStandbyConnectionWithoutACallAtAnyTick() {
+    cluster.runFor(ofSeconds(5));
+    cluster.awaitResult(worker.getAsync("key"));
+
+    assertThat(worker.getStatistics().connectionAttempts()).isEqualTo(2);
+  }
+
+  @Test
   void staysWithItsGatewayWhileOnlyAPartitionStalls() {
     runPuts(6);
     cluster.getSecondaries(0).forEach(SimulatedHost::pause);

@@ -122,6 +122,7 @@ class HoldRulesTest extends ScriptedPartition {
     Lock lock = startMachine(WAITING);
     CompletableFuture<Lock> contender = enqueueWaiter(client, WAITING);
     rules.dropFrames(FrameRules.selectFrames(nodeA, holderHost, FrameTypes.RESPONSE));
+    rules.blockForwarding();
     CompletableFuture<Long> commit = holder.transaction().release(lock).commitAsync();
 
     assertStoppedBeforeGrant(contender, lock::isHeld);
@@ -326,6 +327,7 @@ class HoldRulesTest extends ScriptedPartition {
   }
 
   private FrameRules.Rule holdPolls() {
+    rules.blockForwarding();
     return rules.holdFrames(
         frame ->
             frame.type() == FrameTypes.REQUEST

@@ -22,6 +22,7 @@ class LockGrantCountTest extends ScriptedPartition {
     LockOptions options = LockOptions.ttl(ofSeconds(10)).waitUpTo(ofSeconds(10));
     Lock lock = cluster.awaitResult(client.acquireLockAsync("lock", options));
     TenureClient waiter = cluster.connectClient().getApi();
+    rules.blockForwarding();
     FrameRules.Rule polls =
         rules.holdFrames(
             frame ->

@@ -153,6 +153,7 @@ class ShedLockTest {
   void freesTheLockOfACallWithAnUnknownOutcome() {
     runScheduler(
         scheduler -> {
+          cluster.getFrameRules().blockForwarding();
           dropResponses(ofSeconds(8));
           assertThatThrownBy(() -> acquireLock(scheduler, ofHours(1)))
               .isInstanceOf(LockException.class);
@@ -167,6 +168,7 @@ class ShedLockTest {
     runScheduler(
         scheduler -> {
           SimpleLock lock = acquireLock(scheduler, ofHours(1)).orElseThrow();
+          cluster.getFrameRules().blockForwarding();
           dropResponses(ofSeconds(3));
           assertThatThrownBy(() -> lock.extend(ofHours(1), ZERO)).isInstanceOf(LockException.class);
           scheduler.sleepFor(ofSeconds(5));
