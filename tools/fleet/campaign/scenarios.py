@@ -161,19 +161,20 @@ def stop_all_servers(machine: Machine, start_time: float) -> None:
 
 
 ZONE_CUT = Fault("a zone is cut off for 20 s", 70, cut_off_zone)
+GATEWAY_FAULTS = (Fault("a gateway dies", 20, kill_gateway), Fault("a gateway pauses for 5 s", 20, pause_gateway))
 SCENARIOS = {scenario.name: scenario for scenario in (
     Scenario("preload", 5),
     Scenario("calm", 600),
     Scenario("faults", 30, (
         Fault("a machine dies for 15 s", 45, stop_machine),
-        Fault("a gateway dies", 20, kill_gateway),
-        Fault("a gateway pauses for 5 s", 20, pause_gateway),
+        *GATEWAY_FAULTS,
         Fault("a node pauses for 5 s", 25, pause_node),
         Fault("syncs take 100 ms for 15 s", 35, delay_syncs),
         Fault("a disk is full for 15 s", 35, fill_disk),
         Fault("the manager leader's machine dies for 15 s", 45, stop_manager_leader),
         ZONE_CUT,
     )),
+    Scenario("gateways", 30, GATEWAY_FAULTS),
     Scenario("zone", 30, (ZONE_CUT,)),
     Scenario("rebuild", 20, (Fault("the hottest partition's machine is destroyed", 260, destroy_hottest_machine),)),
     Scenario("growth", 20, (Fault("the spare machines join", 300, start_spares),)),

@@ -36,6 +36,11 @@ record ApiClient(HttpClient client, String baseUrl, Map<String, String> headers)
     return new ApiClient(client, baseUrl, newHeaders);
   }
 
+  /** Returns a client whose sequential requests use one new connection. */
+  ApiClient withOwnConnection() {
+    return new ApiClient(HttpClient.newHttpClient(), baseUrl, headers);
+  }
+
   ApiClient withIdempotencyKey(String key) {
     return withHeader("Idempotency-Key", key);
   }

@@ -87,17 +87,28 @@ class HttpFailoverTest {
   @Test
   void reportsUnknownOutcomeWhileThePrimaryCannotFailOver() throws Exception {
     int primaryIndex = findPrimaryIndex("unknown");
-    ApiClient caller = CLUSTER.getNode((primaryIndex + 1) % 3).withIdempotencyKey("key");
+    ApiClient node = CLUSTER.getNode((primaryIndex + 1) % 3);
+    // Only a connection that already has a channel to the primary can send the write to it.
+    ApiClient caller = node.withOwnConnection().withIdempotencyKey("key");
     caller.expectError(404, "not_found", "GET", "/v1/keys/unknown", "");
     CLUSTER.getCluster().getManagers().getFirst().pause();
     CLUSTER.getProcess(primaryIndex).pause();
     CompletableFuture<Integer> readStatus =
         CompletableFuture.supplyAsync(
-            () -> caller.getStatusCode("/v1/keys/unknown"), Thread::startVirtualThread);
+            () -> node.getStatusCode("/v1/keys/unknown"), Thread::startVirtualThread);
+    CompletableFuture<Integer> unsentWriteStatus =
+        CompletableFuture.supplyAsync(
+            () ->
+                node.withOwnConnection()
+                    .sendBytes("PUT", "/v1/keys/{unknown}/unsent", new byte[1])
+                    .statusCode(),
+            Thread::startVirtualThread);
     caller.expectError(504, "outcome_unknown", "PUT", "/v1/keys/unknown?if_version=0", "value");
     assertThat(readStatus.get()).isEqualTo(503);
+    assertThat(unsentWriteStatus.get()).isEqualTo(503);
     restoreCluster();
     caller.expectSuccess("PUT", "/v1/keys/unknown?if_version=0", "value");
+    node.expectError(404, "not_found", "GET", "/v1/keys/{unknown}/unsent", "");
   }
 
   @Test
