@@ -1,5 +1,7 @@
 package io.tenure.cli;
 
+import io.tenure.cli.data.ClaimCommand;
+import io.tenure.cli.data.IncrementCommand;
 import io.tenure.cli.admin.ConsumerCommand;
 import io.tenure.cli.admin.PartitionCommand;
 import io.tenure.cli.admin.StatusCommand;
@@ -68,8 +70,10 @@ public final class TenureCommand {
           PutCommand.class,
           GetCommand.class,
           DeleteCommand.class,
+          IncrementCommand.class,
           ScanCommand.class,
           TransactionCommand.class,
+          ClaimCommand.class,
           LockCommand.class,
           LeaseCommand.class,
           FeedCommand.class,

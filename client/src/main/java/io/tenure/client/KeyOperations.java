@@ -71,6 +71,16 @@ public interface KeyOperations {
   CompletableFuture<DeleteResult> deleteAsync(String key, DeleteOptions options);
 
   /**
+   * Atomically adds {@code delta} to a value in decimal text. An absent key counts as 0. The key
+   * keeps its TTL or lease. To fence an increment, use {@link Transaction#increment}.
+   *
+   * @throws ConditionFailedException if the value or the sum is not a 64-bit integer
+   */
+  IncrementResult increment(String key, long delta);
+
+  CompletableFuture<IncrementResult> incrementAsync(String key, long delta);
+
+  /**
    * Reads any number of keys, each at its own instant. The map has the keys that exist, in the
    * order of {@code keys}.
    */

@@ -37,6 +37,20 @@ public interface LockOperations {
   CompletableFuture<Optional<Lock>> tryAcquireLockAsync(String name, LockOptions options);
 
   /**
+   * Finds the first key with {@code prefix} for which the lock of the same name is free, and
+   * acquires that lock atomically. Returns an empty result if there is none within the wait time.
+   * The key can be claimed again once the lock is free, so finish a job with a transaction that
+   * deletes the key and releases the lock. A claim is not ordered with pipelined writes.
+   *
+   * @param prefix contains a hash tag, as {@code "{jobs}/queue/"} does
+   * @param options must not name an existing lease
+   */
+  Optional<ClaimedKey> claimNext(String prefix, LockOptions options);
+
+  /** Cancelling the future releases a grant that arrives later. */
+  CompletableFuture<Optional<ClaimedKey>> claimNextAsync(String prefix, LockOptions options);
+
+  /**
    * Releases a grant on behalf of its holder, who must have stopped using it. If another client
    * renews the grant, its lease is only revoked, and the lock is free once that holder has been
    * told and releases it, or at its deadline.

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Builds an atomic change of one partition: if every condition holds, all changes commit in one
- * record. Give its keys, and the locks that it releases, the same hash tag. Not thread-safe.
+ * record. Give its keys, and the locks that it acquires or releases, the same hash tag. Not thread-safe.
  */
 public interface Transaction {
   /** Requires that {@code key} has {@code version}. An absent key has version 0. */
@@ -36,6 +36,15 @@ public interface Transaction {
 
   Transaction delete(String key);
 
+  /** Like {@link KeyOperations#increment}. {@link #commitWithResult} returns the new value. */
+  Transaction increment(String key, long delta);
+
+  /**
+   * Acquires a free lock, which {@link #commitWithResult} returns. A transaction acquires at most
+   * one, and cannot wait for it.
+   */
+  Transaction acquire(String lockName, LockOptions options);
+
   /**
    * Releases {@code lock}, which must be the current grant. {@link Lock#isHeld} is false while the
    * commit is in flight. If the commit is refused, the hold continues; otherwise it is released.
@@ -50,8 +59,19 @@ public interface Transaction {
    *
    * @throws ConditionFailedException if a condition on a key does not hold
    * @throws StaleTokenException if a grant is not current
+   * @throws IllegalStateException if the transaction acquires a lock
    */
   long commit();
 
   CompletableFuture<Long> commitAsync();
+
+  /**
+   * Like {@link #commit}, and also returns the counters and the acquired lock.
+   *
+   * @throws LockHeldException if the lock to acquire is held
+   */
+  TransactionResult commitWithResult();
+
+  /** Cancelling the future releases the acquired lock. */
+  CompletableFuture<TransactionResult> commitWithResultAsync();
 }

@@ -70,6 +70,51 @@ paths:
           description: The key is absent now.
           content: {application/json: {schema: {$ref: '#/components/schemas/Write'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/counters/{key}:
+    parameters: [{name: key, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: incrementKey
+      summary: Add to a decimal value, or to 0 for an absent key. Any other value, or an overflow, gets condition_failed.
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                delta: {type: integer, format: int64, default: 1}
+                lock: {type: string, description: The lock that fences the write. Requires token.}
+                token: {type: integer, format: int64}
+      responses:
+        '200':
+          description: The new value.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Counter'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/claims:
+    post:
+      operationId: claimNext
+      summary: Lock the first unlocked key with a prefix. If there is none within wait_ms, the error is not_found.
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [prefix]
+              properties:
+                prefix: {type: string, description: Contains a hash tag.}
+                ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
+                wait_ms: {type: integer, minimum: 0, maximum: 3600000, default: 0}
+                holder: {type: string, maxLength: 256}
+      responses:
+        '200':
+          description: The key, and the grant of the lock with the same name.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Claim'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/transactions:
     post:
       operationId: commitTransaction
@@ -413,6 +458,28 @@ components:
         existed: {type: boolean, description: For a delete.}
         version: {type: integer, format: int64, description: 'The new version, or 0 if nothing changed.'}
         revoked: {$ref: '#/components/schemas/Revoked'}
+        counters: {type: object, description: The new value of each incremented key., additionalProperties: {type: integer, format: int64}}
+        token: {type: integer, format: int64, description: Of the acquired locks. Absent if a grant has already ended.}
+        lease: {$ref: '#/components/schemas/LeaseId'}
+        valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+    Counter:
+      type: object
+      additionalProperties: false
+      required: [key, value, version]
+      properties: {key: {type: string}, value: {type: integer, format: int64}, version: {type: integer, format: int64}}
+    Claim:
+      type: object
+      additionalProperties: false
+      required: [key, version, lock, token, lease, valid_for_ms]
+      properties:
+        key: {type: string}
+        value: {type: string}
+        value_base64: {type: string, contentEncoding: base64}
+        version: {type: integer, format: int64}
+        lock: {type: string}
+        token: {type: integer, format: int64}
+        lease: {$ref: '#/components/schemas/LeaseId'}
+        valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
     Transaction:
       type: object
       additionalProperties: false
@@ -451,6 +518,18 @@ components:
                 additionalProperties: false
                 required: [release, token]
                 properties: {release: {type: string}, token: {type: integer, format: int64}}
+              - type: object
+                additionalProperties: false
+                required: [increment]
+                properties: {increment: {type: string}, delta: {type: integer, format: int64, default: 1}}
+              - type: object
+                additionalProperties: false
+                required: [acquire]
+                properties:
+                  acquire: {type: string}
+                  ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
+                  lease: {$ref: '#/components/schemas/LeaseId'}
+                  holder: {type: string, maxLength: 256}
     Grant:
       type: object
       additionalProperties: false

@@ -7,8 +7,7 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments of the commands that acquire a lock. */
 final class AcquireArguments {
-  @Parameters(index = "0", paramLabel = "NAME")
-  String name;
+  static final String DEFAULT_HOLDER = System.getProperty("user.name") + ":" + ProcessHandle.current().pid();
 
   @Option(
       names = "--ttl",
@@ -21,14 +20,14 @@ final class AcquireArguments {
       names = "--wait",
       paramLabel = "DURATION",
       defaultValue = "0s",
-      description = "How long to queue for a held lock. Default: ${DEFAULT-VALUE}.")
+      description = "How long to wait for a free lock. Default: ${DEFAULT-VALUE}.")
   Duration waitTime;
 
   @Option(
       names = "--holder",
       paramLabel = "LABEL",
       description = "The label that 'lock show' prints. Default: USER:PID.")
-  String holder = System.getProperty("user.name") + ":" + ProcessHandle.current().pid();
+  String holder = DEFAULT_HOLDER;
 
   LockOptions createOptions() {
     return LockOptions.ttl(ttl).waitUpTo(waitTime).holder(holder);

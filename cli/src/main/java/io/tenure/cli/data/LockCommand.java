@@ -33,12 +33,15 @@ public final class LockCommand {
       name = "acquire",
       description = "Acquire a lock for one lease period and print its fencing token.")
   static final class Acquire extends ClientCommand {
-    @Mixin AcquireArguments acquisition;
+    @Parameters(index = "0", paramLabel = "NAME")
+  String name;
+
+  @Mixin AcquireArguments acquisition;
 
     @Override
     int runCommand(TenureClient client) throws IOException {
       Lock lock =
-          client.acquireLock(acquisition.name, acquisition.createOptions().withoutRenewal());
+          client.acquireLock(name, acquisition.createOptions().withoutRenewal());
       printResult(
           lock.fencingToken(),
           describeGrant(lock.name(), lock.fencingToken())

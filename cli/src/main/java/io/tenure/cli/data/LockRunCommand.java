@@ -30,6 +30,9 @@ final class LockRunCommand extends ClientCommand {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration MAX_GRACE_PERIOD = Duration.ofSeconds(5);
 
+  @Parameters(index = "0", paramLabel = "NAME")
+  String name;
+
   @Mixin AcquireArguments acquisition;
 
   @Parameters(
@@ -56,7 +59,7 @@ final class LockRunCommand extends ClientCommand {
     Duration gracePeriod = Collections.min(List.of(acquisition.ttl.dividedBy(8), MAX_GRACE_PERIOD));
     // The watchdog starts while the lock is acquired. Its second entry ends it before the release.
     try (SupervisedProcess process = startWatchdog(gracePeriod);
-        Lock lock = client.acquireLock(acquisition.name, acquisition.createOptions());
+        Lock lock = client.acquireLock(name, acquisition.createOptions());
         process) {
       process.startCommand(
           Map.of("TENURE_FENCING_TOKEN", lock.fencingToken(), "TENURE_LEASE", lock.leaseId()));
@@ -93,7 +96,7 @@ final class LockRunCommand extends ClientCommand {
     supervisedProcess =
         new SupervisedProcess(
             command,
-            Map.of("TENURE_LOCK", acquisition.name, "TENURE_ENDPOINTS", arguments.getEndpoints()),
+            Map.of("TENURE_LOCK", name, "TENURE_ENDPOINTS", arguments.getEndpoints()),
             gracePeriod);
     return supervisedProcess;
   }
@@ -107,6 +110,6 @@ final class LockRunCommand extends ClientCommand {
     return new CommandException(
         exitCode,
         "lock '%s' %s; the command was ended"
-            .formatted(PlainText.escapeText(acquisition.name), cause));
+            .formatted(PlainText.escapeText(name), cause));
   }
 }

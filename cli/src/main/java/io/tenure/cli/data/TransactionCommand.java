@@ -1,5 +1,8 @@
 package io.tenure.cli.data;
 
+import io.tenure.client.LockOptions;
+import io.tenure.client.TransactionResult;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
@@ -20,6 +23,15 @@ import picocli.CommandLine.Option;
     description = "Change several keys of one partition atomically and print their version.",
     footer = "%nExample: tenure txn --put '{job-17}/result' ok --delete '{job-17}/spec'")
 public final class TransactionCommand extends ClientCommand {
+  /** The options that acquire a lock. */
+  static final class Acquisition {
+    @Option(names = "--acquire", required = true, paramLabel = "NAME", description = "Acquire a free lock for one lease period. Its token is the version.")
+    String lockName;
+
+    @Option(names = "--ttl", paramLabel = "DURATION", defaultValue = "10s", description = "The lease period. Default: ${DEFAULT-VALUE}.")
+    Duration ttl;
+  }
+
   @Option(
       names = "--if-version",
       arity = "2",
@@ -45,6 +57,12 @@ public final class TransactionCommand extends ClientCommand {
   @Option(names = "--delete", paramLabel = "KEY", description = "Delete a key. Repeatable.")
   List<String> deletedKeys = new ArrayList<>();
 
+  @Option(names = "--increment", arity = "2", paramLabel = "KEY DELTA", hideParamSyntax = true, description = "Add to a counter; --json prints the new value. Repeatable.")
+  List<String> incrementPairs = new ArrayList<>();
+
+  @ArgGroup(exclusive = false)
+  @Nullable Acquisition acquisition;
+
   @ArgGroup(exclusive = false)
   @Nullable FenceArguments fence;
 
@@ -63,13 +81,24 @@ public final class TransactionCommand extends ClientCommand {
       throw new IllegalArgumentException("--release requires --lock and --token");
     }
     for (int i = 0; i < versionPairs.size(); i += 2) {
-      transaction.ifVersion(versionPairs.get(i), parseVersion(versionPairs.get(i + 1)));
+      transaction.ifVersion(versionPairs.get(i), parseInteger("--if-version has version", versionPairs.get(i + 1)));
     }
     absentKeys.forEach(transaction::ifAbsent);
     addPuts(transaction);
     deletedKeys.forEach(transaction::delete);
-    long version = transaction.commit();
+    for (int i = 0; i < incrementPairs.size(); i += 2) {
+      transaction.increment(incrementPairs.get(i), parseInteger("--increment has delta", incrementPairs.get(i + 1)));
+    }
+    if (acquisition != null) {
+      transaction.acquire(acquisition.lockName, LockOptions.ttl(acquisition.ttl).holder(AcquireArguments.DEFAULT_HOLDER).withoutRenewal());
+    }
+    TransactionResult result = transaction.commitWithResult();
+    long version = result.version();
     ObjectNode json = JsonLines.createObject().put("version", version);
+    if (!result.counters().isEmpty()) {
+      result.counters().forEach(json.putObject("counters")::put);
+    }
+    result.lock().ifPresent(lock -> json.put("token", version).put("lease", Long.toString(lock.leaseId())));
     if (fence != null && release) {
       reportRevocation(client, fence, json);
     }
@@ -99,12 +128,12 @@ public final class TransactionCommand extends ClientCommand {
     }
   }
 
-  private static long parseVersion(String text) {
+  private static long parseInteger(String description, String text) {
     try {
       return Long.parseLong(text);
     } catch (NumberFormatException exception) {
       throw new IllegalArgumentException(
-          "--if-version has version '%s'; expected an integer".formatted(text), exception);
+          "%s '%s'; expected an integer".formatted(description, text), exception);
     }
   }
 }

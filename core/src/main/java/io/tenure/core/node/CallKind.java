@@ -25,6 +25,7 @@ enum CallKind {
           READ;
       case Mutation _,
           Operation.Transaction _,
+          Operation.ClaimNext _,
           Operation.GrantLease _,
           Operation.RevokeLease _,
           Operation.CancelWait _ ->

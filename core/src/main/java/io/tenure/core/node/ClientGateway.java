@@ -1,5 +1,7 @@
 package io.tenure.core.node;
 
+import io.tenure.protocol.map.ClusterMode;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.feed.WatchService;
@@ -111,7 +113,7 @@ final class ClientGateway implements Acceptor.Service {
     context.counters().increment(Counters.Event.REQUESTS);
     Request request = call.getRequest();
     if (context.counters().getCount(Counters.Event.REQUESTS) % LATENCY_SAMPLE_INTERVAL == 0
-        && !(request.operation() instanceof Operation.AwaitGrant)) {
+        && !request.operation().isLongPoll()) {
       call.arrivalNanos = context.loop().getNanos();
     }
     Result refusal = findRefusal(call);
@@ -142,7 +144,17 @@ final class ClientGateway implements Acceptor.Service {
           "deadline is %d ms ahead; the limit is %d"
               .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS));
     }
+    if (map.getMode().featureLevel() < ClusterMode.INCREMENT_LEVEL && hasIncrement(request.operation())) {
+      return new Result.Failure(ErrorCode.UNAVAILABLE,
+          "increment needs feature level %d, which the cluster reaches once every server is upgraded".formatted(ClusterMode.INCREMENT_LEVEL));
+    }
     return null;
+  }
+
+  private static boolean hasIncrement(Operation operation) {
+    return operation instanceof Operation.Transaction transaction
+        ? transaction.mutations().stream().anyMatch(ClientGateway::hasIncrement)
+        : operation instanceof Mutation.Increment;
   }
 
   private void routeCall(PendingCall call) {

@@ -57,7 +57,7 @@ final class PendingCall implements ClientCall {
     this.urgent = request.operation().isUrgent();
     this.memoryBytes = frameBytes + OVERHEAD_BYTES + estimatePartBytes(request.operation());
     this.windowBytes =
-        urgent || kind == CallKind.HOLD ? 0 : frameBytes + Credit.CALL_OVERHEAD_BYTES / 2;
+        urgent || kind == CallKind.HOLD || request.operation().isLongPoll() ? 0 : frameBytes + Credit.CALL_OVERHEAD_BYTES / 2;
   }
 
   private static int estimatePartBytes(Operation operation) {
@@ -102,6 +102,13 @@ final class PendingCall implements ClientCall {
   @Override
   public boolean isExpired() {
     return getRemainingMillis() <= 0;
+  }
+
+  @Override
+  public boolean reserveResponse(int byteCount) {
+    boolean charged = getCaller().buffers().tryCharge(byteCount);
+    reservedBytes += charged ? byteCount : 0;
+    return charged;
   }
 
   long getRemainingMillis() {

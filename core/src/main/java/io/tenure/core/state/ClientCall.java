@@ -37,6 +37,11 @@ public interface ClientCall {
     return true;
   }
 
+  /** Charges a write's response to the caller until it is sent, or returns false if it cannot. */
+  default boolean reserveResponse(int byteCount) {
+    return true;
+  }
+
   /** Answers the attempt. Called exactly once. */
   void sendResult(Result result);
 }

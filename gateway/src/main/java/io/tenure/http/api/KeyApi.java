@@ -1,5 +1,9 @@
 package io.tenure.http.api;
 
+import org.jspecify.annotations.Nullable;
+import io.tenure.client.internal.call.Results;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Slots;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.Fence;
 import io.tenure.client.internal.support.Operations;
@@ -43,6 +47,7 @@ public final class KeyApi {
             "ttl_ms",
             "lease"),
         Route.create("DELETE", "/v1/keys/{key}", this::deleteKey, "if_version", "lock", "token"),
+        Route.create("POST", "/v1/counters/{key}", this::incrementKey),
         Route.create("POST", "/v1/transactions", this::commitTransaction));
   }
 
@@ -98,26 +103,57 @@ public final class KeyApi {
             ? List.of(
                 new Condition.VersionEquals(key, query.getLong("if_version", 0, Long.MAX_VALUE)))
             : List.of();
-    Fence fence =
-        query.hasField("lock") || query.hasField("token")
-            ? new Fence(query.getText("lock"), LockApi.getToken(query))
-            : null;
     return clients.runOperation(
-        exchange, Operations.createKeyWrite(mutation, conditions, fence), Result.Written.class);
+        exchange, Operations.createKeyWrite(mutation, conditions, findFence(query)), Result.Written.class);
+  }
+
+  private void incrementKey(Exchange exchange) {
+    Parameters body = exchange.parseBody("delta", "lock", "token");
+    String key = exchange.getPathParameter();
+    Mutation increment = createIncrement(key, body);
+    Result.Written written = clients.runOperation(exchange, Operations.createKeyWrite(increment, List.of(), findFence(body)), Result.Written.class);
+    exchange.sendJson(Json.createObject().put("key", key).put("value", written.counters().getFirst()).put("version", written.index()));
+  }
+
+  private static @Nullable Fence findFence(Parameters fields) {
+    return fields.hasField("lock") || fields.hasField("token") ? new Fence(fields.getText("lock"), LockApi.getToken(fields)) : null;
+  }
+
+  private static Mutation createIncrement(String key, Parameters fields) {
+    return new Mutation.Increment(Operations.encodeWrittenKey(key), fields.getLong("delta", Long.MIN_VALUE, Long.MAX_VALUE, 1));
   }
 
   private void commitTransaction(Exchange exchange) {
     Parameters body = exchange.parseBody("conditions", "operations");
     ReleaseSecret secret = LeaseApi.getSecret(exchange);
-    Operation transaction =
+    Operation.Transaction transaction =
         new Operation.Transaction(
             body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
             body.getObjects("operations").stream()
                 .map(fields -> parseMutation(fields, secret))
                 .toList());
     Result.Written written = clients.runOperation(exchange, transaction, Result.Written.class);
-    exchange.sendJson(
-        ResultJson.putRevoked(Json.createObject().put("version", written.index()), written));
+    ObjectNode json = ResultJson.putRevoked(Json.createObject().put("version", written.index()), written);
+    if (!written.counters().isEmpty()) {
+      Results.toTransactionResult(transaction, written, null).counters().forEach(json.putObject("counters")::put);
+    }
+    for (Mutation mutation : transaction.mutations()) {
+      if (mutation instanceof Mutation.Acquire acquire) {
+        putGrant(json, acquire, written, clients.getClient(exchange).getPartitionCount());
+      }
+    }
+    exchange.sendJson(json);
+  }
+
+  /** A grant that has ended has no token, because R7 may forbid announcing it. */
+  private static void putGrant(ObjectNode json, Mutation.Acquire acquire, Result.Written written, int partitionCount) {
+    if (written.remainingMillis() > 0) {
+      json.put("token", written.index());
+    }
+    if (acquire.leaseId() == LeaseIds.NONE) {
+      int partition = Slots.getPartition(acquire.name(), partitionCount);
+      ResultJson.putLease(json, acquire.getGrantLeaseId(partition, written.index())).put("valid_for_ms", Limits.discountSlew(written.remainingMillis()));
+    }
   }
 
   private static Condition parseCondition(Parameters fields) {
@@ -143,6 +179,13 @@ public final class KeyApi {
       return new Mutation.Delete(
           Operations.encodeWrittenKey(fields.checkNames("delete").getText("delete")));
     }
+    if (fields.hasField("increment")) {
+      return createIncrement(fields.checkNames("increment", "delta").getText("increment"), fields);
+    }
+    if (fields.hasField("acquire")) {
+      fields.checkNames("acquire", "ttl_ms", "lease", "holder");
+      return LockApi.createAcquire(encodeField(fields, "acquire"), fields, /* queue= */ false, secret);
+    }
     if (fields.hasField("release")) {
       return new Mutation.Release(
           encodeField(fields.checkNames("release", "token"), "release"),
@@ -150,7 +193,7 @@ public final class KeyApi {
           secret);
     }
     throw new IllegalArgumentException(
-        "each element of operations needs the field put, delete or release");
+        "each element of operations needs the field put, delete, increment, acquire or release");
   }
 
   private static Mutation.Put createPut(String key, byte[] value, Parameters options) {

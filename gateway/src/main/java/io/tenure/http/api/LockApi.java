@@ -1,5 +1,6 @@
 package io.tenure.http.api;
 
+import io.tenure.protocol.request.ReleaseSecret;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.LockInfo;
 import io.tenure.client.internal.call.Results;
@@ -32,6 +33,7 @@ public final class LockApi {
         Route.create("POST", "/v1/locks/{name}", this::acquireLock),
         Route.create("GET", "/v1/locks/{name}", this::getLock),
         Route.create("DELETE", "/v1/locks/{name}", this::releaseLock, "token"),
+        Route.create("POST", "/v1/claims", this::claimNext),
         Route.create("GET", "/v1/grants/{name}", this::checkToken, "token"));
   }
 
@@ -46,20 +48,26 @@ public final class LockApi {
         .put("waiters", lock.waiterCount());
   }
 
-  private void acquireLock(Exchange exchange) {
-    Parameters body = exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease");
-    if (body.hasField("ttl_ms") && body.hasField("lease")) {
+  static Mutation.Acquire createAcquire(byte[] name, Parameters fields, boolean queue, ReleaseSecret secret) {
+    if (fields.hasField("ttl_ms") && fields.hasField("lease")) {
       throw new IllegalArgumentException("ttl_ms and lease exclude each other");
     }
+    return new Mutation.Acquire(name, LeaseApi.getLeaseId(fields), LeaseApi.getPeriodMillis(fields), fields.getText("holder", ""), queue, secret);
+  }
+
+  private void claimNext(Exchange exchange) {
+    Parameters body = exchange.parseBody("prefix", "ttl_ms", "wait_ms", "holder");
+    Operation.ClaimNext claim = new Operation.ClaimNext(
+        Operations.encodeText("prefix", body.getText("prefix")), LeaseApi.getPeriodMillis(body), body.getText("holder", ""),
+        body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0), LeaseApi.getSecret(exchange));
+    exchange.sendJson(new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext());
+  }
+
+  private void acquireLock(Exchange exchange) {
+    Parameters body = exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease");
     long waitMillis = body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0);
     Mutation.Acquire acquire =
-        new Mutation.Acquire(
-            encodeName(exchange),
-            LeaseApi.getLeaseId(body),
-            LeaseApi.getPeriodMillis(body),
-            body.getText("holder", ""),
-            waitMillis > 0,
-            LeaseApi.getSecret(exchange));
+createAcquire(encodeName(exchange), body, waitMillis > 0,            LeaseApi.getSecret(exchange));
     exchange.sendJson(
         new LockRequest(exchange, clients.getOperationClient(exchange), acquire, waitMillis)
             .acquireLock());

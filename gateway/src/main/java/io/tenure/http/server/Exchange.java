@@ -24,7 +24,7 @@ public final class Exchange {
    * Counts from before the request's first byte. A result is kept for 90 s, which covers the
    * caller's 60 s of retries, this delay and a network delay of 10 s.
    */
-  private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(20);
+  public static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(20);
 
   private final long writeDeadlineNanos;
   private final HttpConnection connection;

@@ -32,6 +32,10 @@ public final class OperationAuthorizer {
       return checkKey(Permission.WRITE, delete.key());
     } else if (operation instanceof Operation.Transaction transaction) {
       return checkTransaction(transaction);
+    } else if (operation instanceof Mutation.Increment increment) {
+      return checkReadableKey(Permission.WRITE, increment.key());
+    } else if (operation instanceof Operation.ClaimNext claim) {
+      return checkReadableKey(Permission.LOCK, claim.prefix());
     } else if (operation instanceof Mutation.Acquire acquire) {
       return checkKey(Permission.LOCK, acquire.name());
     } else if (operation instanceof Mutation.Release release) {
@@ -85,6 +89,11 @@ public final class OperationAuthorizer {
 
   private @Nullable String checkLockRead(byte[] name) {
     return principal.hasPermission(Permission.READ, name) ? null : checkKey(Permission.LOCK, name);
+  }
+
+  private @Nullable String checkReadableKey(Permission permission, byte[] key) {
+    String denial = checkKey(permission, key);
+    return denial != null ? denial : checkKey(Permission.READ, key);
   }
 
   private @Nullable String checkKey(Permission permission, byte[] key) {

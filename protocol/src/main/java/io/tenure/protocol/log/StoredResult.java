@@ -21,6 +21,7 @@ public final class StoredResult {
   private static final int QUEUED = 10;
   private static final int QUEUED_WITH_CLAIM_ID = 11;
   private static final int WRITTEN_WITH_REVOCATION = 12;
+  private static final int WRITTEN_WITH_COUNTERS = 13;
 
   private StoredResult() {}
 
@@ -29,7 +30,13 @@ public final class StoredResult {
     if (result == null) {
       return;
     }
-    if (result instanceof Result.Written written) {
+    if (result instanceof Result.Written written && !written.counters().isEmpty()) {
+      writer.writeByte(WRITTEN_WITH_COUNTERS);
+      writer.writeVarLong(written.index());
+      writer.writeVarInt(written.deletedCount());
+      writer.writeBoolean(written.revoked());
+      writer.writeList(written.counters(), (value, target) -> target.writeLong(value));
+    } else if (result instanceof Result.Written written) {
       writer.writeByte(written.revoked() ? WRITTEN_WITH_REVOCATION : WRITTEN);
       writer.writeVarLong(written.index());
       writer.writeVarInt(written.deletedCount());
@@ -68,6 +75,7 @@ public final class StoredResult {
       case WRITTEN, WRITTEN_WITH_REVOCATION ->
           new Result.Written(
               reader.readVarLong(), reader.readVarInt(), type == WRITTEN_WITH_REVOCATION);
+      case WRITTEN_WITH_COUNTERS -> new Result.Written(reader.readVarLong(), reader.readVarInt(), reader.readBoolean(), reader.readList(ByteReader::readLong), 0);
       case LOCK_GRANTED -> new Result.LockGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case QUEUED -> new Result.Queued(reader.readVarLong(), 0, 0);

@@ -17,6 +17,9 @@ public record ClusterMode(int featureLevel, long restoreId) {
 
   public static final ClusterMode SERVING = new ClusterMode(0, 0);
 
+  /** From this level on, a stored result can hold the values of increments. */
+  public static final int INCREMENT_LEVEL = 1;
+
   public boolean isRestoring() {
     return restoreId != 0;
   }

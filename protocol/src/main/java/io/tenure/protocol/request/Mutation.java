@@ -14,6 +14,7 @@ public sealed interface Mutation extends Operation {
           new Put(
               reader.readBytes(), reader.readBytes(), reader.readVarLong(), reader.readVarLong());
       case Delete.TYPE -> new Delete(reader.readBytes());
+      case Increment.TYPE -> new Increment(reader.readBytes(), reader.readLong());
       case Acquire.TYPE ->
           new Acquire(
               reader.readBytes(),
@@ -64,6 +65,22 @@ public sealed interface Mutation extends Operation {
   }
 
   /**
+   * Adds {@code delta} to a key's decimal value, which is 0 for an absent key, and keeps its TTL
+   * and lease. Gets {@link Result.Written}, or a {@link Result.Conflict} with {@code
+   * CONDITION_FAILED} unless the value and the sum are 64-bit integers.
+   */
+  record Increment(byte[] key, long delta) implements Mutation {
+    static final int TYPE = 17;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeBytes(key);
+      writer.writeLong(delta);
+    }
+  }
+
+  /**
    * Acquires a lock. By itself it gets {@link Result.LockGranted}, {@link Result.Queued} or a
    * {@link Result.Conflict} with {@code LOCK_HELD}. A lease that already holds or waits for the
    * lock always gets the conflict.
@@ -89,6 +106,11 @@ public sealed interface Mutation extends Operation {
 
     public Acquire(byte[] name, long leaseId, long periodMillis, String holder, boolean queue) {
       this(name, leaseId, periodMillis, holder, queue, ReleaseSecret.NONE);
+    }
+
+    /** Returns the lease under which the record at {@code index} granted the lock. */
+    public long getGrantLeaseId(int partition, long index) {
+      return leaseId != LeaseIds.NONE ? leaseId : LeaseIds.createLeaseId(partition, index);
     }
 
     @Override

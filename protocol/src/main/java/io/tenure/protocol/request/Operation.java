@@ -1,5 +1,6 @@
 package io.tenure.protocol.request;
 
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -19,6 +20,7 @@ public sealed interface Operation
         Operation.Get,
         Operation.Scan,
         Operation.Transaction,
+        Operation.ClaimNext,
         Operation.GrantLease,
         Operation.RenewLease,
         Operation.RevokeLease,
@@ -49,6 +51,11 @@ public sealed interface Operation
         || this instanceof Mutation.Release;
   }
 
+  /** Returns whether the node is expected to delay its response. */
+  default boolean isLongPoll() {
+    return this instanceof AwaitGrant || (this instanceof ClaimNext claim && claim.waitMillis() > 0);
+  }
+
   static Operation decode(ByteReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -60,6 +67,7 @@ public sealed interface Operation
               reader.readStructures(
                   Limits.MAX_TRANSACTION_OPERATIONS,
                   element -> Mutation.decodeFields(element.readByte(), element)));
+      case ClaimNext.TYPE -> new ClaimNext(reader.readBytes(), reader.readVarLong(), reader.readString(), reader.readVarLong(), ReleaseSecret.decode(reader));
       case GrantLease.TYPE -> new GrantLease(reader.readVarLong(), ReleaseSecret.decode(reader));
       case RenewLease.TYPE -> new RenewLease(reader.readVarLong());
       case RevokeLease.TYPE ->
@@ -127,6 +135,44 @@ public sealed interface Operation
       writer.writeByte(TYPE);
       writer.writeStructures(conditions, Condition::encode);
       writer.writeStructures(mutations, Mutation::encode);
+    }
+  }
+
+  /**
+   * Acquires, under a new lease, the lock with the name of the first key with {@code prefix} whose
+   * lock is free. Gets {@link Result.Claimed}, or a {@link Result.Written} with index 0 if there is
+   * none within {@code waitMillis}. A retry gets {@code STALE_TOKEN} if the grant or the key has
+   * ended. R22 does not apply, so that a wait delays no other write.
+   *
+   * <p>With an idempotency key, an empty result is recorded only if {@code waitMillis} is 0, so
+   * that all polls of a longer wait can share the key.
+   */
+  record ClaimNext(byte[] prefix, long periodMillis, String holder, long waitMillis, ReleaseSecret secret)
+      implements Operation {
+    static final int TYPE = 16;
+    private static final long MAX_POLL_MILLIS = 1_000;
+
+    /**
+     * Returns the next poll of a wait. The holder counts its lease from the poll's start (R13), so
+     * a poll ends before the first renewal would be due.
+     */
+    public ClaimNext createPoll(long remainingWaitMillis) {
+      long pollMillis = Math.min(remainingWaitMillis, Math.min(MAX_POLL_MILLIS, periodMillis / 5));
+      return new ClaimNext(prefix, periodMillis, holder, Math.max(0, pollMillis), secret);
+    }
+
+    public Mutation.Acquire createAcquire(byte[] key) {
+      return new Mutation.Acquire(key, LeaseIds.NONE, periodMillis, holder, /* queue= */ false, secret);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeBytes(prefix);
+      writer.writeVarLong(periodMillis);
+      writer.writeString(holder);
+      writer.writeVarLong(waitMillis);
+      secret.encode(writer);
     }
   }
 

@@ -51,6 +51,10 @@ public final class OperationValidator {
       checkPut(put);
     } else if (operation instanceof Mutation.Delete delete) {
       checkKey("key", delete.key());
+    } else if (operation instanceof Mutation.Increment increment) {
+      checkKey("key", increment.key());
+    } else if (operation instanceof Operation.ClaimNext claim) {
+      checkClaim(claim);
     } else if (operation instanceof Operation.Transaction transaction) {
       checkTransaction(transaction);
     } else if (operation instanceof Mutation.Acquire acquire) {
@@ -99,6 +103,16 @@ public final class OperationValidator {
     }
   }
 
+  private void checkClaim(Operation.ClaimNext claim) {
+    checkKeySize("prefix", claim.prefix());
+    if (!Slots.hasHashTag(claim.prefix())) {
+      throw new IllegalArgumentException(
+          "prefix %s has no hash tag; a claim needs its keys in one partition, as under '{jobs}/queue/'".formatted(Keys.formatKey(claim.prefix())));
+    }
+    checkAcquire(claim.createAcquire(claim.prefix()));
+    Limits.checkRange("wait in ms", claim.waitMillis(), 0, Limits.MAX_CALL_TIMEOUT_MILLIS);
+  }
+
   private void checkAcquire(Mutation.Acquire acquire) {
     checkKey("lock name", acquire.name());
     Limits.checkRange(
@@ -129,6 +143,8 @@ public final class OperationValidator {
         checkUnique("key", put.key(), keys);
       } else if (mutation instanceof Mutation.Delete delete) {
         checkUnique("key", delete.key(), keys);
+      } else if (mutation instanceof Mutation.Increment increment) {
+        checkUnique("key", increment.key(), keys);
       } else if (mutation instanceof Mutation.Release release) {
         checkUnique("lock", release.name(), lockNames);
       } else if (mutation instanceof Mutation.Acquire acquire) {

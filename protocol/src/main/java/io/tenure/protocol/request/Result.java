@@ -30,8 +30,8 @@ public sealed interface Result {
               reader.readBoolean());
       case Found.TYPE -> Found.decodeFields(reader);
       case NotFound.TYPE -> new NotFound(reader.readVarLong());
-      case Written.TYPE ->
-          new Written(reader.readVarLong(), reader.readVarInt(), reader.readBoolean());
+      case Written.TYPE -> Written.decodeFields(reader);
+      case Claimed.TYPE -> new Claimed(ScanRow.decode(reader.readStructure()), new LockGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
       case Conflict.TYPE ->
           new Conflict(
               ErrorCode.decode(reader),
@@ -203,9 +203,15 @@ public sealed interface Result {
    *     lease that a transaction created.
    * @param deletedCount how many of the {@link Mutation.Delete} keys existed
    * @param revoked whether a release lacked the secret, and so only revoked a lease (R20)
+   * @param counters the new value of each {@link Mutation.Increment}, in order
+   * @param remainingMillis the least time left of a transaction's grants, as in {@link LockGranted}
    */
-  record Written(long index, int deletedCount, boolean revoked) implements Result {
+  record Written(long index, int deletedCount, boolean revoked, List<Long> counters, long remainingMillis) implements Result {
     static final int TYPE = 4;
+
+    public Written(long index, int deletedCount, boolean revoked) {
+      this(index, deletedCount, revoked, List.of(), 0);
+    }
 
     public Written(long index, int deletedCount) {
       this(index, deletedCount, false);
@@ -217,6 +223,30 @@ public sealed interface Result {
       writer.writeVarLong(index);
       writer.writeVarInt(deletedCount);
       writer.writeBoolean(revoked);
+      if (remainingMillis != 0 || !counters.isEmpty()) {
+        writer.writeList(counters, (value, target) -> target.writeLong(value));
+        writer.writeVarLong(remainingMillis);
+      }
+    }
+
+    private static Written decodeFields(ByteReader reader) {
+      return new Written(reader.readVarLong(), reader.readVarInt(), reader.readBoolean(),
+          reader.getRemaining() == 0 ? List.of() : reader.readList(ByteReader::readLong),
+          reader.getRemaining() == 0 ? 0 : reader.readVarLong());
+    }
+  }
+
+  /** A key with the grant of the lock of the same name. Only the grant is stored for retries. */
+  record Claimed(ScanRow row, LockGranted grant) implements Result {
+    static final int TYPE = 13;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeStructure(row, ScanRow::encode);
+      writer.writeVarLong(grant.token());
+      writer.writeVarLong(grant.leaseId());
+      writer.writeVarLong(grant.remainingMillis());
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tenure.history;
 
+import java.util.Optional;
+import io.tenure.client.LockOptions;
+import io.tenure.client.TransactionResult;
 import static io.tenure.history.HistoryEvent.ABSENT;
 import static io.tenure.history.HistoryEvent.ANY_VERSION;
 
@@ -130,6 +133,26 @@ final class RecordingTransaction implements Transaction {
     return call;
   }
 
+  @Override
+  public Transaction increment(String key, long delta) {
+    throw new IllegalArgumentException("a history cannot describe the increment of key " + key);
+  }
+
+  @Override
+  public Transaction acquire(String lockName, LockOptions options) {
+    throw new IllegalArgumentException("a history cannot describe a transaction that acquires lock " + lockName);
+  }
+
+  @Override
+  public TransactionResult commitWithResult() {
+    return RecordingClient.awaitResult(commitWithResultAsync());
+  }
+
+  @Override
+  public CompletableFuture<TransactionResult> commitWithResultAsync() {
+    return commitAsync().thenApply(version -> new TransactionResult(version, Map.of(), Optional.empty()));
+  }
+
   private Transaction addCondition(String key, long version) {
     expectedVersions.put(key, version);
     requests.putIfAbsent(key, KeyRequest.of(KeyCall.Type.CONDITION, key, ABSENT));
@@ -153,4 +176,6 @@ final class RecordingTransaction implements Transaction {
     }
     fence = newFence;
   }
+
+
 }

@@ -194,6 +194,19 @@ class DataCommandsTest {
     assertThat(output).hasSize(sizeAtGrant);
   }
 
+  @Test
+  void claimsAndFinishesJob() throws Exception {
+    client.put("{cli}/q/1", "drill");
+    JsonNode claim = runJson("claim {cli}/q/ --ttl 10m");
+    assertThat(claim.get("value").asText()).isEqualTo("drill");
+    commands.runCommand(1, "claim {cli}/q/");
+
+    JsonNode result = runJson("txn --delete {cli}/q/1 --increment {cli}/n 5 --acquire {cli}/next --ttl 10m --release --lock {cli}/q/1 --token " + claim.get("token"));
+
+    assertThat(client.checkToken("{cli}/next", result.get("token").asLong())).isTrue();
+    assertThat(commands.runCommand(0, "increment {cli}/n -7")).isEqualTo("-2");
+  }
+
   private JsonNode runJson(String arguments) throws Exception {
     return new ObjectMapper().readTree(commands.runCommand(0, arguments + " --json"));
   }

@@ -1,5 +1,9 @@
 package io.tenure.verification.client;
 
+import java.util.Comparator;
+import io.tenure.client.Transaction;
+import io.tenure.client.LockHeldException;
+import io.tenure.client.ClaimedKey;
 import static io.tenure.testing.Polling.waitUntil;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -208,5 +212,54 @@ class JavaApiTest {
             lock -> lock.isHeld() && otherClient.checkToken(lock.name(), lock.fencingToken()));
     assertThat(client.getStatistics().connectionsOpened().values()).containsOnly(1L);
     node.start();
+  }
+
+  @Test
+  void claimsKeysInOrderPastLockedAndFinishedOnes() {
+    Map<String, byte[]> values = new TreeMap<>();
+    IntStream.range(0, 2_500).forEach(i -> values.put("{order}/" + i, new byte[] {1}));
+    client.putAll(values);
+    LockOptions options = LockOptions.ttl(Duration.ofMinutes(10));
+    var calls = values.keySet().stream().map(_ -> client.claimNextAsync("{order}/", options)).toList();
+    List<ClaimedKey> claims = calls.stream().map(call -> call.join().orElseThrow()).sorted(Comparator.comparing(claim -> claim.lock().fencingToken())).toList();
+
+    assertThat(claims.stream().map(claim -> claim.entry().key()).toList()).isEqualTo(List.copyOf(values.keySet()));
+    assertThat(otherClient.claimNext("{order}", options)).isEmpty();
+    client.transaction().delete(claims.get(0).entry().key()).release(claims.get(0).lock()).commit();
+    claims.get(7).close();
+    assertThat(otherClient.claimNext("{order}", options).orElseThrow().entry()).isEqualTo(claims.get(7).entry());
+    assertThat(client.claimNext("{order}/", options)).isEmpty();
+  }
+
+  @Test
+  void givesEachNewKeyToOneWaitingClaim() {
+    var calls = IntStream.range(0, 300).mapToObj(_ -> client.claimNextAsync("{wait}/", WAITING)).toList();
+    Map<String, byte[]> values = new TreeMap<>();
+    IntStream.range(0, 300).forEach(i -> values.put("{wait}/" + i, new byte[0]));
+    client.putAll(values);
+
+    assertThat(calls.stream().map(call -> call.join().orElseThrow().entry().key())).containsExactlyInAnyOrderElementsOf(values.keySet());
+  }
+
+  @Test
+  void incrementsOnlyIntegersAndKeepsTheirLease() {
+    try (Lease lease = client.grantLease("counter", LeaseOptions.defaults())) {
+      client.put("counter", "40\r\n", PutOptions.defaults().lease(lease));
+      assertThat(client.increment("counter", 2).value()).isEqualTo(42);
+      assertThatThrownBy(() -> client.increment("counter", Long.MAX_VALUE)).isInstanceOf(ConditionFailedException.class);
+    }
+    assertThat(client.increment("counter", -1).value()).isEqualTo(-1);
+    client.put("counter", "text");
+    assertThatThrownBy(() -> client.increment("counter", 1)).isInstanceOf(ConditionFailedException.class).hasMessageContaining("'text'");
+  }
+
+  @Test
+  void acquiresLockAtomicallyWithTransaction() {
+    Transaction transaction = client.transaction().increment("{atomic}/n", 1).acquire("{atomic}/lock", LockOptions.defaults());
+    try (Lock lock = transaction.commitWithResult().lock().orElseThrow()) {
+      assertThat(otherClient.getLockInfo(lock.name()).orElseThrow().leaseId()).isEqualTo(lock.leaseId());
+      assertThatThrownBy(transaction::commitWithResult).isInstanceOf(LockHeldException.class);
+    }
+    assertThat(transaction.commitWithResult().counters()).isEqualTo(Map.of("{atomic}/n", 2L));
   }
 }

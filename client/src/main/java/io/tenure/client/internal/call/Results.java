@@ -1,5 +1,15 @@
 package io.tenure.client.internal.call;
 
+import io.tenure.client.IncrementResult;
+import org.jspecify.annotations.Nullable;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.client.TransactionResult;
+import io.tenure.protocol.request.ScanRow;
+import io.tenure.client.Lock;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Collections;
+import io.tenure.protocol.request.Operation;
 import io.tenure.client.DeleteResult;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LeaseInfo;
@@ -28,6 +38,26 @@ public final class Results {
 
   public static long toVersion(Result result) {
     return Errors.requireResult(result, Result.Written.class).index();
+  }
+
+  public static IncrementResult toIncrementResult(Result result) {
+    Result.Written written = Errors.requireResult(result, Result.Written.class);
+    return new IncrementResult(written.counters().get(0), written.index());
+  }
+
+  public static TransactionResult toTransactionResult(Operation.Transaction transaction, Result result, @Nullable Lock lock) {
+    Result.Written written = Errors.requireResult(result, Result.Written.class);
+    Map<String, Long> counters = new LinkedHashMap<>();
+    for (Mutation mutation : transaction.mutations()) {
+      if (mutation instanceof Mutation.Increment increment) {
+        counters.put(decodeText(increment.key()), written.counters().get(counters.size()));
+      }
+    }
+    return new TransactionResult(written.index(), Collections.unmodifiableMap(counters), Optional.ofNullable(lock));
+  }
+
+  public static KeyValue toEntry(ScanRow row) {
+    return new KeyValue(decodeText(row.key()), row.value(), row.version());
   }
 
   public static DeleteResult toDeleteResult(Result result) {
@@ -92,7 +122,7 @@ public final class Results {
                     new MergedScan.Row<>(
                         row.key(),
                         row.value().length,
-                        new KeyValue(decodeText(row.key()), row.value(), row.version())))
+                        toEntry(row)))
             .toList(),
         page.hasMore());
   }

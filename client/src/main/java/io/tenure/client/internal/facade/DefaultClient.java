@@ -1,5 +1,8 @@
 package io.tenure.client.internal.facade;
 
+import io.tenure.client.internal.hold.KeyClaim;
+import io.tenure.client.IncrementResult;
+import io.tenure.client.ClaimedKey;
 import static io.tenure.client.internal.call.Invoker.Caller.ASYNC;
 import static io.tenure.client.internal.call.Invoker.Caller.BLOCKING;
 import static io.tenure.client.internal.support.Futures.await;
@@ -108,6 +111,16 @@ final class DefaultClient implements TenureClient {
   }
 
   @Override
+  public IncrementResult increment(String key, long delta) {
+    return await(writes.submitIncrement(key, delta, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<IncrementResult> incrementAsync(String key, long delta) {
+    return writes.submitIncrement(key, delta, ASYNC);
+  }
+
+  @Override
   public Map<String, KeyValue> getAll(Collection<String> keys) {
     return await(createGetBatch(keys).submit());
   }
@@ -170,6 +183,17 @@ final class DefaultClient implements TenureClient {
     return engine.publish(
         submitTryAcquire(name, options),
         lock -> lock.map(Lock::releaseAsync).orElseGet(CompletableFuture::allOf));
+  }
+
+  @Override
+  public Optional<ClaimedKey> claimNext(String prefix, LockOptions options) {
+    return await(submitClaim(prefix, options));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ClaimedKey>> claimNextAsync(String prefix, LockOptions options) {
+    return engine.publish(submitClaim(prefix, options),
+        claim -> claim.map(ClaimedKey::lock).map(Lock::releaseAsync).orElseGet(CompletableFuture::allOf));
   }
 
   @Override
@@ -377,6 +401,11 @@ final class DefaultClient implements TenureClient {
         new Operation.Get(Operations.encodeKey(key)),
         result -> Results.toKeyValue(key, result),
         caller);
+  }
+
+  private CompletableFuture<Optional<ClaimedKey>> submitClaim(String prefix, LockOptions options) {
+    KeyClaim claim = new KeyClaim(engine, partitionCount, heldLocks, prefix, options);
+    return invoker.submitTask(0, claim.getFuture(), claim::start);
   }
 
   private CompletableFuture<Lock> submitAcquire(String name, LockOptions options) {

@@ -72,7 +72,7 @@ public final class OperationClient {
   }
 
   private static Call.Priority selectPriority(Operation operation) {
-    if (operation instanceof Operation.AwaitGrant) {
+    if (operation.isLongPoll()) {
       return Call.Priority.WINDOWED;
     }
     return operation.isUrgent() ? Call.Priority.URGENT : Call.Priority.NORMAL;

@@ -1,5 +1,6 @@
 package io.tenure.client.internal.hold;
 
+import java.util.function.BiConsumer;
 import io.tenure.client.Fence;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseNotFoundException;
@@ -65,6 +66,9 @@ public final class LockAcquisition {
 
   /** The id of the candidate's claim, or 0 if no reply has told it. */
   private long claimId;
+
+  /** Replaces the call that sends the acquisition by itself. */
+  @Nullable BiConsumer<Mutation.Acquire, Call.Listener> sender;
 
   /** Validates the arguments, on any thread. */
   public LockAcquisition(
@@ -141,6 +145,10 @@ public final class LockAcquisition {
               acquire.name(),
               options,
               LeaseRenewer.createSecret(engine, options.getLeaseOptions()));
+    }
+    if (sender != null) {
+      sender.accept(acquire, this::handleAcquireResult);
+      return;
     }
     Call call =
         new Call(

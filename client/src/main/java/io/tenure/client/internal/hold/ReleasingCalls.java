@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  */
 public final class ReleasingCalls {
   private final ClientEngine engine;
-  private final Map<Fence, LockHold> heldLocks;
+  final Map<Fence, LockHold> heldLocks;
 
   public ReleasingCalls(ClientEngine engine, Map<Fence, LockHold> heldLocks) {
     this.engine = engine;

@@ -1,5 +1,10 @@
 package io.tenure.client.internal.keys;
 
+import io.tenure.client.internal.call.Results;
+
+import org.jspecify.annotations.Nullable;
+import io.tenure.client.LockOptions;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.Fence;
 import io.tenure.client.Lock;
 import io.tenure.client.PutOptions;
@@ -24,6 +29,7 @@ public final class TransactionBuilder implements Transaction {
   private final List<Mutation> mutations = new ArrayList<>();
 
   private int byteCount;
+  private Writes.@Nullable LockRequest lockRequest;
 
   public TransactionBuilder(ClientEngine engine, Writes writes) {
     this.engine = engine;
@@ -72,6 +78,21 @@ public final class TransactionBuilder implements Transaction {
     return addMutation(new Mutation.Delete(keyBytes), keyBytes.length);
   }
 
+  @Override
+  public Transaction increment(String key, long delta) {
+    byte[] keyBytes = Operations.encodeWrittenKey(key);
+    return addMutation(new Mutation.Increment(keyBytes, delta), keyBytes.length);
+  }
+
+  @Override
+  public Transaction acquire(String lockName, LockOptions options) {
+    if (lockRequest != null) {
+      throw new IllegalArgumentException("the transaction acquires the locks '%s' and '%s'; the limit is one".formatted(lockRequest.name(), lockName));
+    }
+    lockRequest = new Writes.LockRequest(lockName, options);
+    return this;
+  }
+
   Transaction addMutation(Mutation mutation, int mutationBytes) {
     mutations.add(mutation);
 
@@ -104,8 +125,32 @@ public final class TransactionBuilder implements Transaction {
     return engine.publish(submitTransaction());
   }
 
+  @Override
+  public TransactionResult commitWithResult() {
+    return Futures.await(submitWithResult());
+  }
+
+  @Override
+  public CompletableFuture<TransactionResult> commitWithResultAsync() {
+    return lockRequest == null ? engine.publish(submitWithResult())
+        : engine.publish(submitWithResult(), result -> result.lock().orElseThrow().releaseAsync());
+  }
+
+  private CompletableFuture<TransactionResult> submitWithResult() {
+    Operation.Transaction operation = createOperation();
+    return lockRequest == null
+        ? writes.submitTransaction(operation, byteCount, result -> Results.toTransactionResult(operation, result, null))
+        : writes.submitAcquiringTransaction(operation, byteCount, lockRequest);
+  }
+
   private CompletableFuture<Long> submitTransaction() {
-    return writes.submitTransaction(
-        new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations)), byteCount);
+    if (lockRequest != null) {
+      throw new IllegalStateException("the transaction acquires lock '%s', which only commitWithResult returns".formatted(lockRequest.name()));
+    }
+    return writes.submitTransaction(createOperation(), byteCount, Results::toVersion);
+  }
+
+  private Operation.Transaction createOperation() {
+    return new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations));
   }
 }

@@ -1,5 +1,9 @@
 package io.tenure.client.internal.keys;
 
+import io.tenure.client.IncrementResult;
+import io.tenure.client.LockOptions;
+import io.tenure.client.TransactionResult;
+import io.tenure.client.internal.hold.AcquiringTransaction;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
 import io.tenure.client.Fence;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses how each put, delete, transaction and release by token is run. Thread-safe. */
 public final class Writes {
+  /** The lock that a transaction acquires. */
+  record LockRequest(String name, LockOptions options) {}
+
   private final ClientEngine engine;
   private final Invoker invoker;
   private final ReleasingCalls releasingCalls;
@@ -62,17 +69,27 @@ public final class Writes {
   }
 
   /** Returns a future that completes on the event loop. */
-  CompletableFuture<Long> submitTransaction(Operation transaction, int byteCount) {
+  <T> CompletableFuture<T> submitTransaction(Operation transaction, int byteCount, Function<Result, T> decoder) {
     int partition = invoker.validateOperation(transaction);
-    CompletableFuture<Long> future = new CompletableFuture<>();
+    CompletableFuture<T> future = new CompletableFuture<>();
     Runnable starter =
         () ->
             releasingCalls.startCall(
                 partition,
                 transaction,
                 Call.Priority.NORMAL,
-                result -> Futures.completeWithResult(future, result, Results::toVersion));
+                result -> Futures.completeWithResult(future, result, decoder));
     return invoker.submitTask(byteCount, future, starter);
+  }
+
+  CompletableFuture<TransactionResult> submitAcquiringTransaction(Operation.Transaction transaction, int byteCount, LockRequest lock) {
+    AcquiringTransaction call = new AcquiringTransaction(engine, releasingCalls, transaction, lock.name(), lock.options());
+    return invoker.submitTask(byteCount, call.getFuture(), call::start);
+  }
+
+  public CompletableFuture<IncrementResult> submitIncrement(String key, long delta, Invoker.Caller caller) {
+    byte[] keyBytes = Operations.encodeWrittenKey(key);
+    return invoker.submitCall(new Mutation.Increment(keyBytes, delta), keyBytes.length, Results::toIncrementResult, caller);
   }
 
   /** Returns a future that completes on the event loop. A release is exempt from admission. */

@@ -131,7 +131,7 @@ public final class Call {
     this.partition = partition;
     this.operation = operation;
     this.write = operation.isWrite();
-    this.ordered = write && !(operation instanceof Operation.RenewLease);
+    this.ordered = write && !(operation instanceof Operation.RenewLease) && !(operation instanceof Operation.ClaimNext);
     this.priority = priority;
     this.timeoutNanos = timeoutNanos;
     this.listener = listener;
@@ -186,6 +186,6 @@ public final class Call {
 
   /** Returns whether the node is expected to delay its response. */
   public boolean isLongPoll() {
-    return operation instanceof Operation.AwaitGrant;
+    return operation.isLongPoll();
   }
 }

@@ -17,4 +17,8 @@ public record IdempotencyKey(long clientId, long sequence, long deadlineNanos) {
     return new IdempotencyKey(
         buffer.getLong(), Request.MIN_KEYED_SEQUENCE | (buffer.getLong() >>> 2), deadlineNanos);
   }
+
+  public IdempotencyKey withDeadline(long newDeadlineNanos) {
+    return new IdempotencyKey(clientId, sequence, newDeadlineNanos);
+  }
 }

@@ -50,8 +50,8 @@ public final class DeduplicationSession {
   private int start;
   private int end;
 
-  /** The heap size of the refusals among the results in use. */
-  private long refusalBytes;
+  /** The heap size of the refusals and counters among the results in use. */
+  private long detailBytes;
 
   DeduplicationSession(long clientId, MemoryAccount account) {
     this.clientId = clientId;
@@ -71,7 +71,7 @@ public final class DeduplicationSession {
     results = null;
     start = 0;
     end = 0;
-    refusalBytes = 0;
+    detailBytes = 0;
   }
 
   int getResultCount() {
@@ -116,7 +116,7 @@ public final class DeduplicationSession {
     if (results != null) {
       for (int slot = start; slot < newStart; slot++) {
         // Without refusals, no old result needs to be read from memory.
-        refusalBytes -= refusalBytes == 0 ? 0 : estimateRefusalBytes(results[slot]);
+        detailBytes -= detailBytes == 0 ? 0 : estimateDetailBytes(results[slot]);
         results[slot] = null;
       }
     }
@@ -135,7 +135,7 @@ public final class DeduplicationSession {
     if (results != null) {
       System.arraycopy(results, slot, results, slot + 1, end - slot);
       results[slot] = result;
-      refusalBytes += estimateRefusalBytes(result);
+      detailBytes += estimateDetailBytes(result);
     }
     end++;
   }
@@ -144,15 +144,18 @@ public final class DeduplicationSession {
     return OVERHEAD_BYTES
         + 8L * pairs.length
         + (results == null ? 0 : 18L * pairs.length)
-        + refusalBytes;
+        + detailBytes;
   }
 
-  private static long estimateRefusalBytes(@Nullable Result result) {
+  private static long estimateDetailBytes(@Nullable Result result) {
     if (result instanceof Result.Conflict conflict) {
       LockStatus lock = conflict.lock();
       return 128
           + 2L * conflict.message().length()
           + (lock == null ? 0 : 128 + lock.name().length + 2L * lock.holder().length());
+    }
+    if (result instanceof Result.Written written && !written.counters().isEmpty()) {
+      return 64 + 32L * written.counters().size();
     }
     return result instanceof Result.Failure failure ? 128 + 2L * failure.message().length() : 0;
   }

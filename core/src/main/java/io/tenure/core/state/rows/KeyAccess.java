@@ -24,8 +24,8 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
   /** Returns false if {@link #fromOperation} would have no {@link #readKeys}. */
   public static boolean readsRows(Operation operation) {
     return switch (operation) {
-      case Operation.Get _, Mutation.Delete _, Operation.Transaction _ -> true;
-      case Mutation.Put _,
+      case Operation.Get _, Mutation.Delete _, Mutation.Increment _, Operation.Transaction _ -> true;
+      case Mutation.Put _, Operation.ClaimNext _,
           Mutation.Acquire _,
           Mutation.Release _,
           Operation.CancelWait _,
@@ -46,6 +46,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
     switch (operation) {
       case Operation.Get get -> readKeys.add(new Key(get.key()));
       case Mutation.Delete delete -> readKeys.add(new Key(delete.key()));
+      case Mutation.Increment increment -> readKeys.add(new Key(increment.key()));
       case Mutation.Put put -> otherNames.add(new Key(put.key()));
       case Mutation.Acquire acquire -> otherNames.add(new Key(acquire.name()));
       case Mutation.Release release -> otherNames.add(new Key(release.name()));
@@ -57,7 +58,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
         }
         transaction.mutations().forEach(this::addOperation);
       }
-      case Operation.Scan _,
+      case Operation.Scan _, Operation.ClaimNext _,
           Operation.GrantLease _,
           Operation.RenewLease _,
           Operation.RevokeLease _,

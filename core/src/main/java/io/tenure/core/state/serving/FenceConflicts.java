@@ -74,9 +74,9 @@ final class FenceConflicts {
       case Mutation.Release release -> isUsed(release.name()) || canRemoveKeys(release);
       case Operation.Transaction transaction ->
           coversQueuedName(transaction.conditions(), transaction.mutations());
-      case Operation.Scan scan ->
-          useCountsByName.keySet().stream()
-              .anyMatch(name -> Keys.hasPrefix(name.bytes, 0, name.bytes.length, scan.prefix()));
+      case Mutation.Increment increment -> isUsed(increment.key());
+      case Operation.Scan scan -> isPrefixUsed(scan.prefix());
+      case Operation.ClaimNext claim -> isPrefixUsed(claim.prefix());
       // These list or remove a lease's keys, and any put or delete can change that set.
       case Operation.ShowLease _, Operation.RevokeLease _, Operation.CancelWait _ -> true;
       case Operation.GrantLease _,
@@ -100,6 +100,10 @@ final class FenceConflicts {
     return covered;
   }
 
+  private boolean isPrefixUsed(byte[] prefix) {
+    return useCountsByName.keySet().stream().anyMatch(name -> Keys.hasPrefix(name.bytes, 0, name.bytes.length, prefix));
+  }
+
   private boolean isUsed(byte[] name) {
     return useCountsByName.containsKey(new Key(name));
   }
@@ -112,7 +116,7 @@ final class FenceConflicts {
 
   private static boolean changesLock(Mutation mutation) {
     return switch (mutation) {
-      case Mutation.Put _, Mutation.Delete _ -> false;
+      case Mutation.Put _, Mutation.Delete _, Mutation.Increment _ -> false;
       case Mutation.Acquire _, Mutation.Release _ -> true;
     };
   }

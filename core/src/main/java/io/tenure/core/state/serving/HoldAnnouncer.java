@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.protocol.request.ScanRow;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.leases.Claim;
@@ -43,6 +44,12 @@ final class HoldAnnouncer {
   }
 
   Result completeResult(ClientCall call, Result result) {
+    if (result instanceof Result.Written written) {
+      return call.getRequest().operation() instanceof Operation.Transaction transaction ? announceGrants(transaction, written) : written;
+    }
+    if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant)) {
+      return new Result.Claimed(row, new Result.LockGranted(grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())));
+    }
     if (result instanceof Result.LeaseGranted lease) {
       return new Result.LeaseGranted(
           lease.leaseId(), lease.periodMillis(), getRemainingMillis(lease.leaseId()));
@@ -148,6 +155,23 @@ final class HoldAnnouncer {
     unclaimedGrants.recordContact(claim);
     unclaimedGrants.watchGrant(claim.name, claim.index);
     return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
+  }
+
+  private Result announceGrants(Operation.Transaction transaction, Result.Written written) {
+    long remainingMillis = Long.MAX_VALUE;
+    for (int i = 0; i < transaction.mutations().size(); i++) {
+      if (transaction.mutations().get(i) instanceof Mutation.Acquire acquire) {
+        remainingMillis = Math.min(remainingMillis, getGrantMillis(acquire.name(), written.index()));
+      }
+    }
+    return remainingMillis == Long.MAX_VALUE ? written
+        : new Result.Written(written.index(), written.deletedCount(), written.revoked(), written.counters(), remainingMillis);
+  }
+
+  /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */
+  private long getGrantMillis(byte[] name, long token) {
+    Claim claim = state.leases.findGrant(name, token);
+    return claim == null || token <= log.getBaseIndex() ? 0 : getRemainingMillis(claim.lease.id);
   }
 
   private Result addTimeLeft(Result.LockGranted grant) {

@@ -43,6 +43,7 @@ public final class PrimaryState {
   private final LeaseSweeper leaseSweeper;
   private final SessionSweeper sessionSweeper;
   private final KeyScanner scanner;
+  private final ClaimQueues claimQueues;
 
   public PrimaryState(StateResources resources, CommittedState committed, PrimaryLog log) {
     this.log = log;
@@ -65,7 +66,9 @@ public final class PrimaryState {
     leaseReader = new LeaseReader(state, responder, leaseSweeper);
     polls = new GrantPolls(state, responder, unclaimedGrants, resources.loop);
 
-    state.setLeaseListener(this::onLeaseEffect);
+    claimQueues = new ClaimQueues(resources, state,
+        new ClaimEvaluator(state, admission, evaluator, responder, this::expireObservedState));
+    state.setEffectListener(this::onEffect);
   }
 
   public void handleCall(ClientCall call) {
@@ -130,6 +133,7 @@ public final class PrimaryState {
     responder.drainCalls(unansweredCalls);
     fenceQueue.drainCalls(unansweredCalls);
     polls.drainCalls(unansweredCalls);
+    claimQueues.drainCalls(unansweredCalls);
     return unansweredCalls;
   }
 
@@ -155,6 +159,7 @@ public final class PrimaryState {
       case Operation.Get _ ->
           keyReader.readKey(
               call, readKeys.getFirst(), state.committed.rows.getCommittedRow(readKeys.getFirst()));
+      case Operation.ClaimNext claim -> claimQueues.addCall(call, claim);
       case Operation.Scan scan -> scanner.startScan(call, scan);
       case Operation.ListLocks list -> leaseReader.answerListing(call, list, state.readClock());
       case Operation.AwaitGrant await -> {
@@ -180,8 +185,7 @@ public final class PrimaryState {
     if (!admission.admitCall(call)) {
       return;
     }
-    lifecycle.expireObservedLeases(call.getRequest().operation(), readKeys);
-    sweeper.expireDueKeys(readKeys);
+    expireObservedState(call.getRequest().operation(), readKeys);
     state.setCaller(call.getCaller());
     Result refusal = fenceRefusal != null ? fenceRefusal : announcer.findReplacementRefusal(call);
     Result result =
@@ -196,7 +200,13 @@ public final class PrimaryState {
     }
   }
 
-  private void onLeaseEffect(Effect effect) {
+  private void expireObservedState(Operation operation, List<Key> readKeys) {
+    lifecycle.expireObservedLeases(operation, readKeys);
+    sweeper.expireDueKeys(readKeys);
+  }
+
+  private void onEffect(Effect effect) {
+    claimQueues.onEffect(effect);
     if (effect instanceof Effect.LockChange change) {
       polls.onLockChanged(change);
     } else if (effect instanceof Effect.LeaseChange change

@@ -89,7 +89,7 @@ final class SpeculativeState {
   private long addedEffectCount;
   private boolean discarded;
   private final List<Effect> effects = new ArrayList<>();
-  private Consumer<Effect> leaseListener = _ -> {};
+  private Consumer<Effect> effectListener = _ -> {};
   private long timeMicros;
   private long lastLeaseChangeIndex;
   private long fencedIndex;
@@ -105,11 +105,11 @@ final class SpeculativeState {
   }
 
   /**
-   * Sets the listener that gets each lease and lock effect after its record is appended. It must
+   * Sets the listener that gets each effect after its record is appended. It must
    * not add effects.
    */
-  void setLeaseListener(Consumer<Effect> leaseListener) {
-    this.leaseListener = leaseListener;
+  void setEffectListener(Consumer<Effect> effectListener) {
+    this.effectListener = effectListener;
   }
 
   /** Reads the partition clock. Evaluation and records use this reading until the next one. */
@@ -241,7 +241,7 @@ final class SpeculativeState {
             request.clientId(),
             sequence,
             request.firstIncompleteSequence(),
-            isDefaultResult ? null : result,
+            isDefaultResult ? null : result instanceof Result.Claimed claimed ? claimed.grant() : result,
             request.isOrdered(),
             TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
     PendingRecord pending =
@@ -332,8 +332,8 @@ final class SpeculativeState {
             new Key(effects.get(i).key()), Row.fromEffect(reader, record.getIndex()));
       } else {
         lastLeaseChangeIndex = record.getIndex();
-        leaseListener.accept(effects.get(i));
       }
+      effectListener.accept(effects.get(i));
     }
     effects.clear();
     account = replicaAccount;

@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import java.util.OptionalLong;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * or null.
  */
 final class TransactionChecker {
+  private static final int MAX_COUNTER_BYTES = 32;
+
   private final SpeculativeState state;
   private final MessageDigest sha256;
 
@@ -46,6 +49,7 @@ final class TransactionChecker {
             case Mutation.Put put ->
                 checkLease(Origins.toLeaseId(put.leaseId()), mutations, principal);
             case Mutation.Delete _ -> null;
+            case Mutation.Increment increment -> checkIncrement(increment);
             case Mutation.Release release -> checkRelease(release, principal);
             case Mutation.Acquire acquire -> {
               Result leaseRefusal = checkLease(acquire.leaseId(), mutations, principal);
@@ -115,6 +119,31 @@ final class TransactionChecker {
         conditionIndex,
         row.getVersion(),
         null);
+  }
+
+  /** Returns the sum, or nothing unless it and the value of {@code row} are 64-bit integers. */
+  static OptionalLong computeSum(Row row, long delta) {
+    if (row.valueLength() > MAX_COUNTER_BYTES) {
+      return OptionalLong.empty();
+    }
+    String text = row.isPresent() ? new String(row.copyValue(), StandardCharsets.US_ASCII) : "0";
+    try {
+      return OptionalLong.of(Math.addExact(Long.parseLong(text.strip()), delta));
+    } catch (NumberFormatException | ArithmeticException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private @Nullable Result checkIncrement(Mutation.Increment increment) {
+    Key key = new Key(increment.key());
+    Row row = state.getLatestRow(key);
+    if (computeSum(row, increment.delta()).isPresent()) {
+      return null;
+    }
+    String value = row.valueLength() > MAX_COUNTER_BYTES ? "of " + row.valueLength() + " bytes" : Keys.formatKey(row.copyValue());
+    return new Result.Conflict(ErrorCode.CONDITION_FAILED,
+        "key %s has the value %s; expected a decimal integer that fits into 64 bits after adding %d".formatted(key, value, increment.delta()),
+        Refusals.NO_CONDITION, row.getVersion(), null);
   }
 
   private @Nullable Result checkRelease(Mutation.Release release, String principal) {

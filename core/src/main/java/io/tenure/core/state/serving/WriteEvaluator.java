@@ -1,5 +1,9 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.protocol.Origins;
+import java.util.ArrayList;
+import io.tenure.core.state.rows.Row;
+import java.nio.charset.StandardCharsets;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
@@ -51,6 +55,7 @@ final class WriteEvaluator {
               0);
       case Operation.RevokeLease revoke -> revokeLease(revoke, principal, admin);
       case Operation.CancelWait cancel -> cancelWait(cancel, principal);
+      case Operation.ClaimNext _ -> UNCHANGED; // With a key, it is evaluated as an acquisition.
       case Operation.Get _,
           Operation.Scan _,
           Operation.ShowLease _,
@@ -69,6 +74,7 @@ final class WriteEvaluator {
       return refusal;
     }
     int deletedCount = 0;
+    List<Long> counters = null;
     for (int i = 0; i < mutations.size(); i++) {
       switch (mutations.get(i)) {
         case Mutation.Put put ->
@@ -79,6 +85,10 @@ final class WriteEvaluator {
                     put.leaseId(),
                     put.ttlMillis() == 0 ? 0 : computeDeadline(put.ttlMillis())));
         case Mutation.Delete delete -> deletedCount += deleteKey(delete.key()) ? 1 : 0;
+        case Mutation.Increment increment -> {
+          counters = counters == null ? new ArrayList<>() : counters;
+          counters.add(incrementKey(increment));
+        }
         case Mutation.Acquire acquire -> acquireLock(acquire, principal);
         case Mutation.Release _ -> {}
       }
@@ -93,7 +103,14 @@ final class WriteEvaluator {
                 release.secret());
       }
     }
-    return createWritten(deletedCount, revoked);
+    return counters == null ? createWritten(deletedCount, revoked) : new Result.Written(state.getNextIndex(), deletedCount, revoked, List.copyOf(counters), 0);
+  }
+
+  private long incrementKey(Mutation.Increment increment) {
+    Row row = state.getLatestRow(new Key(increment.key()));
+    long sum = TransactionChecker.computeSum(row, increment.delta()).orElseThrow();
+    state.addEffect(new Effect.Put(increment.key(), Long.toString(sum).getBytes(StandardCharsets.US_ASCII), Origins.toLeaseId(row.leaseId()), row.deadlineMicros()));
+    return sum;
   }
 
   /**

@@ -185,6 +185,7 @@ final class ReferenceModel {
       return EXPIRY_DUE;
     }
     return switch (operation) {
+case Mutation.Increment _, Operation.ClaimNext _ -> throw new AssertionError("the model generates no such operation");
       case Operation.Get get -> readKey(toText(get.key()));
       case Operation.Scan scan ->
           describePage(
@@ -238,6 +239,7 @@ final class ReferenceModel {
    */
   private Stream<Long> listObservedLeases(Operation operation) {
     return switch (operation) {
+case Mutation.Increment _, Operation.ClaimNext _ -> throw new AssertionError("the model generates no such operation");
       case Operation.Get _,
           Operation.Scan _,
           Operation.ListLocks _,
@@ -310,6 +312,7 @@ final class ReferenceModel {
             .sorted(Comparator.comparing(next -> next instanceof Mutation.Release))
             .toList()) {
       switch (mutation) {
+case Mutation.Increment _ -> throw new AssertionError("the model generates no such operation");
         case Mutation.Put put -> {
           removeKey(toText(put.key()));
           keys.put(
@@ -347,6 +350,7 @@ final class ReferenceModel {
 
   private String checkMutation(Mutation mutation) {
     return switch (mutation) {
+case Mutation.Increment _ -> throw new AssertionError("the model generates no such operation");
       case Mutation.Put put -> checkLease(put.leaseId());
       case Mutation.Delete delete -> isKeyDue(toText(delete.key())) ? EXPIRY_DUE : null;
       case Mutation.Acquire acquire when checkLease(acquire.leaseId()) != null ->

@@ -1,0 +1,12 @@
+package io.tenure.client;
+
+import java.util.Optional;
+import java.util.Map;
+/**
+ * The outcome of a committed transaction.
+ *
+ * @param version the new version of every written key
+ * @param counters the new value of each incremented key
+ * @param lock the acquired lock, which the caller must close
+ */
+public record TransactionResult(long version, Map<String, Long> counters, Optional<Lock> lock) {}

@@ -1,0 +1,119 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.protocol.request.Result;
+import io.tenure.core.state.leases.Lease;
+import java.util.function.BiConsumer;
+import java.util.List;
+import io.tenure.core.state.rows.Row;
+import io.tenure.core.state.format.Key;
+import io.tenure.protocol.request.ScanRow;
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.leases.Claim;
+import io.tenure.protocol.request.Operation;
+import io.tenure.core.state.rows.KeyAccess;
+import io.tenure.protocol.ErrorCode;
+/** Answers a claim, once {@link ClaimQueues} has found its key or that there is none. */
+final class ClaimEvaluator {
+  private final SpeculativeState state;
+  private final WriteAdmission admission;
+  private final WriteEvaluator evaluator;
+  private final Responder responder;
+
+  /** Expires the due leases and loaded keys that an operation can observe. */
+  private final BiConsumer<Operation, List<Key>> expiry;
+
+  ClaimEvaluator(SpeculativeState state, WriteAdmission admission, WriteEvaluator evaluator, Responder responder, BiConsumer<Operation, List<Key>> expiry) {
+    this.state = state;
+    this.admission = admission;
+    this.evaluator = evaluator;
+    this.responder = responder;
+    this.expiry = expiry;
+  }
+
+  /** Returns whether the loaded {@code key} exists and its lock is free. */
+  boolean isClaimable(Key key) {
+    return readRow(key).isPresent() && state.leases.findGrant(key.bytes) == null;
+  }
+
+  /** Returns true if {@code call} can be evaluated now, and otherwise answers it. */
+  boolean admitCall(ClientCall call) {
+    Result recorded = admission.findRecordedResult(call.getRequest());
+    if (recorded instanceof Result.Claimed claimed) {
+      repeatClaim(call, claimed.grant());
+    } else if (recorded instanceof Result.LockGranted grant) {
+      repeatClaim(call, grant);
+    } else if (call.isConnected()) {
+      return admission.admitCall(call);
+    } else {
+      call.sendResult(new Result.Failure(ErrorCode.UNAVAILABLE, "the caller has disconnected"));
+    }
+    return false;
+  }
+
+  /** Answers an admitted call with the claimable {@code key}. */
+  void claimKey(ClientCall call, Key key) {
+    Row row = state.getLatestRow(key);
+    if (!call.reserveResponse(row.valueLength())) {
+      call.sendResult(call.getCaller().buffers().createRefusal("a claimed value"));
+      return;
+    }
+    Operation.ClaimNext claim = (Operation.ClaimNext) call.getRequest().operation();
+    Result result = evaluateOperation(call, claim.createAcquire(key.bytes));
+    if (result instanceof Result.LockGranted grant) {
+      state.appendCallRecord(call, createResult(key, row, grant));
+    } else {
+      admission.finishWithoutEffects(call, result);
+    }
+  }
+
+  /** Tells an admitted call that no key is claimable. */
+  void claimNothing(ClientCall call) {
+    state.readClock();
+    Operation claim = call.getRequest().operation();
+    Result result = evaluateOperation(call, claim);
+    if (claim.isLongPoll() && call.getRequest().hasIdempotencyKey()) {
+      // The wait continues under the same request id, so this result is not final.
+      responder.sendObservedResult(call, state.getLastIndex(), result);
+    } else {
+      admission.finishWithoutEffects(call, result);
+    }
+  }
+
+  private Result evaluateOperation(ClientCall call, Operation operation) {
+    state.setCaller(call.getCaller());
+    return evaluator.evaluateWrite(operation, call.getPrincipal(), call.isAdmin());
+  }
+
+  /** Answers a retry with its original grant and the key's present value. */
+  private void repeatClaim(ClientCall call, Result.LockGranted grant) {
+    Lease lease = state.leases.findLease(grant.leaseId());
+    for (Claim claim : lease == null ? List.<Claim>of() : lease.listClaims()) {
+      if (claim.granted && claim.index == grant.token()) {
+        Key key = new Key(claim.name);
+        state.committed.loads.addTask(
+            new KeyAccess(List.of(key), List.of()),
+            responder.createContinuation(call, () -> {
+              Row row = readRow(key);
+              responder.sendObservedResult(call, state.getLastIndex(), row.isPresent() ? createResult(key, row, grant) : createEndedResult(grant));
+            }));
+        return;
+      }
+    }
+    responder.sendObservedResult(call, state.getLastIndex(), createEndedResult(grant));
+  }
+
+  private Row readRow(Key key) {
+    expiry.accept(new Operation.ShowLock(key.bytes), List.of(key));
+    return state.getLatestRow(key);
+  }
+
+  private Result createResult(Key key, Row row, Result.LockGranted grant) {
+    return new Result.Claimed(
+        new ScanRow(key.bytes, row.copyValue(), row.getVersion(), row.leaseId(), row.getRemainingTtlMillis(state.getTimeMicros())), grant);
+  }
+
+  private static Result createEndedResult(Result.LockGranted grant) {
+    return new Result.Failure(ErrorCode.STALE_TOKEN,
+        "this request claimed a key with token %d, but the grant or the key has ended".formatted(grant.token()));
+  }
+}

@@ -1,0 +1,92 @@
+package io.tenure.core.state.serving;
+
+import java.util.Map;
+import io.tenure.core.state.format.Key;
+import io.tenure.core.state.committed.StateResources;
+import java.util.function.BiConsumer;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import io.tenure.core.state.ClientCall;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.Keys;
+/** A primary's {@link ClaimQueue} for each prefix with recent claims. See journal/job-claims.md. */
+final class ClaimQueues {
+  private static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final StateResources resources;
+  private final SpeculativeState state;
+  private final ClaimEvaluator evaluator;
+  private final NavigableMap<Key, ClaimQueue> queuesByPrefix = new TreeMap<>();
+
+  ClaimQueues(StateResources resources, SpeculativeState state, ClaimEvaluator evaluator) {
+    this.resources = resources;
+    this.state = state;
+    this.evaluator = evaluator;
+  }
+
+  void addCall(ClientCall call, Operation.ClaimNext claim) {
+    if (!evaluator.admitCall(call)) {
+      return;
+    }
+    Key prefix = new Key(claim.prefix());
+    ClaimQueue queue = queuesByPrefix.get(prefix);
+    if (queue == null) {
+      if (!call.getCaller().retained().canCharge(ClaimQueue.OVERHEAD_BYTES)) {
+        call.sendResult(call.getCaller().retained().createRefusal("claims under another prefix"));
+        return;
+      }
+      queue = new ClaimQueue(resources, state, evaluator, prefix, call.getCaller());
+      queuesByPrefix.put(prefix, queue);
+      scheduleIdleCheck(prefix);
+    }
+    queue.addCall(call, claim.waitMillis());
+  }
+
+  /** Reports an effect of an appended record. */
+  void onEffect(Effect effect) {
+    if (queuesByPrefix.isEmpty()) {
+      return;
+    }
+    switch (effect.kind()) {
+      case PUT, LOCK_RELEASE, LOCK_EXPIRE -> visitQueues(effect.key(), ClaimQueue::offerKey);
+      case DELETE, KEY_EXPIRE, LOCK_GRANT -> visitQueues(effect.key(), ClaimQueue::removeKey);
+      default -> {}
+    }
+  }
+
+  void drainCalls(List<ClientCall> unansweredCalls) {
+    queuesByPrefix.values().forEach(queue -> unansweredCalls.addAll(queue.closeQueue()));
+    queuesByPrefix.clear();
+  }
+
+  /** Visits the queues of all prefixes of {@code name}, from the longest. */
+  private void visitQueues(byte[] name, BiConsumer<ClaimQueue, Key> visitor) {
+    Key key = new Key(name);
+    Map.Entry<Key, ClaimQueue> entry = queuesByPrefix.floorEntry(key);
+    while (entry != null) {
+      byte[] prefix = entry.getKey().bytes;
+      if (Keys.hasPrefix(name, 0, name.length, prefix)) {
+        visitor.accept(entry.getValue(), key);
+        entry = queuesByPrefix.lowerEntry(entry.getKey());
+      } else {
+        entry = queuesByPrefix.floorEntry(new Key(Arrays.copyOf(name, Arrays.mismatch(name, prefix))));
+      }
+    }
+  }
+
+  private void scheduleIdleCheck(Key prefix) {
+    resources.loop.schedule(IDLE_CHECK_NANOS, () -> {
+      ClaimQueue queue = queuesByPrefix.get(prefix);
+      if (queue != null && queue.pollUsage()) {
+        scheduleIdleCheck(prefix);
+      } else if (queue != null) {
+        queuesByPrefix.remove(prefix);
+        queue.closeQueue();
+      }
+    });
+  }
+}

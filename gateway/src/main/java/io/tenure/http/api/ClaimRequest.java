@@ -1,0 +1,81 @@
+package io.tenure.http.api;
+
+import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.Limits;
+import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.protocol.Keys;
+import java.nio.charset.StandardCharsets;
+import io.tenure.protocol.request.Operation;
+import io.tenure.http.server.ApiError;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.ScanRow;
+import io.tenure.server.process.BootClock;
+import io.tenure.http.server.ApiException;
+import java.util.concurrent.TimeUnit;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.http.server.Exchange;
+/**
+ * One claim on behalf of an HTTP caller. All polls of its wait share the request's idempotency key,
+ * so the copies of a request claim at most one key.
+ */
+final class ClaimRequest {
+  private final Exchange exchange;
+  private final OperationClient client;
+  private final Operation.ClaimNext claim;
+
+  /** On a clock that is not slewed, because the response credits the caller with the wait (R21). */
+  private final long startNanos = BootClock.getNanos();
+
+  ClaimRequest(Exchange exchange, OperationClient client, Operation.ClaimNext claim) {
+    this.exchange = exchange;
+    this.client = client;
+    this.claim = claim;
+  }
+
+  /** Blocks until a key is claimed, and returns the response. */
+  ObjectNode claimNext() {
+    IdempotencyKey key = exchange.findIdempotencyKey();
+    for (int pollIndex = 0; ; pollIndex++) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos() - startNanos);
+      // An empty result proves that no copy had a record yet, so none is forgotten by this time.
+      long nextDeadlineNanos = System.nanoTime() + Exchange.MAX_WRITE_DELAY.toNanos();
+      Operation.ClaimNext poll = claim.createPoll(claim.waitMillis() - elapsedMillis);
+      Result result = client.submitOperation(poll, key).join();
+      if (pollIndex > 0 && key != null && Errors.isTransient(result)) {
+        // A delayed attempt of an earlier poll can still take effect.
+        throw new ApiException(ApiError.OUTCOME_UNKNOWN, "the wait was interrupted: " + Errors.toException(result).getMessage());
+      }
+      if (!(result instanceof Result.Written)) {
+        return createResponse(ResultJson.requireResult(result, Result.Claimed.class), elapsedMillis);
+      }
+      if (!poll.isLongPoll()) {
+        throw new ApiException(ApiError.NOT_FOUND,
+            "no key with prefix %s was unlocked within wait_ms %d".formatted(Keys.formatKey(claim.prefix()), claim.waitMillis()));
+      }
+      if (exchange.getDisconnection().isDone() || exchange.getStopRequest().isDone()) {
+        throw new ApiException(key == null ? ApiError.UNAVAILABLE : ApiError.OUTCOME_UNKNOWN,
+            "the connection is closing; repeat the request on another server");
+      }
+      key = key == null ? null : key.withDeadline(nextDeadlineNanos);
+    }
+  }
+
+  private ObjectNode createResponse(Result.Claimed claimed, long elapsedMillis) {
+    ScanRow row = claimed.row();
+    Result.LockGranted grant = claimed.grant();
+    if (grant.remainingMillis() == 0) {
+      throw new ApiException(ApiError.STALE_TOKEN, "this request's claim of key %s has ended".formatted(Keys.formatKey(row.key())));
+    }
+    // With an idempotency key, the caller may hold the grant through another server.
+    if (exchange.getDisconnection().isDone() && exchange.findIdempotencyKey() == null) {
+      client.submitOperation(new Mutation.Release(row.key(), grant.token(), claim.secret()), null).join();
+    }
+    String name = new String(row.key(), StandardCharsets.UTF_8);
+    ObjectNode json = ResultJson.createGrant(name, grant.token(), grant.leaseId())
+        .put("valid_for_ms", Limits.discountSlew(elapsedMillis + grant.remainingMillis()))
+        .put("key", name);
+    return ResultJson.putValue(json, row.value()).put("version", row.version());
+  }
+}
