@@ -1,7 +1,5 @@
 package io.tenure.cli;
 
-import io.tenure.cli.data.ClaimCommand;
-import io.tenure.cli.data.IncrementCommand;
 import io.tenure.cli.admin.ConsumerCommand;
 import io.tenure.cli.admin.PartitionCommand;
 import io.tenure.cli.admin.StatusCommand;
@@ -10,9 +8,11 @@ import io.tenure.cli.backup.RestoreCommand;
 import io.tenure.cli.bench.BenchCommand;
 import io.tenure.cli.bench.CheckCommand;
 import io.tenure.cli.bench.DemoCommand;
+import io.tenure.cli.data.ClaimCommand;
 import io.tenure.cli.data.DeleteCommand;
 import io.tenure.cli.data.FeedCommand;
 import io.tenure.cli.data.GetCommand;
+import io.tenure.cli.data.IncrementCommand;
 import io.tenure.cli.data.LeaseCommand;
 import io.tenure.cli.data.LockCommand;
 import io.tenure.cli.data.PutCommand;

@@ -5,7 +5,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Builds an atomic change of one partition: if every condition holds, all changes commit in one
- * record. Give its keys, and the locks that it acquires or releases, the same hash tag. Not thread-safe.
+ * record. Give its keys, and the locks that it acquires or releases, the same hash tag. Not
+ * thread-safe.
  */
 public interface Transaction {
   /** Requires that {@code key} has {@code version}. An absent key has version 0. */

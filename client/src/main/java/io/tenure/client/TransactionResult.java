@@ -1,7 +1,8 @@
 package io.tenure.client;
 
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
+
 /**
  * The outcome of a committed transaction.
  *

@@ -3,11 +3,11 @@ package io.tenure.cli.data;
 import io.tenure.client.LockOptions;
 import java.time.Duration;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The arguments of the commands that acquire a lock. */
 final class AcquireArguments {
-  static final String DEFAULT_HOLDER = System.getProperty("user.name") + ":" + ProcessHandle.current().pid();
+  static final String DEFAULT_HOLDER =
+      System.getProperty("user.name") + ":" + ProcessHandle.current().pid();
 
   @Option(
       names = "--ttl",

@@ -1,17 +1,22 @@
 package io.tenure.cli.data;
 
-import java.io.IOException;
 import io.tenure.cli.common.CommandException;
-import io.tenure.client.ClaimedKey;
 import io.tenure.cli.common.ExitCodes;
-import picocli.CommandLine.Mixin;
-import io.tenure.client.TenureClient;
-import io.tenure.client.KeyValue;
 import io.tenure.cli.common.PlainText;
+import io.tenure.client.ClaimedKey;
+import io.tenure.client.KeyValue;
+import io.tenure.client.TenureClient;
+import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-@Command(name = "claim",
-    description = {"Lock the first unlocked key with a prefix for one lease period.", "Prints the token, the key and the value, separated by tabs."},
+
+@Command(
+    name = "claim",
+    description = {
+      "Lock the first unlocked key with a prefix for one lease period.",
+      "Prints the token, the key and the value, separated by tabs."
+    },
     footer = "%nFinish the job with: tenure txn --delete KEY --lock KEY --token N --release")
 public final class ClaimCommand extends ClientCommand {
   @Parameters(paramLabel = "PREFIX", description = "Has a hash tag, as '{jobs}/queue/' does.")
@@ -21,16 +26,26 @@ public final class ClaimCommand extends ClientCommand {
 
   @Override
   int runCommand(TenureClient client) throws IOException {
-    ClaimedKey claim = client.claimNext(prefix, acquisition.createOptions().withoutRenewal()).orElseThrow(this::createNotFoundException);
+    ClaimedKey claim =
+        client
+            .claimNext(prefix, acquisition.createOptions().withoutRenewal())
+            .orElseThrow(this::createNotFoundException);
     KeyValue entry = claim.entry();
     long token = claim.lock().fencingToken();
     printResult(
-        "%d\t%s\t%s".formatted(token, PlainText.escapeText(entry.key()), PlainText.escapeBytes(entry.value())),
-        toJson(entry).put("lock", entry.key()).put("token", token).put("lease", Long.toString(claim.lock().leaseId())));
+        "%d\t%s\t%s"
+            .formatted(
+                token, PlainText.escapeText(entry.key()), PlainText.escapeBytes(entry.value())),
+        toJson(entry)
+            .put("lock", entry.key())
+            .put("token", token)
+            .put("lease", Long.toString(claim.lock().leaseId())));
     return ExitCodes.SUCCESS;
   }
 
   private CommandException createNotFoundException() {
-    return new CommandException(ExitCodes.CONDITION_FAILED, "no key with prefix '%s' is unlocked".formatted(PlainText.escapeText(prefix)));
+    return new CommandException(
+        ExitCodes.CONDITION_FAILED,
+        "no key with prefix '%s' is unlocked".formatted(PlainText.escapeText(prefix)));
   }
 }

@@ -1,22 +1,29 @@
 package io.tenure.cli.data;
 
-import java.io.IOException;
-import io.tenure.client.TransactionResult;
 import io.tenure.cli.common.ExitCodes;
-import io.tenure.client.Transaction;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
+import io.tenure.client.TransactionResult;
+import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.tenure.client.TenureClient;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-@Command(name = "increment", description = "Add to a key's decimal value, or to 0 if it is absent, and print the new value.")
+
+@Command(
+    name = "increment",
+    description = "Add to a key's decimal value, or to 0 if it is absent, and print the new value.")
 public final class IncrementCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "KEY")
   String key;
 
-  @Parameters(index = "1", paramLabel = "DELTA", defaultValue = "1", description = "May be negative. Default: 1.")
+  @Parameters(
+      index = "1",
+      paramLabel = "DELTA",
+      defaultValue = "1",
+      description = "May be negative. Default: 1.")
   long delta;
 
   @ArgGroup(exclusive = false)
@@ -30,7 +37,12 @@ public final class IncrementCommand extends ClientCommand {
     }
     TransactionResult result = transaction.commitWithResult();
     long value = Objects.requireNonNull(result.counters().get(key));
-    printResult(value, JsonLines.createObject().put("key", key).put("value", value).put("version", result.version()));
+    printResult(
+        value,
+        JsonLines.createObject()
+            .put("key", key)
+            .put("value", value)
+            .put("version", result.version()));
     return ExitCodes.SUCCESS;
   }
 }

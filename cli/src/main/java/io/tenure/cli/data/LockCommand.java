@@ -34,14 +34,13 @@ public final class LockCommand {
       description = "Acquire a lock for one lease period and print its fencing token.")
   static final class Acquire extends ClientCommand {
     @Parameters(index = "0", paramLabel = "NAME")
-  String name;
+    String name;
 
-  @Mixin AcquireArguments acquisition;
+    @Mixin AcquireArguments acquisition;
 
     @Override
     int runCommand(TenureClient client) throws IOException {
-      Lock lock =
-          client.acquireLock(name, acquisition.createOptions().withoutRenewal());
+      Lock lock = client.acquireLock(name, acquisition.createOptions().withoutRenewal());
       printResult(
           lock.fencingToken(),
           describeGrant(lock.name(), lock.fencingToken())

@@ -109,7 +109,6 @@ final class LockRunCommand extends ClientCommand {
   private CommandException createLossException(int exitCode, String cause) {
     return new CommandException(
         exitCode,
-        "lock '%s' %s; the command was ended"
-            .formatted(PlainText.escapeText(name), cause));
+        "lock '%s' %s; the command was ended".formatted(PlainText.escapeText(name), cause));
   }
 }

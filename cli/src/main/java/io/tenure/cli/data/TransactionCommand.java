@@ -1,16 +1,16 @@
 package io.tenure.cli.data;
 
-import io.tenure.client.LockOptions;
-import io.tenure.client.TransactionResult;
-import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
+import io.tenure.client.TransactionResult;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,18 @@ import picocli.CommandLine.Option;
 public final class TransactionCommand extends ClientCommand {
   /** The options that acquire a lock. */
   static final class Acquisition {
-    @Option(names = "--acquire", required = true, paramLabel = "NAME", description = "Acquire a free lock for one lease period. Its token is the version.")
+    @Option(
+        names = "--acquire",
+        required = true,
+        paramLabel = "NAME",
+        description = "Acquire a free lock for one lease period. Its token is the version.")
     String lockName;
 
-    @Option(names = "--ttl", paramLabel = "DURATION", defaultValue = "10s", description = "The lease period. Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--ttl",
+        paramLabel = "DURATION",
+        defaultValue = "10s",
+        description = "The lease period. Default: ${DEFAULT-VALUE}.")
     Duration ttl;
   }
 
@@ -57,7 +65,12 @@ public final class TransactionCommand extends ClientCommand {
   @Option(names = "--delete", paramLabel = "KEY", description = "Delete a key. Repeatable.")
   List<String> deletedKeys = new ArrayList<>();
 
-  @Option(names = "--increment", arity = "2", paramLabel = "KEY DELTA", hideParamSyntax = true, description = "Add to a counter; --json prints the new value. Repeatable.")
+  @Option(
+      names = "--increment",
+      arity = "2",
+      paramLabel = "KEY DELTA",
+      hideParamSyntax = true,
+      description = "Add to a counter; --json prints the new value. Repeatable.")
   List<String> incrementPairs = new ArrayList<>();
 
   @ArgGroup(exclusive = false)
@@ -81,16 +94,22 @@ public final class TransactionCommand extends ClientCommand {
       throw new IllegalArgumentException("--release requires --lock and --token");
     }
     for (int i = 0; i < versionPairs.size(); i += 2) {
-      transaction.ifVersion(versionPairs.get(i), parseInteger("--if-version has version", versionPairs.get(i + 1)));
+      transaction.ifVersion(
+          versionPairs.get(i), parseInteger("--if-version has version", versionPairs.get(i + 1)));
     }
     absentKeys.forEach(transaction::ifAbsent);
     addPuts(transaction);
     deletedKeys.forEach(transaction::delete);
     for (int i = 0; i < incrementPairs.size(); i += 2) {
-      transaction.increment(incrementPairs.get(i), parseInteger("--increment has delta", incrementPairs.get(i + 1)));
+      transaction.increment(
+          incrementPairs.get(i), parseInteger("--increment has delta", incrementPairs.get(i + 1)));
     }
     if (acquisition != null) {
-      transaction.acquire(acquisition.lockName, LockOptions.ttl(acquisition.ttl).holder(AcquireArguments.DEFAULT_HOLDER).withoutRenewal());
+      transaction.acquire(
+          acquisition.lockName,
+          LockOptions.ttl(acquisition.ttl)
+              .holder(AcquireArguments.DEFAULT_HOLDER)
+              .withoutRenewal());
     }
     TransactionResult result = transaction.commitWithResult();
     long version = result.version();
@@ -98,7 +117,9 @@ public final class TransactionCommand extends ClientCommand {
     if (!result.counters().isEmpty()) {
       result.counters().forEach(json.putObject("counters")::put);
     }
-    result.lock().ifPresent(lock -> json.put("token", version).put("lease", Long.toString(lock.leaseId())));
+    result
+        .lock()
+        .ifPresent(lock -> json.put("token", version).put("lease", Long.toString(lock.leaseId())));
     if (fence != null && release) {
       reportRevocation(client, fence, json);
     }

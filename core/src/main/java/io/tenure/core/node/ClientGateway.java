@@ -1,7 +1,5 @@
 package io.tenure.core.node;
 
-import io.tenure.protocol.map.ClusterMode;
-import io.tenure.protocol.request.Mutation;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.feed.WatchService;
@@ -14,9 +12,11 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
@@ -144,9 +144,12 @@ final class ClientGateway implements Acceptor.Service {
           "deadline is %d ms ahead; the limit is %d"
               .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS));
     }
-    if (map.getMode().featureLevel() < ClusterMode.INCREMENT_LEVEL && hasIncrement(request.operation())) {
-      return new Result.Failure(ErrorCode.UNAVAILABLE,
-          "increment needs feature level %d, which the cluster reaches once every server is upgraded".formatted(ClusterMode.INCREMENT_LEVEL));
+    if (map.getMode().featureLevel() < ClusterMode.INCREMENT_LEVEL
+        && hasIncrement(request.operation())) {
+      return new Result.Failure(
+          ErrorCode.UNAVAILABLE,
+          "increment needs feature level %d, which the cluster reaches once every server is upgraded"
+              .formatted(ClusterMode.INCREMENT_LEVEL));
     }
     return null;
   }

@@ -57,7 +57,9 @@ final class PendingCall implements ClientCall {
     this.urgent = request.operation().isUrgent();
     this.memoryBytes = frameBytes + OVERHEAD_BYTES + estimatePartBytes(request.operation());
     this.windowBytes =
-        urgent || kind == CallKind.HOLD || request.operation().isLongPoll() ? 0 : frameBytes + Credit.CALL_OVERHEAD_BYTES / 2;
+        urgent || kind == CallKind.HOLD || request.operation().isLongPoll()
+            ? 0
+            : frameBytes + Credit.CALL_OVERHEAD_BYTES / 2;
   }
 
   private static int estimatePartBytes(Operation operation) {

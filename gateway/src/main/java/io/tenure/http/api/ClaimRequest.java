@@ -1,21 +1,22 @@
 package io.tenure.http.api;
 
-import io.tenure.client.internal.support.Errors;
-import io.tenure.protocol.Limits;
-import io.tenure.client.internal.support.IdempotencyKey;
-import io.tenure.protocol.Keys;
-import java.nio.charset.StandardCharsets;
-import io.tenure.protocol.request.Operation;
-import io.tenure.http.server.ApiError;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tenure.protocol.request.Result;
+import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.http.server.ApiError;
+import io.tenure.http.server.ApiException;
+import io.tenure.http.server.Exchange;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
 import io.tenure.server.process.BootClock;
-import io.tenure.http.server.ApiException;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.http.server.Exchange;
+
 /**
  * One claim on behalf of an HTTP caller. All polls of its wait share the request's idempotency key,
  * so the copies of a request claim at most one key.
@@ -45,17 +46,23 @@ final class ClaimRequest {
       Result result = client.submitOperation(poll, key).join();
       if (pollIndex > 0 && key != null && Errors.isTransient(result)) {
         // A delayed attempt of an earlier poll can still take effect.
-        throw new ApiException(ApiError.OUTCOME_UNKNOWN, "the wait was interrupted: " + Errors.toException(result).getMessage());
+        throw new ApiException(
+            ApiError.OUTCOME_UNKNOWN,
+            "the wait was interrupted: " + Errors.toException(result).getMessage());
       }
       if (!(result instanceof Result.Written)) {
-        return createResponse(ResultJson.requireResult(result, Result.Claimed.class), elapsedMillis);
+        return createResponse(
+            ResultJson.requireResult(result, Result.Claimed.class), elapsedMillis);
       }
       if (!poll.isLongPoll()) {
-        throw new ApiException(ApiError.NOT_FOUND,
-            "no key with prefix %s was unlocked within wait_ms %d".formatted(Keys.formatKey(claim.prefix()), claim.waitMillis()));
+        throw new ApiException(
+            ApiError.NOT_FOUND,
+            "no key with prefix %s was unlocked within wait_ms %d"
+                .formatted(Keys.formatKey(claim.prefix()), claim.waitMillis()));
       }
       if (exchange.getDisconnection().isDone() || exchange.getStopRequest().isDone()) {
-        throw new ApiException(key == null ? ApiError.UNAVAILABLE : ApiError.OUTCOME_UNKNOWN,
+        throw new ApiException(
+            key == null ? ApiError.UNAVAILABLE : ApiError.OUTCOME_UNKNOWN,
             "the connection is closing; repeat the request on another server");
       }
       key = key == null ? null : key.withDeadline(nextDeadlineNanos);
@@ -66,16 +73,21 @@ final class ClaimRequest {
     ScanRow row = claimed.row();
     Result.LockGranted grant = claimed.grant();
     if (grant.remainingMillis() == 0) {
-      throw new ApiException(ApiError.STALE_TOKEN, "this request's claim of key %s has ended".formatted(Keys.formatKey(row.key())));
+      throw new ApiException(
+          ApiError.STALE_TOKEN,
+          "this request's claim of key %s has ended".formatted(Keys.formatKey(row.key())));
     }
     // With an idempotency key, the caller may hold the grant through another server.
     if (exchange.getDisconnection().isDone() && exchange.findIdempotencyKey() == null) {
-      client.submitOperation(new Mutation.Release(row.key(), grant.token(), claim.secret()), null).join();
+      client
+          .submitOperation(new Mutation.Release(row.key(), grant.token(), claim.secret()), null)
+          .join();
     }
     String name = new String(row.key(), StandardCharsets.UTF_8);
-    ObjectNode json = ResultJson.createGrant(name, grant.token(), grant.leaseId())
-        .put("valid_for_ms", Limits.discountSlew(elapsedMillis + grant.remainingMillis()))
-        .put("key", name);
+    ObjectNode json =
+        ResultJson.createGrant(name, grant.token(), grant.leaseId())
+            .put("valid_for_ms", Limits.discountSlew(elapsedMillis + grant.remainingMillis()))
+            .put("key", name);
     return ResultJson.putValue(json, row.value()).put("version", row.version());
   }
 }

@@ -1,11 +1,8 @@
 package io.tenure.http.api;
 
-import org.jspecify.annotations.Nullable;
-import io.tenure.client.internal.call.Results;
-import io.tenure.protocol.LeaseIds;
-import io.tenure.protocol.Slots;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.Fence;
+import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
@@ -14,7 +11,9 @@ import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -23,6 +22,7 @@ import io.tenure.protocol.request.Result;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of single keys and of transactions. */
 public final class KeyApi {
@@ -104,23 +104,37 @@ public final class KeyApi {
                 new Condition.VersionEquals(key, query.getLong("if_version", 0, Long.MAX_VALUE)))
             : List.of();
     return clients.runOperation(
-        exchange, Operations.createKeyWrite(mutation, conditions, findFence(query)), Result.Written.class);
+        exchange,
+        Operations.createKeyWrite(mutation, conditions, findFence(query)),
+        Result.Written.class);
   }
 
   private void incrementKey(Exchange exchange) {
     Parameters body = exchange.parseBody("delta", "lock", "token");
     String key = exchange.getPathParameter();
     Mutation increment = createIncrement(key, body);
-    Result.Written written = clients.runOperation(exchange, Operations.createKeyWrite(increment, List.of(), findFence(body)), Result.Written.class);
-    exchange.sendJson(Json.createObject().put("key", key).put("value", written.counters().getFirst()).put("version", written.index()));
+    Result.Written written =
+        clients.runOperation(
+            exchange,
+            Operations.createKeyWrite(increment, List.of(), findFence(body)),
+            Result.Written.class);
+    exchange.sendJson(
+        Json.createObject()
+            .put("key", key)
+            .put("value", written.counters().getFirst())
+            .put("version", written.index()));
   }
 
   private static @Nullable Fence findFence(Parameters fields) {
-    return fields.hasField("lock") || fields.hasField("token") ? new Fence(fields.getText("lock"), LockApi.getToken(fields)) : null;
+    return fields.hasField("lock") || fields.hasField("token")
+        ? new Fence(fields.getText("lock"), LockApi.getToken(fields))
+        : null;
   }
 
   private static Mutation createIncrement(String key, Parameters fields) {
-    return new Mutation.Increment(Operations.encodeWrittenKey(key), fields.getLong("delta", Long.MIN_VALUE, Long.MAX_VALUE, 1));
+    return new Mutation.Increment(
+        Operations.encodeWrittenKey(key),
+        fields.getLong("delta", Long.MIN_VALUE, Long.MAX_VALUE, 1));
   }
 
   private void commitTransaction(Exchange exchange) {
@@ -133,9 +147,12 @@ public final class KeyApi {
                 .map(fields -> parseMutation(fields, secret))
                 .toList());
     Result.Written written = clients.runOperation(exchange, transaction, Result.Written.class);
-    ObjectNode json = ResultJson.putRevoked(Json.createObject().put("version", written.index()), written);
+    ObjectNode json =
+        ResultJson.putRevoked(Json.createObject().put("version", written.index()), written);
     if (!written.counters().isEmpty()) {
-      Results.toTransactionResult(transaction, written, null).counters().forEach(json.putObject("counters")::put);
+      Results.toTransactionResult(transaction, written, null)
+          .counters()
+          .forEach(json.putObject("counters")::put);
     }
     for (Mutation mutation : transaction.mutations()) {
       if (mutation instanceof Mutation.Acquire acquire) {
@@ -146,13 +163,15 @@ public final class KeyApi {
   }
 
   /** A grant that has ended has no token, because R7 may forbid announcing it. */
-  private static void putGrant(ObjectNode json, Mutation.Acquire acquire, Result.Written written, int partitionCount) {
+  private static void putGrant(
+      ObjectNode json, Mutation.Acquire acquire, Result.Written written, int partitionCount) {
     if (written.remainingMillis() > 0) {
       json.put("token", written.index());
     }
     if (acquire.leaseId() == LeaseIds.NONE) {
       int partition = Slots.getPartition(acquire.name(), partitionCount);
-      ResultJson.putLease(json, acquire.getGrantLeaseId(partition, written.index())).put("valid_for_ms", Limits.discountSlew(written.remainingMillis()));
+      ResultJson.putLease(json, acquire.getGrantLeaseId(partition, written.index()))
+          .put("valid_for_ms", Limits.discountSlew(written.remainingMillis()));
     }
   }
 
@@ -184,7 +203,8 @@ public final class KeyApi {
     }
     if (fields.hasField("acquire")) {
       fields.checkNames("acquire", "ttl_ms", "lease", "holder");
-      return LockApi.createAcquire(encodeField(fields, "acquire"), fields, /* queue= */ false, secret);
+      return LockApi.createAcquire(
+          encodeField(fields, "acquire"), fields, /* queue= */ false, secret);
     }
     if (fields.hasField("release")) {
       return new Mutation.Release(

@@ -1,6 +1,5 @@
 package io.tenure.http.api;
 
-import io.tenure.protocol.request.ReleaseSecret;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.LockInfo;
 import io.tenure.client.internal.call.Results;
@@ -15,6 +14,7 @@ import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.util.List;
 
@@ -48,26 +48,38 @@ public final class LockApi {
         .put("waiters", lock.waiterCount());
   }
 
-  static Mutation.Acquire createAcquire(byte[] name, Parameters fields, boolean queue, ReleaseSecret secret) {
+  static Mutation.Acquire createAcquire(
+      byte[] name, Parameters fields, boolean queue, ReleaseSecret secret) {
     if (fields.hasField("ttl_ms") && fields.hasField("lease")) {
       throw new IllegalArgumentException("ttl_ms and lease exclude each other");
     }
-    return new Mutation.Acquire(name, LeaseApi.getLeaseId(fields), LeaseApi.getPeriodMillis(fields), fields.getText("holder", ""), queue, secret);
+    return new Mutation.Acquire(
+        name,
+        LeaseApi.getLeaseId(fields),
+        LeaseApi.getPeriodMillis(fields),
+        fields.getText("holder", ""),
+        queue,
+        secret);
   }
 
   private void claimNext(Exchange exchange) {
     Parameters body = exchange.parseBody("prefix", "ttl_ms", "wait_ms", "holder");
-    Operation.ClaimNext claim = new Operation.ClaimNext(
-        Operations.encodeText("prefix", body.getText("prefix")), LeaseApi.getPeriodMillis(body), body.getText("holder", ""),
-        body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0), LeaseApi.getSecret(exchange));
-    exchange.sendJson(new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext());
+    Operation.ClaimNext claim =
+        new Operation.ClaimNext(
+            Operations.encodeText("prefix", body.getText("prefix")),
+            LeaseApi.getPeriodMillis(body),
+            body.getText("holder", ""),
+            body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0),
+            LeaseApi.getSecret(exchange));
+    exchange.sendJson(
+        new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext());
   }
 
   private void acquireLock(Exchange exchange) {
     Parameters body = exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease");
     long waitMillis = body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0);
     Mutation.Acquire acquire =
-createAcquire(encodeName(exchange), body, waitMillis > 0,            LeaseApi.getSecret(exchange));
+        createAcquire(encodeName(exchange), body, waitMillis > 0, LeaseApi.getSecret(exchange));
     exchange.sendJson(
         new LockRequest(exchange, clients.getOperationClient(exchange), acquire, waitMillis)
             .acquireLock());

@@ -75,7 +75,13 @@ public final class StoredResult {
       case WRITTEN, WRITTEN_WITH_REVOCATION ->
           new Result.Written(
               reader.readVarLong(), reader.readVarInt(), type == WRITTEN_WITH_REVOCATION);
-      case WRITTEN_WITH_COUNTERS -> new Result.Written(reader.readVarLong(), reader.readVarInt(), reader.readBoolean(), reader.readList(ByteReader::readLong), 0);
+      case WRITTEN_WITH_COUNTERS ->
+          new Result.Written(
+              reader.readVarLong(),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              reader.readList(ByteReader::readLong),
+              0);
       case LOCK_GRANTED -> new Result.LockGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case QUEUED -> new Result.Queued(reader.readVarLong(), 0, 0);

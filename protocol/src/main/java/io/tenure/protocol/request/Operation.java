@@ -53,7 +53,8 @@ public sealed interface Operation
 
   /** Returns whether the node is expected to delay its response. */
   default boolean isLongPoll() {
-    return this instanceof AwaitGrant || (this instanceof ClaimNext claim && claim.waitMillis() > 0);
+    return this instanceof AwaitGrant
+        || (this instanceof ClaimNext claim && claim.waitMillis() > 0);
   }
 
   static Operation decode(ByteReader reader) {
@@ -67,7 +68,13 @@ public sealed interface Operation
               reader.readStructures(
                   Limits.MAX_TRANSACTION_OPERATIONS,
                   element -> Mutation.decodeFields(element.readByte(), element)));
-      case ClaimNext.TYPE -> new ClaimNext(reader.readBytes(), reader.readVarLong(), reader.readString(), reader.readVarLong(), ReleaseSecret.decode(reader));
+      case ClaimNext.TYPE ->
+          new ClaimNext(
+              reader.readBytes(),
+              reader.readVarLong(),
+              reader.readString(),
+              reader.readVarLong(),
+              ReleaseSecret.decode(reader));
       case GrantLease.TYPE -> new GrantLease(reader.readVarLong(), ReleaseSecret.decode(reader));
       case RenewLease.TYPE -> new RenewLease(reader.readVarLong());
       case RevokeLease.TYPE ->
@@ -147,7 +154,8 @@ public sealed interface Operation
    * <p>With an idempotency key, an empty result is recorded only if {@code waitMillis} is 0, so
    * that all polls of a longer wait can share the key.
    */
-  record ClaimNext(byte[] prefix, long periodMillis, String holder, long waitMillis, ReleaseSecret secret)
+  record ClaimNext(
+      byte[] prefix, long periodMillis, String holder, long waitMillis, ReleaseSecret secret)
       implements Operation {
     static final int TYPE = 16;
     private static final long MAX_POLL_MILLIS = 1_000;
@@ -162,7 +170,8 @@ public sealed interface Operation
     }
 
     public Mutation.Acquire createAcquire(byte[] key) {
-      return new Mutation.Acquire(key, LeaseIds.NONE, periodMillis, holder, /* queue= */ false, secret);
+      return new Mutation.Acquire(
+          key, LeaseIds.NONE, periodMillis, holder, /* queue= */ false, secret);
     }
 
     @Override

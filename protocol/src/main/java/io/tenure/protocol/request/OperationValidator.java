@@ -107,7 +107,8 @@ public final class OperationValidator {
     checkKeySize("prefix", claim.prefix());
     if (!Slots.hasHashTag(claim.prefix())) {
       throw new IllegalArgumentException(
-          "prefix %s has no hash tag; a claim needs its keys in one partition, as under '{jobs}/queue/'".formatted(Keys.formatKey(claim.prefix())));
+          "prefix %s has no hash tag; a claim needs its keys in one partition, as under '{jobs}/queue/'"
+              .formatted(Keys.formatKey(claim.prefix())));
     }
     checkAcquire(claim.createAcquire(claim.prefix()));
     Limits.checkRange("wait in ms", claim.waitMillis(), 0, Limits.MAX_CALL_TIMEOUT_MILLIS);

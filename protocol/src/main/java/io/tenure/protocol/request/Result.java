@@ -31,7 +31,10 @@ public sealed interface Result {
       case Found.TYPE -> Found.decodeFields(reader);
       case NotFound.TYPE -> new NotFound(reader.readVarLong());
       case Written.TYPE -> Written.decodeFields(reader);
-      case Claimed.TYPE -> new Claimed(ScanRow.decode(reader.readStructure()), new LockGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
+      case Claimed.TYPE ->
+          new Claimed(
+              ScanRow.decode(reader.readStructure()),
+              new LockGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
       case Conflict.TYPE ->
           new Conflict(
               ErrorCode.decode(reader),
@@ -206,7 +209,9 @@ public sealed interface Result {
    * @param counters the new value of each {@link Mutation.Increment}, in order
    * @param remainingMillis the least time left of a transaction's grants, as in {@link LockGranted}
    */
-  record Written(long index, int deletedCount, boolean revoked, List<Long> counters, long remainingMillis) implements Result {
+  record Written(
+      long index, int deletedCount, boolean revoked, List<Long> counters, long remainingMillis)
+      implements Result {
     static final int TYPE = 4;
 
     public Written(long index, int deletedCount, boolean revoked) {
@@ -230,7 +235,10 @@ public sealed interface Result {
     }
 
     private static Written decodeFields(ByteReader reader) {
-      return new Written(reader.readVarLong(), reader.readVarInt(), reader.readBoolean(),
+      return new Written(
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readBoolean(),
           reader.getRemaining() == 0 ? List.of() : reader.readList(ByteReader::readLong),
           reader.getRemaining() == 0 ? 0 : reader.readVarLong());
     }

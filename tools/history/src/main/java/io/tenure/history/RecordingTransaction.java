@@ -1,15 +1,14 @@
 package io.tenure.history;
 
-import java.util.Optional;
-import io.tenure.client.LockOptions;
-import io.tenure.client.TransactionResult;
 import static io.tenure.history.HistoryEvent.ABSENT;
 import static io.tenure.history.HistoryEvent.ANY_VERSION;
 
 import io.tenure.client.Fence;
 import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.Transaction;
+import io.tenure.client.TransactionResult;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.Outcome;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +140,8 @@ final class RecordingTransaction implements Transaction {
 
   @Override
   public Transaction acquire(String lockName, LockOptions options) {
-    throw new IllegalArgumentException("a history cannot describe a transaction that acquires lock " + lockName);
+    throw new IllegalArgumentException(
+        "a history cannot describe a transaction that acquires lock " + lockName);
   }
 
   @Override
@@ -150,7 +151,8 @@ final class RecordingTransaction implements Transaction {
 
   @Override
   public CompletableFuture<TransactionResult> commitWithResultAsync() {
-    return commitAsync().thenApply(version -> new TransactionResult(version, Map.of(), Optional.empty()));
+    return commitAsync()
+        .thenApply(version -> new TransactionResult(version, Map.of(), Optional.empty()));
   }
 
   private Transaction addCondition(String key, long version) {
@@ -176,6 +178,4 @@ final class RecordingTransaction implements Transaction {
     }
     fence = newFence;
   }
-
-
 }

@@ -201,7 +201,11 @@ class DataCommandsTest {
     assertThat(claim.get("value").asText()).isEqualTo("drill");
     commands.runCommand(1, "claim {cli}/q/");
 
-    JsonNode result = runJson("txn --delete {cli}/q/1 --increment {cli}/n 5 --acquire {cli}/next --ttl 10m --release --lock {cli}/q/1 --token " + claim.get("token"));
+    JsonNode result =
+        runJson(
+            "txn --delete {cli}/q/1 --increment {cli}/n 5 --acquire {cli}/next --ttl 10m --release"
+                + " --lock {cli}/q/1 --token "
+                + claim.get("token"));
 
     assertThat(client.checkToken("{cli}/next", result.get("token").asLong())).isTrue();
     assertThat(commands.runCommand(0, "increment {cli}/n -7")).isEqualTo("-2");

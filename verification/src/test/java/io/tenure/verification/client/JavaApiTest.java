@@ -1,15 +1,12 @@
 package io.tenure.verification.client;
 
-import java.util.Comparator;
-import io.tenure.client.Transaction;
-import io.tenure.client.LockHeldException;
-import io.tenure.client.ClaimedKey;
 import static io.tenure.testing.Polling.waitUntil;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.local.LocalProcess;
+import io.tenure.client.ClaimedKey;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
@@ -18,14 +15,17 @@ import io.tenure.client.Lease;
 import io.tenure.client.LeaseInfo;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
+import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.PutOptions;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
 import io.tenure.verification.ClusterExtension;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -220,25 +220,34 @@ class JavaApiTest {
     IntStream.range(0, 2_500).forEach(i -> values.put("{order}/" + i, new byte[] {1}));
     client.putAll(values);
     LockOptions options = LockOptions.ttl(Duration.ofMinutes(10));
-    var calls = values.keySet().stream().map(_ -> client.claimNextAsync("{order}/", options)).toList();
-    List<ClaimedKey> claims = calls.stream().map(call -> call.join().orElseThrow()).sorted(Comparator.comparing(claim -> claim.lock().fencingToken())).toList();
+    var calls =
+        values.keySet().stream().map(_ -> client.claimNextAsync("{order}/", options)).toList();
+    List<ClaimedKey> claims =
+        calls.stream()
+            .map(call -> call.join().orElseThrow())
+            .sorted(Comparator.comparing(claim -> claim.lock().fencingToken()))
+            .toList();
 
-    assertThat(claims.stream().map(claim -> claim.entry().key()).toList()).isEqualTo(List.copyOf(values.keySet()));
+    assertThat(claims.stream().map(claim -> claim.entry().key()).toList())
+        .isEqualTo(List.copyOf(values.keySet()));
     assertThat(otherClient.claimNext("{order}", options)).isEmpty();
     client.transaction().delete(claims.get(0).entry().key()).release(claims.get(0).lock()).commit();
     claims.get(7).close();
-    assertThat(otherClient.claimNext("{order}", options).orElseThrow().entry()).isEqualTo(claims.get(7).entry());
+    assertThat(otherClient.claimNext("{order}", options).orElseThrow().entry())
+        .isEqualTo(claims.get(7).entry());
     assertThat(client.claimNext("{order}/", options)).isEmpty();
   }
 
   @Test
   void givesEachNewKeyToOneWaitingClaim() {
-    var calls = IntStream.range(0, 300).mapToObj(_ -> client.claimNextAsync("{wait}/", WAITING)).toList();
+    var calls =
+        IntStream.range(0, 300).mapToObj(_ -> client.claimNextAsync("{wait}/", WAITING)).toList();
     Map<String, byte[]> values = new TreeMap<>();
     IntStream.range(0, 300).forEach(i -> values.put("{wait}/" + i, new byte[0]));
     client.putAll(values);
 
-    assertThat(calls.stream().map(call -> call.join().orElseThrow().entry().key())).containsExactlyInAnyOrderElementsOf(values.keySet());
+    assertThat(calls.stream().map(call -> call.join().orElseThrow().entry().key()))
+        .containsExactlyInAnyOrderElementsOf(values.keySet());
   }
 
   @Test
@@ -246,18 +255,26 @@ class JavaApiTest {
     try (Lease lease = client.grantLease("counter", LeaseOptions.defaults())) {
       client.put("counter", "40\r\n", PutOptions.defaults().lease(lease));
       assertThat(client.increment("counter", 2).value()).isEqualTo(42);
-      assertThatThrownBy(() -> client.increment("counter", Long.MAX_VALUE)).isInstanceOf(ConditionFailedException.class);
+      assertThatThrownBy(() -> client.increment("counter", Long.MAX_VALUE))
+          .isInstanceOf(ConditionFailedException.class);
     }
     assertThat(client.increment("counter", -1).value()).isEqualTo(-1);
     client.put("counter", "text");
-    assertThatThrownBy(() -> client.increment("counter", 1)).isInstanceOf(ConditionFailedException.class).hasMessageContaining("'text'");
+    assertThatThrownBy(() -> client.increment("counter", 1))
+        .isInstanceOf(ConditionFailedException.class)
+        .hasMessageContaining("'text'");
   }
 
   @Test
   void acquiresLockAtomicallyWithTransaction() {
-    Transaction transaction = client.transaction().increment("{atomic}/n", 1).acquire("{atomic}/lock", LockOptions.defaults());
+    Transaction transaction =
+        client
+            .transaction()
+            .increment("{atomic}/n", 1)
+            .acquire("{atomic}/lock", LockOptions.defaults());
     try (Lock lock = transaction.commitWithResult().lock().orElseThrow()) {
-      assertThat(otherClient.getLockInfo(lock.name()).orElseThrow().leaseId()).isEqualTo(lock.leaseId());
+      assertThat(otherClient.getLockInfo(lock.name()).orElseThrow().leaseId())
+          .isEqualTo(lock.leaseId());
       assertThatThrownBy(transaction::commitWithResult).isInstanceOf(LockHeldException.class);
     }
     assertThat(transaction.commitWithResult().counters()).isEqualTo(Map.of("{atomic}/n", 2L));

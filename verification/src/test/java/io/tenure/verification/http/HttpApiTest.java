@@ -422,22 +422,33 @@ class HttpApiTest {
     node.withIdempotencyKey("empty").expectError(404, "not_found", "POST", "/v1/claims", claim);
     node.expectSuccess("PUT", "/v1/keys/{claims}/q/1", "first");
     node.expectSuccess("PUT", "/v1/keys/{claims}/q/2", "second");
-    otherNode.withIdempotencyKey("empty").expectError(404, "not_found", "POST", "/v1/claims", claim);
+    otherNode
+        .withIdempotencyKey("empty")
+        .expectError(404, "not_found", "POST", "/v1/claims", claim);
 
     JsonNode first = node.withIdempotencyKey("claim").expectSuccess("POST", "/v1/claims", claim);
-    JsonNode copy = otherNode.withIdempotencyKey("claim").expectSuccess("POST", "/v1/claims", claim);
+    JsonNode copy =
+        otherNode.withIdempotencyKey("claim").expectSuccess("POST", "/v1/claims", claim);
     assertThat(copy.get("value").asText()).isEqualTo("first");
     assertThat(copy.get("token")).isEqualTo(first.get("token"));
 
-    String finish = "{'operations': [{'delete': '{claims}/q/1'}, {'release': '{claims}/q/1', 'token': %s}, {'increment': '{claims}/n'}, {'acquire': '{claims}/next', 'ttl_ms': 600000}]}".formatted(first.get("token"));
+    String finish =
+        "{'operations': [{'delete': '{claims}/q/1'}, {'release': '{claims}/q/1', 'token': %s}, {'increment': '{claims}/n'}, {'acquire': '{claims}/next', 'ttl_ms': 600000}]}"
+            .formatted(first.get("token"));
     for (ApiClient sender : List.of(node, otherNode)) {
-      JsonNode result = sender.withIdempotencyKey("finish").expectSuccess("POST", "/v1/transactions", finish);
+      JsonNode result =
+          sender.withIdempotencyKey("finish").expectSuccess("POST", "/v1/transactions", finish);
       assertThat(result.get("counters").get("{claims}/n").asLong()).isOne();
       assertThat(result.get("valid_for_ms").asLong()).isBetween(1L, 528_000L);
-      assertThat(node.getJson("/v1/grants/{claims}/next?token=" + result.get("token")).get("lease")).isEqualTo(result.get("lease"));
+      assertThat(node.getJson("/v1/grants/{claims}/next?token=" + result.get("token")).get("lease"))
+          .isEqualTo(result.get("lease"));
     }
     node.withIdempotencyKey("claim").expectError(409, "stale_token", "POST", "/v1/claims", claim);
-    assertThat(node.expectSuccess("POST", "/v1/counters/{claims}/n", "{'delta': -3}").get("value").asLong()).isEqualTo(-2);
+    assertThat(
+            node.expectSuccess("POST", "/v1/counters/{claims}/n", "{'delta': -3}")
+                .get("value")
+                .asLong())
+        .isEqualTo(-2);
     node.expectError(400, "invalid_argument", "POST", "/v1/claims", "{'prefix': 'untagged/'}");
   }
 }

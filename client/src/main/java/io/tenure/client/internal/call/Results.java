@@ -1,26 +1,26 @@
 package io.tenure.client.internal.call;
 
-import io.tenure.client.IncrementResult;
-import org.jspecify.annotations.Nullable;
-import io.tenure.protocol.request.Mutation;
-import io.tenure.client.TransactionResult;
-import io.tenure.protocol.request.ScanRow;
-import io.tenure.client.Lock;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Collections;
-import io.tenure.protocol.request.Operation;
 import io.tenure.client.DeleteResult;
+import io.tenure.client.IncrementResult;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LeaseInfo;
+import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.LockStatus;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts results to the values of the public API. Each method throws the exception of a refusal.
@@ -45,7 +45,8 @@ public final class Results {
     return new IncrementResult(written.counters().get(0), written.index());
   }
 
-  public static TransactionResult toTransactionResult(Operation.Transaction transaction, Result result, @Nullable Lock lock) {
+  public static TransactionResult toTransactionResult(
+      Operation.Transaction transaction, Result result, @Nullable Lock lock) {
     Result.Written written = Errors.requireResult(result, Result.Written.class);
     Map<String, Long> counters = new LinkedHashMap<>();
     for (Mutation mutation : transaction.mutations()) {
@@ -53,7 +54,8 @@ public final class Results {
         counters.put(decodeText(increment.key()), written.counters().get(counters.size()));
       }
     }
-    return new TransactionResult(written.index(), Collections.unmodifiableMap(counters), Optional.ofNullable(lock));
+    return new TransactionResult(
+        written.index(), Collections.unmodifiableMap(counters), Optional.ofNullable(lock));
   }
 
   public static KeyValue toEntry(ScanRow row) {
@@ -117,12 +119,7 @@ public final class Results {
     Result.KeyPage page = Errors.requireResult(result, Result.KeyPage.class);
     return new MergedScan.Page<>(
         page.rows().stream()
-            .map(
-                row ->
-                    new MergedScan.Row<>(
-                        row.key(),
-                        row.value().length,
-                        toEntry(row)))
+            .map(row -> new MergedScan.Row<>(row.key(), row.value().length, toEntry(row)))
             .toList(),
         page.hasMore());
   }

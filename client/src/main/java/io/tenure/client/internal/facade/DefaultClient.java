@@ -1,12 +1,10 @@
 package io.tenure.client.internal.facade;
 
-import io.tenure.client.internal.hold.KeyClaim;
-import io.tenure.client.IncrementResult;
-import io.tenure.client.ClaimedKey;
 import static io.tenure.client.internal.call.Invoker.Caller.ASYNC;
 import static io.tenure.client.internal.call.Invoker.Caller.BLOCKING;
 import static io.tenure.client.internal.support.Futures.await;
 
+import io.tenure.client.ClaimedKey;
 import io.tenure.client.ClientStatistics;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
@@ -15,6 +13,7 @@ import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Fence;
+import io.tenure.client.IncrementResult;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseInfo;
@@ -36,6 +35,7 @@ import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.feed.FeedEngine;
 import io.tenure.client.internal.feed.LagMeasurement;
 import io.tenure.client.internal.feed.Watches;
+import io.tenure.client.internal.hold.KeyClaim;
 import io.tenure.client.internal.hold.LeaseHold;
 import io.tenure.client.internal.hold.LockAcquisition;
 import io.tenure.client.internal.hold.LockHold;
@@ -191,9 +191,15 @@ final class DefaultClient implements TenureClient {
   }
 
   @Override
-  public CompletableFuture<Optional<ClaimedKey>> claimNextAsync(String prefix, LockOptions options) {
-    return engine.publish(submitClaim(prefix, options),
-        claim -> claim.map(ClaimedKey::lock).map(Lock::releaseAsync).orElseGet(CompletableFuture::allOf));
+  public CompletableFuture<Optional<ClaimedKey>> claimNextAsync(
+      String prefix, LockOptions options) {
+    return engine.publish(
+        submitClaim(prefix, options),
+        claim ->
+            claim
+                .map(ClaimedKey::lock)
+                .map(Lock::releaseAsync)
+                .orElseGet(CompletableFuture::allOf));
   }
 
   @Override

@@ -1,24 +1,25 @@
 package io.tenure.client.internal.hold;
 
-import java.util.concurrent.CompletableFuture;
-import io.tenure.client.internal.support.Futures;
-import io.tenure.client.LockOptions;
-import io.tenure.client.TransactionResult;
-import java.util.ArrayList;
-import io.tenure.client.internal.support.Operations;
-import io.tenure.protocol.request.Operation;
-import java.util.List;
-import io.tenure.client.internal.call.Results;
-import io.tenure.protocol.request.OperationValidator;
-import io.tenure.protocol.request.Result;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tenure.protocol.request.Mutation;
-import io.tenure.client.internal.link.Call;
 import io.tenure.client.Lock;
-import io.tenure.client.internal.call.ClientEngine;
-import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.TransactionResult;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.protocol.request.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A {@link LockAcquisition} whose request is part of a transaction. Runs on the event loop. */
 public final class AcquiringTransaction {
   private final ClientEngine engine;
@@ -30,13 +31,20 @@ public final class AcquiringTransaction {
   private volatile Result.@Nullable Written committed;
 
   /** Validates the arguments, on any thread. */
-  public AcquiringTransaction(ClientEngine engine, ReleasingCalls releasingCalls, Operation.Transaction transaction, String lockName, LockOptions options) {
+  public AcquiringTransaction(
+      ClientEngine engine,
+      ReleasingCalls releasingCalls,
+      Operation.Transaction transaction,
+      String lockName,
+      LockOptions options) {
     int partitionCount = engine.getRoutes().getPartitionCount();
     this.engine = engine;
     this.releasingCalls = releasingCalls;
     this.transaction = transaction;
-    this.acquisition = new LockAcquisition(engine, partitionCount, releasingCalls.heldLocks, lockName, options);
-    Mutation.Acquire acquire = Operations.createAcquire(Operations.encodeLockName(lockName), options, ReleaseSecret.NONE);
+    this.acquisition =
+        new LockAcquisition(engine, partitionCount, releasingCalls.heldLocks, lockName, options);
+    Mutation.Acquire acquire =
+        Operations.createAcquire(Operations.encodeLockName(lockName), options, ReleaseSecret.NONE);
     this.partition = OperationValidator.validateOperation(createOperation(acquire), partitionCount);
   }
 
@@ -60,19 +68,26 @@ public final class AcquiringTransaction {
 
   private void sendTransaction(Mutation.Acquire acquire, Call.Listener listener) {
     long startNanos = engine.getLoop().getNanos();
-    releasingCalls.startCall(partition, createOperation(acquire), Call.Priority.NORMAL, result -> {
-      if (result instanceof Result.Written written) {
-        committed = written;
-        long leaseId = acquire.getGrantLeaseId(partition, written.index());
-        listener.onResult(new Result.LockGranted(written.index(), leaseId, written.remainingMillis()), startNanos);
-      } else {
-        listener.onResult(result, startNanos);
-      }
-    });
+    releasingCalls.startCall(
+        partition,
+        createOperation(acquire),
+        Call.Priority.NORMAL,
+        result -> {
+          if (result instanceof Result.Written written) {
+            committed = written;
+            long leaseId = acquire.getGrantLeaseId(partition, written.index());
+            listener.onResult(
+                new Result.LockGranted(written.index(), leaseId, written.remainingMillis()),
+                startNanos);
+          } else {
+            listener.onResult(result, startNanos);
+          }
+        });
   }
 
   private void deliverResult(Lock lock) {
-    if (!future.complete(Results.toTransactionResult(transaction, Objects.requireNonNull(committed), lock))) {
+    if (!future.complete(
+        Results.toTransactionResult(transaction, Objects.requireNonNull(committed), lock))) {
       var unused = lock.releaseAsync();
     }
   }
@@ -80,7 +95,11 @@ public final class AcquiringTransaction {
   /** A refusal would state that a committed transaction had no effect. */
   private void reportFailure(Throwable failure) {
     Result.Written written = committed;
-    future.completeExceptionally(written == null ? failure
-        : new OutcomeUnknownException("the transaction committed with version %d, but its lock is not held: %s".formatted(written.index(), failure.getMessage())));
+    future.completeExceptionally(
+        written == null
+            ? failure
+            : new OutcomeUnknownException(
+                "the transaction committed with version %d, but its lock is not held: %s"
+                    .formatted(written.index(), failure.getMessage())));
   }
 }

@@ -1,28 +1,29 @@
 package io.tenure.client.internal.hold;
 
-import java.util.concurrent.CompletableFuture;
-import io.tenure.protocol.Limits;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.client.ClaimedKey;
-import io.tenure.client.LockOptions;
 import io.tenure.client.Fence;
-import io.tenure.protocol.Keys;
-import java.util.Optional;
-import io.tenure.client.internal.support.Operations;
-import io.tenure.protocol.request.Operation;
-import io.tenure.client.internal.call.Results;
-import io.tenure.protocol.request.OperationValidator;
-import io.tenure.protocol.request.Result;
-import io.tenure.client.TenureException;
-import io.tenure.client.internal.link.Call;
-import io.tenure.protocol.ErrorCode;
-import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.KeyValue;
-import io.tenure.protocol.request.ReleaseSecret;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.Lease;
+import io.tenure.client.LockOptions;
+import io.tenure.client.OutcomeUnknownException;
+import io.tenure.client.TenureException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
+import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.protocol.request.Result;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
 /**
  * One claim: its series of polls, and the release of a grant that nobody waits for (R13). Runs on
  * the event loop.
@@ -37,16 +38,23 @@ public final class KeyClaim {
   private long startNanos;
 
   /** Validates the arguments, on any thread. */
-  public KeyClaim(ClientEngine engine, int partitionCount, Map<Fence, LockHold> heldLocks, String prefix, LockOptions options) {
+  public KeyClaim(
+      ClientEngine engine,
+      int partitionCount,
+      Map<Fence, LockHold> heldLocks,
+      String prefix,
+      LockOptions options) {
     Lease lease = options.getLease();
     if (lease != null) {
-      throw new IllegalArgumentException("a claim creates its own lease and cannot use lease %d; set a ttl".formatted(lease.id()));
+      throw new IllegalArgumentException(
+          "a claim creates its own lease and cannot use lease %d; set a ttl".formatted(lease.id()));
     }
     this.engine = engine;
     this.heldLocks = heldLocks;
     this.prefix = Operations.encodeText("prefix", prefix);
     this.options = options;
-    this.partition = OperationValidator.validateOperation(createOperation(ReleaseSecret.NONE), partitionCount);
+    this.partition =
+        OperationValidator.validateOperation(createOperation(ReleaseSecret.NONE), partitionCount);
   }
 
   /** Returns the result. Completing it exceptionally, from any thread, ends the claim. */
@@ -56,10 +64,16 @@ public final class KeyClaim {
 
   public void start() {
     startNanos = engine.getLoop().getNanos();
-    Runnable closeListener = () -> future.completeExceptionally(
-        new OutcomeUnknownException("the client was closed during a claim under " + Keys.formatKey(prefix)));
+    Runnable closeListener =
+        () ->
+            future.completeExceptionally(
+                new OutcomeUnknownException(
+                    "the client was closed during a claim under " + Keys.formatKey(prefix)));
     engine.addCloseListener(closeListener);
-    var unused = future.whenComplete((value, failure) -> engine.getLoop().execute(() -> engine.removeCloseListener(closeListener)));
+    var unused =
+        future.whenComplete(
+            (value, failure) ->
+                engine.getLoop().execute(() -> engine.removeCloseListener(closeListener)));
     if (engine.isClosing()) {
       closeListener.run();
     }
@@ -67,23 +81,33 @@ public final class KeyClaim {
   }
 
   private Operation.ClaimNext createOperation(ReleaseSecret secret) {
-    return new Operation.ClaimNext(prefix, options.getLeaseOptions().getTtl().toMillis(), options.getHolder(), 0, secret);
+    return new Operation.ClaimNext(
+        prefix, options.getLeaseOptions().getTtl().toMillis(), options.getHolder(), 0, secret);
   }
 
   private long getRemainingWaitMillis() {
-    return TimeUnit.MILLISECONDS.convert(options.getWaitTime()) - TimeUnit.NANOSECONDS.toMillis(engine.getLoop().getNanos() - startNanos);
+    return TimeUnit.MILLISECONDS.convert(options.getWaitTime())
+        - TimeUnit.NANOSECONDS.toMillis(engine.getLoop().getNanos() - startNanos);
   }
 
   private void sendPoll() {
     if (future.isDone()) {
       return;
     }
-    Operation.ClaimNext poll = createOperation(LeaseRenewer.createSecret(engine, options.getLeaseOptions())).createPoll(getRemainingWaitMillis());
-    long timeoutNanos = Math.min(
-        engine.getCallTimeoutNanos() + TimeUnit.MILLISECONDS.toNanos(poll.waitMillis()),
-        TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS));
-    Call call = new Call(partition, poll, poll.isLongPoll() ? Call.Priority.WINDOWED : Call.Priority.NORMAL, timeoutNanos,
-        (result, firstSendNanos) -> handleResult(poll, result, firstSendNanos));
+    Operation.ClaimNext poll =
+        createOperation(LeaseRenewer.createSecret(engine, options.getLeaseOptions()))
+            .createPoll(getRemainingWaitMillis());
+    long timeoutNanos =
+        Math.min(
+            engine.getCallTimeoutNanos() + TimeUnit.MILLISECONDS.toNanos(poll.waitMillis()),
+            TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS));
+    Call call =
+        new Call(
+            partition,
+            poll,
+            poll.isLongPoll() ? Call.Priority.WINDOWED : Call.Priority.NORMAL,
+            timeoutNanos,
+            (result, firstSendNanos) -> handleResult(poll, result, firstSendNanos));
     // Only the reply names the lock, which is then released.
     call.timeoutListener = result -> future.completeExceptionally(Errors.toException(result));
     engine.startCall(call);
@@ -91,12 +115,15 @@ public final class KeyClaim {
 
   private void handleResult(Operation.ClaimNext poll, Result result, long firstSendNanos) {
     if (result instanceof Result.Claimed claimed && claimed.grant().remainingMillis() > 0) {
-      LeaseRenewer renewer = new LeaseRenewer(engine, claimed.grant().leaseId(), poll.periodMillis(), poll.secret());
+      LeaseRenewer renewer =
+          new LeaseRenewer(engine, claimed.grant().leaseId(), poll.periodMillis(), poll.secret());
       renewer.setTimeLeft(firstSendNanos, claimed.grant().remainingMillis());
       renewer.ensureTimeLeft(false, () -> deliverClaim(renewer, claimed), this::handleEndedGrant);
     } else if (result instanceof Result.Claimed || Errors.hasCode(result, ErrorCode.STALE_TOKEN)) {
-      handleEndedGrant(new OutcomeUnknownException(
-          "a key under %s was claimed, but the grant or the key ended before the reply".formatted(Keys.formatKey(prefix))));
+      handleEndedGrant(
+          new OutcomeUnknownException(
+              "a key under %s was claimed, but the grant or the key ended before the reply"
+                  .formatted(Keys.formatKey(prefix))));
     } else if (!(result instanceof Result.Written)) {
       future.completeExceptionally(Errors.toException(result));
     } else if (getRemainingWaitMillis() > 0) {
@@ -116,7 +143,9 @@ public final class KeyClaim {
 
   private void deliverClaim(LeaseRenewer renewer, Result.Claimed claimed) {
     KeyValue entry = Results.toEntry(claimed.row());
-    LockHold lock = new LockHold(engine, renewer, new Fence(entry.key(), claimed.grant().token()), null, heldLocks);
+    LockHold lock =
+        new LockHold(
+            engine, renewer, new Fence(entry.key(), claimed.grant().token()), null, heldLocks);
     lock.attachHold();
     if (options.getLeaseOptions().isRenewed()) {
       renewer.startRenewing();

@@ -1,6 +1,5 @@
 package io.tenure.client.internal.hold;
 
-import java.util.function.BiConsumer;
 import io.tenure.client.Fence;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseNotFoundException;
@@ -27,6 +26,7 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

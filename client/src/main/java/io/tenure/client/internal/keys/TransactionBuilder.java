@@ -1,15 +1,13 @@
 package io.tenure.client.internal.keys;
 
-import io.tenure.client.internal.call.Results;
-
-import org.jspecify.annotations.Nullable;
-import io.tenure.client.LockOptions;
-import io.tenure.client.TransactionResult;
 import io.tenure.client.Fence;
 import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.Transaction;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.hold.LockHold;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
@@ -20,6 +18,7 @@ import io.tenure.protocol.request.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a transaction's conditions and mutations. */
 public final class TransactionBuilder implements Transaction {
@@ -87,7 +86,9 @@ public final class TransactionBuilder implements Transaction {
   @Override
   public Transaction acquire(String lockName, LockOptions options) {
     if (lockRequest != null) {
-      throw new IllegalArgumentException("the transaction acquires the locks '%s' and '%s'; the limit is one".formatted(lockRequest.name(), lockName));
+      throw new IllegalArgumentException(
+          "the transaction acquires the locks '%s' and '%s'; the limit is one"
+              .formatted(lockRequest.name(), lockName));
     }
     lockRequest = new Writes.LockRequest(lockName, options);
     return this;
@@ -132,20 +133,24 @@ public final class TransactionBuilder implements Transaction {
 
   @Override
   public CompletableFuture<TransactionResult> commitWithResultAsync() {
-    return lockRequest == null ? engine.publish(submitWithResult())
+    return lockRequest == null
+        ? engine.publish(submitWithResult())
         : engine.publish(submitWithResult(), result -> result.lock().orElseThrow().releaseAsync());
   }
 
   private CompletableFuture<TransactionResult> submitWithResult() {
     Operation.Transaction operation = createOperation();
     return lockRequest == null
-        ? writes.submitTransaction(operation, byteCount, result -> Results.toTransactionResult(operation, result, null))
+        ? writes.submitTransaction(
+            operation, byteCount, result -> Results.toTransactionResult(operation, result, null))
         : writes.submitAcquiringTransaction(operation, byteCount, lockRequest);
   }
 
   private CompletableFuture<Long> submitTransaction() {
     if (lockRequest != null) {
-      throw new IllegalStateException("the transaction acquires lock '%s', which only commitWithResult returns".formatted(lockRequest.name()));
+      throw new IllegalStateException(
+          "the transaction acquires lock '%s', which only commitWithResult returns"
+              .formatted(lockRequest.name()));
     }
     return writes.submitTransaction(createOperation(), byteCount, Results::toVersion);
   }

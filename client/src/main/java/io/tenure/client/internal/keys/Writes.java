@@ -1,16 +1,16 @@
 package io.tenure.client.internal.keys;
 
-import io.tenure.client.IncrementResult;
-import io.tenure.client.LockOptions;
-import io.tenure.client.TransactionResult;
-import io.tenure.client.internal.hold.AcquiringTransaction;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
 import io.tenure.client.Fence;
+import io.tenure.client.IncrementResult;
+import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.hold.AcquiringTransaction;
 import io.tenure.client.internal.hold.ReleasingCalls;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
@@ -69,7 +69,8 @@ public final class Writes {
   }
 
   /** Returns a future that completes on the event loop. */
-  <T> CompletableFuture<T> submitTransaction(Operation transaction, int byteCount, Function<Result, T> decoder) {
+  <T> CompletableFuture<T> submitTransaction(
+      Operation transaction, int byteCount, Function<Result, T> decoder) {
     int partition = invoker.validateOperation(transaction);
     CompletableFuture<T> future = new CompletableFuture<>();
     Runnable starter =
@@ -82,14 +83,21 @@ public final class Writes {
     return invoker.submitTask(byteCount, future, starter);
   }
 
-  CompletableFuture<TransactionResult> submitAcquiringTransaction(Operation.Transaction transaction, int byteCount, LockRequest lock) {
-    AcquiringTransaction call = new AcquiringTransaction(engine, releasingCalls, transaction, lock.name(), lock.options());
+  CompletableFuture<TransactionResult> submitAcquiringTransaction(
+      Operation.Transaction transaction, int byteCount, LockRequest lock) {
+    AcquiringTransaction call =
+        new AcquiringTransaction(engine, releasingCalls, transaction, lock.name(), lock.options());
     return invoker.submitTask(byteCount, call.getFuture(), call::start);
   }
 
-  public CompletableFuture<IncrementResult> submitIncrement(String key, long delta, Invoker.Caller caller) {
+  public CompletableFuture<IncrementResult> submitIncrement(
+      String key, long delta, Invoker.Caller caller) {
     byte[] keyBytes = Operations.encodeWrittenKey(key);
-    return invoker.submitCall(new Mutation.Increment(keyBytes, delta), keyBytes.length, Results::toIncrementResult, caller);
+    return invoker.submitCall(
+        new Mutation.Increment(keyBytes, delta),
+        keyBytes.length,
+        Results::toIncrementResult,
+        caller);
   }
 
   /** Returns a future that completes on the event loop. A release is exempt from admission. */

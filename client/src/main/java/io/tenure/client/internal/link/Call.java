@@ -131,7 +131,10 @@ public final class Call {
     this.partition = partition;
     this.operation = operation;
     this.write = operation.isWrite();
-    this.ordered = write && !(operation instanceof Operation.RenewLease) && !(operation instanceof Operation.ClaimNext);
+    this.ordered =
+        write
+            && !(operation instanceof Operation.RenewLease)
+            && !(operation instanceof Operation.ClaimNext);
     this.priority = priority;
     this.timeoutNanos = timeoutNanos;
     this.listener = listener;

@@ -24,8 +24,10 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
   /** Returns false if {@link #fromOperation} would have no {@link #readKeys}. */
   public static boolean readsRows(Operation operation) {
     return switch (operation) {
-      case Operation.Get _, Mutation.Delete _, Mutation.Increment _, Operation.Transaction _ -> true;
-      case Mutation.Put _, Operation.ClaimNext _,
+      case Operation.Get _, Mutation.Delete _, Mutation.Increment _, Operation.Transaction _ ->
+          true;
+      case Mutation.Put _,
+          Operation.ClaimNext _,
           Mutation.Acquire _,
           Mutation.Release _,
           Operation.CancelWait _,
@@ -58,7 +60,8 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
         }
         transaction.mutations().forEach(this::addOperation);
       }
-      case Operation.Scan _, Operation.ClaimNext _,
+      case Operation.Scan _,
+          Operation.ClaimNext _,
           Operation.GrantLease _,
           Operation.RenewLease _,
           Operation.RevokeLease _,

@@ -1,17 +1,18 @@
 package io.tenure.core.state.serving;
 
-import io.tenure.protocol.request.Result;
-import io.tenure.core.state.leases.Lease;
-import java.util.function.BiConsumer;
-import java.util.List;
-import io.tenure.core.state.rows.Row;
-import io.tenure.core.state.format.Key;
-import io.tenure.protocol.request.ScanRow;
 import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
-import io.tenure.protocol.request.Operation;
+import io.tenure.core.state.leases.Lease;
 import io.tenure.core.state.rows.KeyAccess;
+import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
+import java.util.List;
+import java.util.function.BiConsumer;
+
 /** Answers a claim, once {@link ClaimQueues} has found its key or that there is none. */
 final class ClaimEvaluator {
   private final SpeculativeState state;
@@ -22,7 +23,12 @@ final class ClaimEvaluator {
   /** Expires the due leases and loaded keys that an operation can observe. */
   private final BiConsumer<Operation, List<Key>> expiry;
 
-  ClaimEvaluator(SpeculativeState state, WriteAdmission admission, WriteEvaluator evaluator, Responder responder, BiConsumer<Operation, List<Key>> expiry) {
+  ClaimEvaluator(
+      SpeculativeState state,
+      WriteAdmission admission,
+      WriteEvaluator evaluator,
+      Responder responder,
+      BiConsumer<Operation, List<Key>> expiry) {
     this.state = state;
     this.admission = admission;
     this.evaluator = evaluator;
@@ -92,10 +98,15 @@ final class ClaimEvaluator {
         Key key = new Key(claim.name);
         state.committed.loads.addTask(
             new KeyAccess(List.of(key), List.of()),
-            responder.createContinuation(call, () -> {
-              Row row = readRow(key);
-              responder.sendObservedResult(call, state.getLastIndex(), row.isPresent() ? createResult(key, row, grant) : createEndedResult(grant));
-            }));
+            responder.createContinuation(
+                call,
+                () -> {
+                  Row row = readRow(key);
+                  responder.sendObservedResult(
+                      call,
+                      state.getLastIndex(),
+                      row.isPresent() ? createResult(key, row, grant) : createEndedResult(grant));
+                }));
         return;
       }
     }
@@ -109,11 +120,19 @@ final class ClaimEvaluator {
 
   private Result createResult(Key key, Row row, Result.LockGranted grant) {
     return new Result.Claimed(
-        new ScanRow(key.bytes, row.copyValue(), row.getVersion(), row.leaseId(), row.getRemainingTtlMillis(state.getTimeMicros())), grant);
+        new ScanRow(
+            key.bytes,
+            row.copyValue(),
+            row.getVersion(),
+            row.leaseId(),
+            row.getRemainingTtlMillis(state.getTimeMicros())),
+        grant);
   }
 
   private static Result createEndedResult(Result.LockGranted grant) {
-    return new Result.Failure(ErrorCode.STALE_TOKEN,
-        "this request claimed a key with token %d, but the grant or the key has ended".formatted(grant.token()));
+    return new Result.Failure(
+        ErrorCode.STALE_TOKEN,
+        "this request claimed a key with token %d, but the grant or the key has ended"
+            .formatted(grant.token()));
   }
 }

@@ -1,31 +1,32 @@
 package io.tenure.core.state.serving;
 
-import java.util.Objects;
-import io.tenure.runtime.ScheduledTask;
-import io.tenure.protocol.Limits;
+import io.tenure.core.admission.Caller;
+import io.tenure.core.state.ClientCall;
+import io.tenure.core.state.committed.ScanQueue;
 import io.tenure.core.state.committed.StateResources;
-import java.util.SequencedSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
-import java.util.ArrayList;
-import io.tenure.core.state.rows.Row;
-import io.tenure.runtime.StateStore;
-import java.io.IOException;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
-import io.tenure.core.state.ClientCall;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import io.tenure.core.state.rows.LoadQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.NavigableSet;
 import io.tenure.core.state.rows.KeyAccess;
-import java.util.Optional;
-import io.tenure.core.state.committed.ScanQueue;
-import io.tenure.core.admission.Caller;
-import java.util.TreeSet;
+import io.tenure.core.state.rows.LoadQueue;
+import io.tenure.core.state.rows.Row;
+import io.tenure.protocol.Limits;
+import io.tenure.runtime.ScheduledTask;
+import io.tenure.runtime.StateStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Matches the claims of one prefix, in arrival order, with its claimable keys, in key order.
  *
@@ -75,7 +76,12 @@ final class ClaimQueue {
   private boolean used;
   private boolean closed;
 
-  ClaimQueue(StateResources resources, SpeculativeState state, ClaimEvaluator evaluator, Key prefix, Caller owner) {
+  ClaimQueue(
+      StateResources resources,
+      SpeculativeState state,
+      ClaimEvaluator evaluator,
+      Key prefix,
+      Caller owner) {
     this.resources = resources;
     this.state = state;
     this.evaluator = evaluator;
@@ -91,10 +97,15 @@ final class ClaimQueue {
       calls.put(call, Optional.empty());
       dueCalls.add(call);
     } else {
-      calls.put(call, Optional.of(resources.loop.schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> {
-        dueCalls.add(call);
-        scheduleTurn();
-      })));
+      calls.put(
+          call,
+          Optional.of(
+              resources.loop.schedule(
+                  TimeUnit.MILLISECONDS.toNanos(waitMillis),
+                  () -> {
+                    dueCalls.add(call);
+                    scheduleTurn();
+                  })));
     }
     scheduleTurn();
   }
@@ -168,10 +179,12 @@ final class ClaimQueue {
         Key key = candidates.first();
         KeyAccess access = new KeyAccess(List.of(key), List.of());
         if (!loads.isReady(access)) {
-          loads.addTask(access, () -> {
-            matchKey(key);
-            resources.loop.defer(this::runTurn);
-          });
+          loads.addTask(
+              access,
+              () -> {
+                matchKey(key);
+                resources.loop.defer(this::runTurn);
+              });
           return;
         }
         matchKey(key);
@@ -206,25 +219,30 @@ final class ClaimQueue {
   private void readCandidates(Key firstKey) {
     unreadKey = null;
     Keyspace keyspace = state.committed.keyspace;
-    ScanQueue.PageTask task = (scanner, onTurnEnded) -> {
-      if (closed) {
-        onTurnEnded.accept(0);
-        return;
-      }
-      state.committed.readStoredState(scanner, view -> readPage(view, keyspace, firstKey), page -> {
-        onTurnEnded.accept(page.byteCount);
-        if (page.nextKey != null) {
-          dropKeysFrom(page.nextKey);
-        }
-        page.keys.forEach(this::offerKey);
-        runTurn();
-      });
-    };
+    ScanQueue.PageTask task =
+        (scanner, onTurnEnded) -> {
+          if (closed) {
+            onTurnEnded.accept(0);
+            return;
+          }
+          state.committed.readStoredState(
+              scanner,
+              view -> readPage(view, keyspace, firstKey),
+              page -> {
+                onTurnEnded.accept(page.byteCount);
+                if (page.nextKey != null) {
+                  dropKeysFrom(page.nextKey);
+                }
+                page.keys.forEach(this::offerKey);
+                runTurn();
+              });
+        };
     state.runAfterCommit(() -> resources.scans.addTask(owner, keyspace.partition(), task));
   }
 
   /** Runs on a scan thread. */
-  private StoredPage readPage(StateStore.View view, Keyspace keyspace, Key firstKey) throws IOException {
+  private StoredPage readPage(StateStore.View view, Keyspace keyspace, Key firstKey)
+      throws IOException {
     StoredPage page = new StoredPage();
     view.scanRows(
         keyspace.createKey(Keyspace.KEYS, firstKey.bytes),

@@ -1,18 +1,19 @@
 package io.tenure.core.state.serving;
 
-import java.util.Map;
-import io.tenure.core.state.format.Key;
-import io.tenure.core.state.committed.StateResources;
-import java.util.function.BiConsumer;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.tenure.core.state.ClientCall;
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import io.tenure.protocol.request.Operation;
-import io.tenure.protocol.log.Effect;
+import io.tenure.core.state.committed.StateResources;
+import io.tenure.core.state.format.Key;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.request.Operation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
 /** A primary's {@link ClaimQueue} for each prefix with recent claims. See journal/job-claims.md. */
 final class ClaimQueues {
   private static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -73,20 +74,23 @@ final class ClaimQueues {
         visitor.accept(entry.getValue(), key);
         entry = queuesByPrefix.lowerEntry(entry.getKey());
       } else {
-        entry = queuesByPrefix.floorEntry(new Key(Arrays.copyOf(name, Arrays.mismatch(name, prefix))));
+        entry =
+            queuesByPrefix.floorEntry(new Key(Arrays.copyOf(name, Arrays.mismatch(name, prefix))));
       }
     }
   }
 
   private void scheduleIdleCheck(Key prefix) {
-    resources.loop.schedule(IDLE_CHECK_NANOS, () -> {
-      ClaimQueue queue = queuesByPrefix.get(prefix);
-      if (queue != null && queue.pollUsage()) {
-        scheduleIdleCheck(prefix);
-      } else if (queue != null) {
-        queuesByPrefix.remove(prefix);
-        queue.closeQueue();
-      }
-    });
+    resources.loop.schedule(
+        IDLE_CHECK_NANOS,
+        () -> {
+          ClaimQueue queue = queuesByPrefix.get(prefix);
+          if (queue != null && queue.pollUsage()) {
+            scheduleIdleCheck(prefix);
+          } else if (queue != null) {
+            queuesByPrefix.remove(prefix);
+            queue.closeQueue();
+          }
+        });
   }
 }

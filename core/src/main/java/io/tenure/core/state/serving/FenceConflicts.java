@@ -101,7 +101,8 @@ final class FenceConflicts {
   }
 
   private boolean isPrefixUsed(byte[] prefix) {
-    return useCountsByName.keySet().stream().anyMatch(name -> Keys.hasPrefix(name.bytes, 0, name.bytes.length, prefix));
+    return useCountsByName.keySet().stream()
+        .anyMatch(name -> Keys.hasPrefix(name.bytes, 0, name.bytes.length, prefix));
   }
 
   private boolean isUsed(byte[] name) {

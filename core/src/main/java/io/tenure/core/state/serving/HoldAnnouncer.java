@@ -1,6 +1,5 @@
 package io.tenure.core.state.serving;
 
-import io.tenure.protocol.request.ScanRow;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.leases.Claim;
@@ -11,6 +10,7 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +45,15 @@ final class HoldAnnouncer {
 
   Result completeResult(ClientCall call, Result result) {
     if (result instanceof Result.Written written) {
-      return call.getRequest().operation() instanceof Operation.Transaction transaction ? announceGrants(transaction, written) : written;
+      return call.getRequest().operation() instanceof Operation.Transaction transaction
+          ? announceGrants(transaction, written)
+          : written;
     }
     if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant)) {
-      return new Result.Claimed(row, new Result.LockGranted(grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())));
+      return new Result.Claimed(
+          row,
+          new Result.LockGranted(
+              grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())));
     }
     if (result instanceof Result.LeaseGranted lease) {
       return new Result.LeaseGranted(
@@ -161,11 +166,18 @@ final class HoldAnnouncer {
     long remainingMillis = Long.MAX_VALUE;
     for (int i = 0; i < transaction.mutations().size(); i++) {
       if (transaction.mutations().get(i) instanceof Mutation.Acquire acquire) {
-        remainingMillis = Math.min(remainingMillis, getGrantMillis(acquire.name(), written.index()));
+        remainingMillis =
+            Math.min(remainingMillis, getGrantMillis(acquire.name(), written.index()));
       }
     }
-    return remainingMillis == Long.MAX_VALUE ? written
-        : new Result.Written(written.index(), written.deletedCount(), written.revoked(), written.counters(), remainingMillis);
+    return remainingMillis == Long.MAX_VALUE
+        ? written
+        : new Result.Written(
+            written.index(),
+            written.deletedCount(),
+            written.revoked(),
+            written.counters(),
+            remainingMillis);
   }
 
   /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */

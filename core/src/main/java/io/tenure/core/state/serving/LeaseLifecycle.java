@@ -76,7 +76,9 @@ final class LeaseLifecycle {
           Operation.Scan _,
           Operation.ListLocks _,
           Operation.GrantLease _,
-          Operation.ClaimNext _, Mutation.Increment _, Mutation.Delete _ -> {}
+          Operation.ClaimNext _,
+          Mutation.Increment _,
+          Mutation.Delete _ -> {}
       case Mutation.Put put -> expireIfDue(put.leaseId());
       case Mutation.Release release -> lockNames.add(release.name());
       case Operation.CheckToken check -> lockNames.add(check.name());

@@ -66,8 +66,11 @@ public final class PrimaryState {
     leaseReader = new LeaseReader(state, responder, leaseSweeper);
     polls = new GrantPolls(state, responder, unclaimedGrants, resources.loop);
 
-    claimQueues = new ClaimQueues(resources, state,
-        new ClaimEvaluator(state, admission, evaluator, responder, this::expireObservedState));
+    claimQueues =
+        new ClaimQueues(
+            resources,
+            state,
+            new ClaimEvaluator(state, admission, evaluator, responder, this::expireObservedState));
     state.setEffectListener(this::onEffect);
   }
 

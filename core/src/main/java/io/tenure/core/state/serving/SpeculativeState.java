@@ -105,8 +105,7 @@ final class SpeculativeState {
   }
 
   /**
-   * Sets the listener that gets each effect after its record is appended. It must
-   * not add effects.
+   * Sets the listener that gets each effect after its record is appended. It must not add effects.
    */
   void setEffectListener(Consumer<Effect> effectListener) {
     this.effectListener = effectListener;
@@ -241,7 +240,9 @@ final class SpeculativeState {
             request.clientId(),
             sequence,
             request.firstIncompleteSequence(),
-            isDefaultResult ? null : result instanceof Result.Claimed claimed ? claimed.grant() : result,
+            isDefaultResult
+                ? null
+                : result instanceof Result.Claimed claimed ? claimed.grant() : result,
             request.isOrdered(),
             TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
     PendingRecord pending =

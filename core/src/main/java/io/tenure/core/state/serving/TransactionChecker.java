@@ -1,6 +1,5 @@
 package io.tenure.core.state.serving;
 
-import java.util.OptionalLong;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
@@ -19,6 +18,7 @@ import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -140,10 +140,17 @@ final class TransactionChecker {
     if (computeSum(row, increment.delta()).isPresent()) {
       return null;
     }
-    String value = row.valueLength() > MAX_COUNTER_BYTES ? "of " + row.valueLength() + " bytes" : Keys.formatKey(row.copyValue());
-    return new Result.Conflict(ErrorCode.CONDITION_FAILED,
-        "key %s has the value %s; expected a decimal integer that fits into 64 bits after adding %d".formatted(key, value, increment.delta()),
-        Refusals.NO_CONDITION, row.getVersion(), null);
+    String value =
+        row.valueLength() > MAX_COUNTER_BYTES
+            ? "of " + row.valueLength() + " bytes"
+            : Keys.formatKey(row.copyValue());
+    return new Result.Conflict(
+        ErrorCode.CONDITION_FAILED,
+        "key %s has the value %s; expected a decimal integer that fits into 64 bits after adding %d"
+            .formatted(key, value, increment.delta()),
+        Refusals.NO_CONDITION,
+        row.getVersion(),
+        null);
   }
 
   private @Nullable Result checkRelease(Mutation.Release release, String principal) {

@@ -148,7 +148,9 @@ final class WriteAdmission {
   @Nullable Result findRecordedResult(Request request) {
     DeduplicationSession session = requests.findSession(request.clientId());
     SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
-    return pending != null ? pending.result : session == null ? null : session.findResult(request.getIdSequence());
+    return pending != null
+        ? pending.result
+        : session == null ? null : session.findResult(request.getIdSequence());
   }
 
   /** Answers an evaluated write without effects, through a record if its result must be kept. */
@@ -190,7 +192,10 @@ final class WriteAdmission {
           : createMemoryRefusal(call, "a request id");
     }
     ErrorCode code = log.checkAdmission();
-    if (code == ErrorCode.DISK_FULL && hasPart(operation, part -> part instanceof Mutation.Put || part instanceof Mutation.Increment)) {
+    if (code == ErrorCode.DISK_FULL
+        && hasPart(
+            operation,
+            part -> part instanceof Mutation.Put || part instanceof Mutation.Increment)) {
       return new Result.Failure(
           code, "node's disk is nearly full; puts are refused until space is freed");
     }
@@ -228,7 +233,13 @@ final class WriteAdmission {
 
   private static boolean isBulkWrite(Operation part) {
     return switch (part) {
-      case Mutation.Put _, Mutation.Delete _, Mutation.Increment _, Mutation.Acquire _, Operation.ClaimNext _, Operation.GrantLease _ -> true;
+      case Mutation.Put _,
+          Mutation.Delete _,
+          Mutation.Increment _,
+          Mutation.Acquire _,
+          Operation.ClaimNext _,
+          Operation.GrantLease _ ->
+          true;
       case Mutation.Release _,
           Operation.RenewLease _,
           Operation.RevokeLease _,
@@ -250,7 +261,8 @@ final class WriteAdmission {
     return switch (part) {
       case Mutation.Acquire _, Operation.ClaimNext _, Operation.GrantLease _ -> true;
       case Mutation.Put put -> put.leaseId() > LeaseIds.NONE;
-      case Mutation.Delete _, Mutation.Increment _,
+      case Mutation.Delete _,
+          Mutation.Increment _,
           Mutation.Release _,
           Operation.RenewLease _,
           Operation.RevokeLease _,

@@ -1,13 +1,11 @@
 package io.tenure.core.state.serving;
 
-import io.tenure.protocol.Origins;
-import java.util.ArrayList;
-import io.tenure.core.state.rows.Row;
-import java.nio.charset.StandardCharsets;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
+import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Condition;
@@ -15,7 +13,9 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -103,13 +103,20 @@ final class WriteEvaluator {
                 release.secret());
       }
     }
-    return counters == null ? createWritten(deletedCount, revoked) : new Result.Written(state.getNextIndex(), deletedCount, revoked, List.copyOf(counters), 0);
+    return counters == null
+        ? createWritten(deletedCount, revoked)
+        : new Result.Written(state.getNextIndex(), deletedCount, revoked, List.copyOf(counters), 0);
   }
 
   private long incrementKey(Mutation.Increment increment) {
     Row row = state.getLatestRow(new Key(increment.key()));
     long sum = TransactionChecker.computeSum(row, increment.delta()).orElseThrow();
-    state.addEffect(new Effect.Put(increment.key(), Long.toString(sum).getBytes(StandardCharsets.US_ASCII), Origins.toLeaseId(row.leaseId()), row.deadlineMicros()));
+    state.addEffect(
+        new Effect.Put(
+            increment.key(),
+            Long.toString(sum).getBytes(StandardCharsets.US_ASCII),
+            Origins.toLeaseId(row.leaseId()),
+            row.deadlineMicros()));
     return sum;
   }
 

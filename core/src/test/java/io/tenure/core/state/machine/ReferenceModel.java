@@ -185,7 +185,8 @@ final class ReferenceModel {
       return EXPIRY_DUE;
     }
     return switch (operation) {
-case Mutation.Increment _, Operation.ClaimNext _ -> throw new AssertionError("the model generates no such operation");
+      case Mutation.Increment _, Operation.ClaimNext _ ->
+          throw new AssertionError("the model generates no such operation");
       case Operation.Get get -> readKey(toText(get.key()));
       case Operation.Scan scan ->
           describePage(
@@ -239,7 +240,8 @@ case Mutation.Increment _, Operation.ClaimNext _ -> throw new AssertionError("th
    */
   private Stream<Long> listObservedLeases(Operation operation) {
     return switch (operation) {
-case Mutation.Increment _, Operation.ClaimNext _ -> throw new AssertionError("the model generates no such operation");
+      case Mutation.Increment _, Operation.ClaimNext _ ->
+          throw new AssertionError("the model generates no such operation");
       case Operation.Get _,
           Operation.Scan _,
           Operation.ListLocks _,
@@ -312,7 +314,8 @@ case Mutation.Increment _, Operation.ClaimNext _ -> throw new AssertionError("th
             .sorted(Comparator.comparing(next -> next instanceof Mutation.Release))
             .toList()) {
       switch (mutation) {
-case Mutation.Increment _ -> throw new AssertionError("the model generates no such operation");
+        case Mutation.Increment _ ->
+            throw new AssertionError("the model generates no such operation");
         case Mutation.Put put -> {
           removeKey(toText(put.key()));
           keys.put(
@@ -350,7 +353,8 @@ case Mutation.Increment _ -> throw new AssertionError("the model generates no su
 
   private String checkMutation(Mutation mutation) {
     return switch (mutation) {
-case Mutation.Increment _ -> throw new AssertionError("the model generates no such operation");
+      case Mutation.Increment _ ->
+          throw new AssertionError("the model generates no such operation");
       case Mutation.Put put -> checkLease(put.leaseId());
       case Mutation.Delete delete -> isKeyDue(toText(delete.key())) ? EXPIRY_DUE : null;
       case Mutation.Acquire acquire when checkLease(acquire.leaseId()) != null ->
