@@ -33,8 +33,9 @@ public abstract class ServerProcess implements AutoCloseable {
   }
 
   /**
-   * Returns a future that completes after {@link #close}, or exceptionally as soon as the server
-   * fails, even if a worker is still blocked on the disk.
+   * Returns a future that completes once the server has stopped serving, or exceptionally as soon
+   * as it fails. It does not wait for workers and compactions, which have a low priority and may be
+   * blocked on the disk. {@link #close} does.
    */
   public final CompletableFuture<@Nullable Void> getTermination() {
     return termination.copy();
@@ -107,6 +108,8 @@ public abstract class ServerProcess implements AutoCloseable {
     ServerRuntime runtime = new ServerRuntime(serverName);
     try {
       serveUntilStopped(runtime, stopRequest, resources);
+      runtime.stopLoop();
+      termination.complete(null);
     } catch (IOException | RuntimeException exception) {
       Throwable failure =
           exception instanceof CompletionException

@@ -83,9 +83,14 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
    */
   @Override
   public void close() {
+    stopLoop();
+    workerExecutors.forEach(ExecutorService::close);
+  }
+
+  /** Stops the loop, which closes its connections, and discards queued worker tasks. */
+  void stopLoop() {
     stopped = true;
     loop.close();
-    workerExecutors.forEach(ExecutorService::close);
   }
 
   private <T> void runWorkerTask(Callable<T> task, Consumer<T> callback) {

@@ -179,12 +179,21 @@ class CallQueueTest {
       connection.sendFrames(createRequests(node, nextEpoch, 50, SMALL_PUT));
       connections.put(node, connection);
     }
+    FrameRules.Rule acknowledgements =
+        cluster.getFrameRules().holdFrames(frame -> frame.type() == FrameTypes.ACKNOWLEDGEMENT);
     primary.kill();
-    cluster.runUntil(() -> cluster.isServing(0));
+    cluster.runUntil(() -> cluster.getConfig(0).epoch() == nextEpoch);
+    cluster.runFor(Duration.ofMillis(20));
+
+    // The new map has resumed the first requests once. These are resumed only when the epoch starts.
     RawConnection connection = connections.get(cluster.getPrimary(0));
     connection.sendFrames(createRequests(cluster.getPrimary(0), nextEpoch, 50, SMALL_PUT));
+    cluster.runFor(Duration.ofMillis(20));
+    acknowledgements.remove();
+    cluster.runUntil(() -> cluster.isServing(0));
+    connection.sendFrames(createRequests(cluster.getPrimary(0), nextEpoch, 50, SMALL_PUT));
     List<byte[]> bodies = connection.getBodies(FrameTypes.RESPONSE);
-    cluster.runUntil(() -> bodies.size() == 100);
+    cluster.runUntil(() -> bodies.size() == 150);
 
     List<Response> responses = bodies.stream().map(ByteReader::new).map(Response::decode).toList();
     assertThat(responses).allMatch(response -> response.result() instanceof Result.Written);

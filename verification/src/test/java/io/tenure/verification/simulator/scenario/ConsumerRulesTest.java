@@ -156,10 +156,11 @@ class ConsumerRulesTest extends FeedScenario {
         TenureException.Code.CURSOR_EXPIRED);
     assertCode(running.pollAsync(POLL_TIMEOUT), TenureException.Code.CONDITION_FAILED);
 
-    FeedConsumer created =
-        cluster.awaitResult(
-            new Consumers(client).openInstanceAsync("shipping", fromLatest.maxBatchChanges(1)));
-    assertThat(pollKeys(created)).doesNotContain("order/0");
+    CompletableFuture<FeedConsumer> created =
+        new Consumers(client).openInstanceAsync("shipping", fromLatest.maxBatchChanges(1));
+    cluster.runUntil(created::isDone);
+    assertThat(created).isCompleted();
+    assertThat(pollKeys(created.join())).doesNotContain("order/0");
   }
 
   private String encodeVersion1Earliest() {
