@@ -185,7 +185,8 @@ class CallQueueTest {
     cluster.runUntil(() -> cluster.getConfig(0).epoch() == nextEpoch);
     cluster.runFor(Duration.ofMillis(20));
 
-    // The new map has resumed the first requests once. These are resumed only when the epoch starts.
+    // The new map has resumed the first requests once. These are resumed only when the epoch
+    // starts.
     RawConnection connection = connections.get(cluster.getPrimary(0));
     connection.sendFrames(createRequests(cluster.getPrimary(0), nextEpoch, 50, SMALL_PUT));
     cluster.runFor(Duration.ofMillis(20));

@@ -146,6 +146,8 @@ class ClientClockTest {
     cluster.getFrameRules().blockForwarding();
     FrameRules.Rule attempts =
         cluster.getFrameRules().holdFrames(selectFrames(host, primary, FrameTypes.REQUEST));
+    // Otherwise another node forwards the put in time.
+    cluster.getFrameRules().holdFrames(frame -> frame.type() == FrameTypes.CHANNEL_OPEN);
     CompletableFuture<Long> put = client.putAsync(KEY, "late");
     cluster.runUntil(put::isDone);
     attempts.remove();
