@@ -51,6 +51,8 @@ class Machine:
             self.start_host()
         if self.is_collector:
             self.initialize_cluster()
+        if self.address in self.inventory.list_generators():
+            wait_until("the cluster is healthy", lambda: json.loads(self.run_admin_command("status", "--json") or "{}").get("health") == "healthy")
         if self.address in self.inventory.workers:
             self.start_gateway()
 
@@ -80,7 +82,6 @@ class Machine:
         if not marker.exists():
             wait_until("the cluster is created", lambda: subprocess.run([self.bundle.launcher, "init", f"--cluster-file={self.cluster_file}", *self.bundle.list_admin_options()]).returncode == 0)
             marker.touch()
-        wait_until("the cluster is healthy", lambda: json.loads(self.run_admin_command("status", "--json") or "{}").get("health") == "healthy")
 
     def run_admin_command(self, *arguments: str) -> str:
         return self.bundle.run_tenure(*arguments, f"--endpoints={self.inventory.format_node_endpoints()}", *self.bundle.list_admin_options(), check=False)

@@ -64,6 +64,14 @@ def format_cores(role: str, samples: list[Sample]) -> str:
         f"{name.removesuffix('_cpu_seconds')} {statistics.mean(sample.get(name, 0) for sample in samples) / SAMPLE_INTERVAL_SECONDS:.2f}" for name in names)
 
 
+def format_node_times(samples: list[Sample]) -> str:
+    def get_mean_millis(histogram: str) -> float:
+        seconds, count = (sum(sample.get(f"{histogram}_duration_seconds_{suffix}", 0) for sample in samples) for suffix in ("sum", "count"))
+        return 1000 * seconds / count if count else math.nan
+
+    return f"Mean time inside a node: request {get_mean_millis('request'):.2f}, journal sync {get_mean_millis('journal_sync'):.2f}"
+
+
 def write_timeline(file: Path, rows: list[Row], samples: list[Sample], events: dict[int, str]) -> None:
     degraded = {round(sample["time"]) // SAMPLE_INTERVAL_SECONDS: sample["degraded_partitions"] for sample in samples if "degraded_partitions" in sample}
     with open(file, "w", newline="") as output:
@@ -96,6 +104,7 @@ def write_report(bundle: Bundle, scenario: Scenario, origin_time: int, collected
     inventory = bundle.inventory
     for role, addresses in (("server", inventory.servers), ("worker machine", inventory.workers), ("reader machine", inventory.readers)):
         lines.append(format_cores(role, [sample for address in addresses for sample in samples_by_address.get(address, []) if 0 < sample["time"] - origin_time <= scenario.calm_seconds]))
+    lines.append(format_node_times([sample for sample in samples if 0 < sample["time"] - origin_time <= scenario.calm_seconds]))
     write_timeline(output_directory / "timeline.csv", rows, samples, dict(starts[2:-1]))
     (output_directory / "report.md").write_text("\n".join([*lines, "", "```", merge.stdout, "```", ""]))
     print("\n".join(lines), merge.stdout, sep="\n", flush=True)

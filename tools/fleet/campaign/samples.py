@@ -11,7 +11,8 @@ from .machine import Machine
 
 SAMPLE_INTERVAL_SECONDS = 2
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-NODE_COUNTERS = ("evictions_proposed_total", "failovers_total", "handovers_proposed_total", "overload_refusals_total", "requests_total", "reads_delayed_total")
+NODE_COUNTERS = ("evictions_proposed_total", "failovers_total", "handovers_proposed_total", "overload_refusals_total", "requests_total", "reads_delayed_total",
+                 "request_duration_seconds_sum", "request_duration_seconds_count", "journal_sync_duration_seconds_sum", "journal_sync_duration_seconds_count")
 
 Sample = dict[str, float]
 
