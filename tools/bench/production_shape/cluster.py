@@ -18,7 +18,7 @@ START_TIMEOUT_SECONDS = 300
 class Shape:
     launcher: Path
     cores_per_node: int
-    memory_gib: int
+    memory_gib: float
     partition_count: int
     base_port: int
     secure: bool
@@ -69,7 +69,7 @@ class Cluster:
             self.run_command("security", "init", *self.server_options, "--hosts", "127.0.0.1")
         managers = self.list_addresses(MANAGER_PORT_OFFSET)
         for index, address in enumerate(self.list_addresses(0)):
-            group = create_memory_group(f"tenure-{os.getpid()}-{index}", self.shape.memory_gib << 30, self.cleanup)
+            group = create_memory_group(f"tenure-{os.getpid()}-{index}", round(self.shape.memory_gib * 2**30), self.cleanup)
             self.start_server("manager", index, group, "", "--listen", managers[index])
             java_options = f"-Xlog:async -Xlog:gc:{self.directory}/gc-{index}.log:timemillis:filecount=0 {self.shape.node_java_options}"
             self.start_server("node", index, group, java_options, "--name", f"node-{index}", "--host", f"host-{index}", "--listen", address,
