@@ -107,6 +107,14 @@ public interface KeyOperations {
 
   CompletableFuture<Map<String, DeleteResult>> deleteAllAsync(Collection<String> keys);
 
+  /**
+   * Deletes every key with the non-empty {@code prefix} that exists throughout the call, each in
+   * its own write, and returns their number. After a failure, repeat the call.
+   */
+  long deletePrefix(String prefix);
+
+  CompletableFuture<Long> deletePrefixAsync(String prefix);
+
   default Scan scan(String prefix) {
     return scan(prefix, ScanOptions.defaults());
   }

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /**
- * A single pass over keys in ascending order. It is not a snapshot: it returns every key that
- * exists throughout the scan exactly once. It needs no closing. Not thread-safe.
+ * A single pass over keys in order. It is not a snapshot: it returns every key that exists
+ * throughout the scan exactly once. It needs no closing. Not thread-safe.
  *
  * <p>An iterator or a stream takes over the rest of the scan. Another one, or a request for a page,
  * then throws {@link IllegalStateException}, unless the first has failed.

@@ -14,8 +14,10 @@ paths:
   /v1/keys:
     get:
       operationId: listKeys
-      summary: List keys in ascending order. The listing is not a snapshot.
+      summary: List keys in order. The listing is not a snapshot.
       parameters:
+        - {name: reverse, in: query, description: Descending order., schema: {type: boolean, default: false}}
+        - {name: end_before, in: query, description: Stops before this key in the listing's direction., schema: {type: string}}
         - $ref: '#/components/parameters/Prefix'
         - $ref: '#/components/parameters/StartAfter'
         - $ref: '#/components/parameters/Limit'
@@ -23,6 +25,23 @@ paths:
         '200':
           description: A page, which ends at the limit or after about 1 MiB.
           content: {application/json: {schema: {$ref: '#/components/schemas/KeyPage'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deletePrefix
+      summary: Delete up to 10,000 keys with a prefix, each in its own write.
+      parameters:
+        - {name: prefix, in: query, required: true, schema: {type: string, minLength: 1}}
+        - $ref: '#/components/parameters/StartAfter'
+      responses:
+        '200':
+          description: Repeat the request while it returns next_start_after.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [deleted]
+                properties: {deleted: {type: integer}, next_start_after: {type: string}}
         default: {$ref: '#/components/responses/Error'}
   /v1/keys/{key}:
     parameters:

@@ -92,7 +92,13 @@ public interface StateStore extends Closeable {
      * Visits the rows from {@code fromKey} inclusive to {@code toKey} exclusive in order, until
      * {@code visitor} returns false.
      */
-    void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) throws IOException;
+    default void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) throws IOException {
+      scanRows(fromKey, toKey, /* reverse= */ false, visitor);
+    }
+
+    /** With {@code reverse}, visits the same range from its highest key. */
+    void scanRows(byte[] fromKey, byte[] toKey, boolean reverse, RowVisitor visitor)
+        throws IOException;
   }
 
   /** Receives the rows of a scan. */

@@ -20,11 +20,25 @@ public final class DeleteCommand extends ClientCommand {
   @Option(names = "--if-version", paramLabel = "N", description = "Require this version.")
   @Nullable Long expectedVersion;
 
+  @Option(
+      names = "--prefix",
+      description =
+          "Delete every key that starts with KEY, not atomically, and print their number.")
+  boolean isPrefix;
+
   @ArgGroup(exclusive = false)
   @Nullable FenceArguments fence;
 
   @Override
   int runCommand(TenureClient client) throws IOException {
+    if (isPrefix) {
+      if (expectedVersion != null || fence != null) {
+        throw new IllegalArgumentException("--prefix excludes --if-version and --lock");
+      }
+      long deletedCount = client.deletePrefix(key);
+      printResult(deletedCount, JsonLines.createObject().put("deleted", deletedCount));
+      return ExitCodes.SUCCESS;
+    }
     DeleteOptions options = DeleteOptions.defaults();
     if (expectedVersion != null) {
       options = options.ifVersion(expectedVersion);

@@ -26,12 +26,20 @@ public final class ScanCommand extends ClientCommand {
   @Option(
       names = "--start-after",
       paramLabel = "KEY",
-      description = "Skip this key and all smaller ones.")
+      description = "Skip this key and all before it in the scan's direction.")
   String startAfter = "";
+
+  @Option(names = "--end-before", paramLabel = "KEY", description = "Stop before this key.")
+  String endBefore = "";
+
+  @Option(names = "--reverse", description = "Scan in descending order.")
+  boolean reverse;
 
   @Override
   int runCommand(TenureClient client) throws IOException {
-    Scan scan = client.scan(prefix, ScanOptions.defaults().limit(limit).startAfter(startAfter));
+    ScanOptions options =
+        ScanOptions.defaults().limit(limit).startAfter(startAfter).endBefore(endBefore);
+    Scan scan = client.scan(prefix, reverse ? options.reverse() : options);
     for (List<KeyValue> page = scan.nextPage(); !page.isEmpty(); page = scan.nextPage()) {
       printLine(page.stream().map(this::formatEntry).collect(Collectors.joining("\n")));
     }

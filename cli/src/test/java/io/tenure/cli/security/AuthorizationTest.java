@@ -17,6 +17,7 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
@@ -106,6 +107,25 @@ class AuthorizationTest {
   }
 
   @Test
+  void requiresBothPermissionsOfClaimIncrementAndPrefixDeletion() throws Exception {
+    admin.put("shop/{q}/1", "1");
+    for (var principal :
+        List.of(
+            cluster.createPrincipal("queue-reader", role -> role.read = SHOP),
+            cluster.createPrincipal("queue-writer", role -> role.write = role.lock = SHOP))) {
+      try (TenureClient client = cluster.connect(cluster.loadToken(principal))) {
+        assertNotAuthorized(() -> client.claimNext("shop/{q}/", LockOptions.defaults()));
+        assertNotAuthorized(() -> client.increment("shop/{q}/1", 1));
+        assertNotAuthorized(() -> client.deletePrefix("shop/{q}/"));
+      }
+    }
+    assertNotAuthorized(() -> shop.claimNext("bank/{t}/", LockOptions.defaults()));
+    assertThat(shop.increment("shop/{q}/1", 1).value()).isEqualTo(2);
+    shop.claimNext("shop/{q}/", LockOptions.defaults()).orElseThrow().close();
+    assertThat(shop.deletePrefix("shop/{q}/")).isOne();
+  }
+
+  @Test
   void checksEveryPartOfATransaction() {
     List<UnaryOperator<Transaction>> parts =
         List.of(
@@ -114,6 +134,7 @@ class AuthorizationTest {
             transaction -> transaction.fencedBy("bank/{t}/lock", 1),
             transaction -> transaction.release("bank/{t}/lock", 1),
             transaction -> transaction.put("bank/{t}/balance", "0"),
+            transaction -> transaction.increment("bank/{t}/balance", 1),
             transaction -> transaction.delete("bank/{t}/balance"));
     for (UnaryOperator<Transaction> part : parts) {
       assertNotAuthorized(

@@ -293,7 +293,7 @@ final class CallerQueue {
         && !call.isExpired());
   }
 
-  private static int estimateBytes(Result result) {
+  static int estimateBytes(Result result) {
     int byteCount = 0;
     if (result instanceof Result.Found found) {
       byteCount = found.valueLength();
@@ -301,6 +301,8 @@ final class CallerQueue {
       for (ScanRow row : page.rows()) {
         byteCount += row.key().length + row.value().length;
       }
+    } else if (result instanceof Result.KeyPages pages) {
+      byteCount = pages.pages().stream().mapToInt(CallerQueue::estimateBytes).sum();
     } else if (result instanceof Result.LockPage page) {
       byteCount = page.locks().stream().mapToInt(lock -> lock.name().length).sum();
     } else if (result instanceof Result.LeaseStatus lease) {

@@ -177,6 +177,8 @@ final class ClientGateway implements Acceptor.Service {
         call.markEvaluated();
         call.parkedNanos = 0;
         parkedCalls.parkCall(call, context.loop().getNanos());
+      } else if (unanswered instanceof NodeScan.Part part) {
+        part.sendResult(NodeScan.NOT_SERVING);
       } else {
         primaryReader.repeatLocalRead(unanswered);
       }
@@ -212,6 +214,9 @@ final class ClientGateway implements Acceptor.Service {
         refuseCall(call);
       } else if (refusal != null) {
         call.sendResult(refusal);
+      } else if (request.operation() instanceof Operation.Scan scan
+          && !scan.otherPartitions().isEmpty()) {
+        new NodeScan(call, scan, replicas).startScan();
       } else {
         state.handleCall(call);
       }

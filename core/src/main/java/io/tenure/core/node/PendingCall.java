@@ -16,6 +16,8 @@ final class PendingCall implements ClientCall {
   /** The approximate heap that a call, or the check of a fence (R18), takes beyond its frame. */
   private static final int OVERHEAD_BYTES = 512;
 
+  private static final int SCAN_PART_BYTES = 48;
+
   final CallerQueue owner;
   final CallKind kind;
   final boolean relayed;
@@ -72,6 +74,8 @@ final class PendingCall implements ClientCall {
                 ? OVERHEAD_BYTES
                 : Credit.CALL_OVERHEAD_BYTES;
       }
+    } else if (operation instanceof Operation.Scan scan) {
+      byteCount = scan.otherPartitions().size() * SCAN_PART_BYTES;
     }
     return byteCount;
   }

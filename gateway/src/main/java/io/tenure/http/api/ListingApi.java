@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
+import io.tenure.client.internal.keys.PrefixDeletion;
+import io.tenure.client.internal.support.Futures;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -14,11 +16,13 @@ import io.tenure.http.server.Route;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The routes that list keys and locks in pages. */
 public final class ListingApi {
   private static final int MAX_PAGE_SIZE = 1_000;
   private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_DELETED_KEYS = 10_000;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   /** A listing buffers rows of every partition, so only a few run at once. */
@@ -38,7 +42,10 @@ public final class ListingApi {
             exchange -> sendPage(exchange, this::listKeys),
             "prefix",
             "start_after",
+            "end_before",
+            "reverse",
             "limit"),
+        Route.create("DELETE", "/v1/keys", this::deletePrefix, "prefix", "start_after"),
         Route.create(
             "GET",
             "/v1/locks",
@@ -51,7 +58,13 @@ public final class ListingApi {
   private record PageRequest(Exchange exchange, String prefix, String startAfter, int limit) {
     /** The extra row tells whether another page follows. */
     ScanOptions toOptions() {
-      return ScanOptions.defaults().startAfter(startAfter).limit(limit + 1L);
+      Parameters query = exchange.getQuery();
+      ScanOptions options =
+          ScanOptions.defaults()
+              .startAfter(startAfter)
+              .endBefore(query.getText("end_before", ""))
+              .limit(limit + 1L);
+      return query.getBoolean("reverse") ? options.reverse() : options;
     }
   }
 
@@ -63,12 +76,38 @@ public final class ListingApi {
             query.getText("prefix", ""),
             query.getText("start_after", ""),
             (int) query.getLong("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE));
+    sendInTurn(exchange, () -> lister.apply(request));
+  }
+
+  private void deletePrefix(Exchange exchange) {
+    exchange.parseBody();
+    if (exchange.findIdempotencyKey() != null) {
+      throw new IllegalArgumentException(
+          "Idempotency-Key does not apply to a delete by prefix, which is not one write");
+    }
+    Parameters query = exchange.getQuery();
+    ScanOptions options =
+        ScanOptions.defaults().startAfter(query.getText("start_after", "")).limit(MAX_DELETED_KEYS);
+    PrefixDeletion deletion =
+        new PrefixDeletion(clients.getClient(exchange), query.getText("prefix"), options);
+    sendInTurn(
+        exchange,
+        () -> {
+          ObjectNode json = Json.createObject().put("deleted", Futures.await(deletion.start()));
+          deletion
+              .findContinuation(MAX_DELETED_KEYS)
+              .ifPresent(key -> json.put("next_start_after", key));
+          return json;
+        });
+  }
+
+  private void sendInTurn(Exchange exchange, Supplier<ObjectNode> listing) {
     permits.acquireUninterruptibly();
     try {
       if (exchange.getDisconnection().isDone()) {
         throw new ApiException(ApiError.UNAVAILABLE, "the caller disconnected");
       }
-      exchange.sendJson(lister.apply(request));
+      exchange.sendJson(listing.get());
     } finally {
       permits.release();
     }

@@ -1,14 +1,14 @@
 package io.tenure.examples;
 
+import io.tenure.client.ClaimedKey;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
-import io.tenure.client.LockHeldException;
 import io.tenure.client.LockOptions;
+import io.tenure.client.ScanOptions;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -17,7 +17,8 @@ import java.util.function.Consumer;
  * compete, crash or pause. Writing a job's key again replaces its submission.
  */
 public final class JobWorker {
-  private static final String QUEUE_PREFIX = "queue/";
+  private static final String QUEUE_PREFIX = "{jobs}/queue/";
+  private static final String DONE_PREFIX = "{jobs}/done/";
 
   private final TenureClient client;
   private final Machine machine;
@@ -36,7 +37,7 @@ public final class JobWorker {
   }
 
   /** Takes the endpoints as its argument, and exits when the queue is empty. */
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) {
     if (arguments.length != 1) {
       System.err.println("usage: JobWorker HOST:PORT,...");
       System.exit(2);
@@ -49,29 +50,27 @@ public final class JobWorker {
   }
 
   /**
-   * Runs the jobs under the keys {@code queue/{JOB}}, whose values are comma-separated steps, until
-   * none is left.
+   * Runs the jobs under the keys {@code {jobs}/queue/JOB}, whose values are comma-separated steps,
+   * until none is left.
    */
-  public void drainQueue() throws InterruptedException {
-    for (List<KeyValue> jobs = client.scan(QUEUE_PREFIX).nextPage();
-        !jobs.isEmpty();
-        jobs = client.scan(QUEUE_PREFIX).nextPage()) {
-      jobs.forEach(job -> tryRunJob(job.key().substring(QUEUE_PREFIX.length())));
-      Thread.sleep(100);
+  public void drainQueue() {
+    LockOptions options = lockOptions.waitUpTo(Duration.ofMillis(500));
+    while (true) {
+      Optional<ClaimedKey> claim = client.claimNext(QUEUE_PREFIX, options);
+      if (claim.isPresent()) {
+        runJob(claim.get().entry(), claim.get().lock());
+      } else if (client.scan(QUEUE_PREFIX, ScanOptions.defaults().limit(1)).nextPage().isEmpty()) {
+        return; // No other worker has a job that could return to the queue.
+      }
     }
   }
 
-  /** {@code job} is a hash tag, so its keys and its lock share a partition. */
-  private void tryRunJob(String job) {
-    try (Lock lock = client.acquireLock("lock/" + job, lockOptions)) {
-      // Another worker may have finished the job since the scan.
-      Optional<KeyValue> specification = client.get(QUEUE_PREFIX + job);
-      if (specification.isEmpty()) {
-        return;
-      }
+  private void runJob(KeyValue specification, Lock lock) {
+    String job = specification.key().substring(QUEUE_PREFIX.length());
+    try (lock) {
       long token = lock.fencingToken();
-      long version = specification.get().version();
-      String[] steps = specification.get().valueAsString().split(",", -1);
+      long version = specification.version();
+      String[] steps = specification.valueAsString().split(",", -1);
       for (int index = machine.claimJob(job, version, token); index < steps.length; index++) {
         if (!lock.isHeld()) {
           return;
@@ -84,11 +83,9 @@ public final class JobWorker {
           .transaction()
           .ifVersion(QUEUE_PREFIX + job, version)
           .delete(QUEUE_PREFIX + job)
-          .put("done/" + job, specification.get().value())
+          .put(DONE_PREFIX + job, specification.value())
           .release(lock)
           .commit();
-    } catch (LockHeldException exception) {
-      // Another worker runs this job.
     } catch (ConditionFailedException exception) {
       // The job was submitted again while it ran, and stays queued.
     } catch (Machine.FencedException | StaleTokenException exception) {

@@ -32,8 +32,8 @@ final class JobWorkerTest {
 
   @Test
   void competingWorkersRunEachStepOnce() throws Exception {
-    List<String> jobs = IntStream.range(0, 50).mapToObj(i -> "{job-" + i + "}").toList();
-    jobs.forEach(job -> client.put("queue/" + job, "cut,drill,paint"));
+    List<String> jobs = IntStream.range(0, 50).mapToObj(i -> "job-" + i).toList();
+    jobs.forEach(job -> client.put("{jobs}/queue/" + job, "cut,drill,paint"));
     for (Future<?> worker :
         Stream.generate(() -> startWorker(LockOptions.defaults(), message -> {}))
             .limit(4)
@@ -57,7 +57,7 @@ final class JobWorkerTest {
 
   @Test
   void machineRejectsWorkerThatWasPausedPastItsLease() throws Exception {
-    client.put("queue/{paused}", "cut,drill,paint");
+    client.put("{jobs}/queue/paused", "cut,drill,paint");
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     List<String> messages = new CopyOnWriteArrayList<>();
@@ -77,23 +77,23 @@ final class JobWorkerTest {
     pausedWorker.get();
 
     assertThat(messages).last().asString().contains("is below token");
-    assertJobRanOnce("{paused}");
+    assertJobRanOnce("paused");
   }
 
   @Test
   void runsEveryStepOfAJobThatIsSubmittedAgainWhileItRuns() throws Exception {
-    client.put("queue/{again}", "cut,drill");
+    client.put("{jobs}/queue/again", "cut,drill");
     startWorker(
             LockOptions.defaults(),
             message -> {
               if (message.contains("cut")) {
-                client.put("queue/{again}", "paint");
+                client.put("{jobs}/queue/again", "paint");
               }
             })
         .get();
 
-    assertThat(machine.getExecutedSteps("{again}")).containsExactly("cut", "drill", "paint");
-    assertThat(client.get("done/{again}").orElseThrow().valueAsString()).isEqualTo("paint");
+    assertThat(machine.getExecutedSteps("again")).containsExactly("cut", "drill", "paint");
+    assertThat(client.get("{jobs}/done/again").orElseThrow().valueAsString()).isEqualTo("paint");
   }
 
   private Future<Boolean> startWorker(LockOptions lockOptions, Consumer<String> progressListener) {
@@ -106,7 +106,7 @@ final class JobWorkerTest {
 
   private void assertJobRanOnce(String job) {
     assertThat(machine.getExecutedSteps(job)).containsExactly("cut", "drill", "paint");
-    assertThat(client.get("done/" + job)).isPresent();
-    assertThat(client.getLockInfo("lock/" + job)).isEmpty();
+    assertThat(client.get("{jobs}/done/" + job)).isPresent();
+    assertThat(client.getLockInfo("{jobs}/queue/" + job)).isEmpty();
   }
 }

@@ -61,7 +61,7 @@ public sealed interface Operation
     int type = reader.readByte();
     return switch (type) {
       case Get.TYPE -> new Get(reader.readBytes());
-      case Scan.TYPE -> new Scan(reader.readBytes(), reader.readBytes(), reader.readVarInt());
+      case Scan.TYPE, Scan.RANGE_TYPE -> Scan.decodeFields(reader);
       case Transaction.TYPE ->
           new Transaction(
               reader.readStructures(Limits.MAX_TRANSACTION_OPERATIONS, Condition::decode),
@@ -114,16 +114,66 @@ public sealed interface Operation
    * Gets {@link Result.KeyPage}.
    *
    * @param startAfter the last key of the previous page, or empty
+   * @param endBefore the key at which the scan stops, in its direction, or empty
+   * @param otherPartitions further partitions for the same node to scan, each with its {@code
+   *     startAfter}. The result can then be {@link Result.KeyPages}
    */
-  record Scan(byte[] prefix, byte[] startAfter, int limit) implements Operation {
+  record Scan(
+      byte[] prefix,
+      byte[] startAfter,
+      int limit,
+      byte[] endBefore,
+      boolean reverse,
+      List<PartitionStart> otherPartitions)
+      implements Operation {
     static final int TYPE = 5;
+
+    /** For the fields that an earlier release must refuse rather than skip. */
+    static final int RANGE_TYPE = 18;
+
+    /** Where the page of one partition starts. */
+    public record PartitionStart(int partition, byte[] startAfter) {}
+
+    public Scan(byte[] prefix, byte[] startAfter, int limit) {
+      this(prefix, startAfter, limit, new byte[0], false, List.of());
+    }
+
+    public Scan withStarts(byte[] newStartAfter, List<PartitionStart> newOtherPartitions) {
+      return new Scan(prefix, newStartAfter, limit, endBefore, reverse, newOtherPartitions);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TYPE);
+      boolean hasRange = reverse || endBefore.length > 0;
+      writer.writeByte(hasRange ? RANGE_TYPE : TYPE);
       writer.writeBytes(prefix);
       writer.writeBytes(startAfter);
       writer.writeVarInt(limit);
+      if (hasRange || !otherPartitions.isEmpty()) {
+        writer.writeBytes(endBefore);
+        writer.writeBoolean(reverse);
+        writer.writeList(
+            otherPartitions,
+            (start, target) -> {
+              target.writeVarInt(start.partition());
+              target.writeBytes(start.startAfter());
+            });
+      }
+    }
+
+    private static Scan decodeFields(ByteReader reader) {
+      Scan scan = new Scan(reader.readBytes(), reader.readBytes(), reader.readVarInt());
+      return reader.getRemaining() == 0
+          ? scan
+          : new Scan(
+              scan.prefix,
+              scan.startAfter,
+              scan.limit,
+              reader.readBytes(),
+              reader.readBoolean(),
+              reader.readList(
+                  Limits.MAX_PARTITIONS,
+                  source -> new PartitionStart(source.readVarInt(), source.readBytes())));
     }
   }
 

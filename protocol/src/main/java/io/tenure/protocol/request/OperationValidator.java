@@ -82,6 +82,11 @@ public final class OperationValidator {
       checkKey("lock name", show.name());
     } else if (operation instanceof Operation.Scan scan) {
       checkPage(scan.prefix(), scan.startAfter(), scan.limit());
+      Limits.checkRange(
+          "endBefore size in bytes", scan.endBefore().length, 0, Limits.MAX_KEY_BYTES);
+      scan.otherPartitions()
+          .forEach(
+              start -> Limits.checkRange("partition", start.partition(), 0, partitionCount - 1));
     } else {
       Operation.ListLocks list = (Operation.ListLocks) operation;
       checkPage(list.prefix(), list.startAfter(), list.limit());

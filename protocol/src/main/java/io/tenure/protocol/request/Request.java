@@ -63,6 +63,22 @@ public record Request(
         ClockRange.NONE);
   }
 
+  public Request withTarget(int newPartition, long newPrimaryEpoch, Operation newOperation) {
+    return new Request(
+        clientId,
+        sequence,
+        firstIncompleteSequence,
+        attempt,
+        newPartition,
+        newPrimaryEpoch,
+        deadlineMillis,
+        newOperation,
+        order,
+        predecessorSequence,
+        origin,
+        clockRange);
+  }
+
   public Request withClientId(long newClientId) {
     return new Request(
         newClientId,

@@ -42,9 +42,8 @@ public sealed interface Result {
               reader.readVarInt() - 1,
               reader.readVarLong(),
               reader.readBoolean() ? LockStatus.decode(reader.readStructure()) : null);
-      case KeyPage.TYPE ->
-          new KeyPage(
-              reader.readStructures(ScanRow::decode), reader.readBoolean(), reader.readVarLong());
+      case KeyPage.TYPE -> KeyPage.decodeFields(reader);
+      case KeyPages.TYPE -> new KeyPages(reader.readStructures(KeyPage::decodeFields));
       case LeaseGranted.TYPE ->
           new LeaseGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
       case LeaseStatus.TYPE ->
@@ -299,9 +298,32 @@ public sealed interface Result {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
+      encodeFields(writer);
+    }
+
+    private static KeyPage decodeFields(ByteReader reader) {
+      return new KeyPage(
+          reader.readStructures(ScanRow::decode), reader.readBoolean(), reader.readVarLong());
+    }
+
+    private void encodeFields(ByteWriter writer) {
       writer.writeStructures(rows, ScanRow::encode);
       writer.writeBoolean(hasMore);
       writer.writeVarLong(readIndex);
+    }
+  }
+
+  /**
+   * The page of a scan's own partition, then those of its first other partitions. The caller asks
+   * again for the rest.
+   */
+  record KeyPages(List<KeyPage> pages) implements Result {
+    static final int TYPE = 14;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeStructures(pages, KeyPage::encodeFields);
     }
   }
 

@@ -37,6 +37,26 @@ final class RocksScanner {
     scanRows(snapshot, fromKey, toKey, visitor, this::recordGap);
   }
 
+  void scanRowsInReverse(
+      Snapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
+      throws RocksDBException {
+    try (Slice lowerBound = new Slice(fromKey);
+        Slice upperBound = new Slice(toKey);
+        ReadOptions options =
+            new ReadOptions()
+                .setSnapshot(snapshot)
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound)
+                .setFillCache(false);
+        RocksIterator iterator = database.newIterator(options)) {
+      iterator.seekToLast();
+      while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
+        iterator.prev();
+      }
+      iterator.status();
+    }
+  }
+
   /** Returns how many deleted or replaced entries this thread's scans have stepped over. */
   long countSkippedEntries() {
     return countSkippedEntries(database.getPerfContext());

@@ -27,11 +27,16 @@ final class RocksView implements StateStore.View {
   }
 
   @Override
-  public synchronized void scanRows(byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
+  public synchronized void scanRows(
+      byte[] fromKey, byte[] toKey, boolean reverse, StateStore.RowVisitor visitor)
       throws IOException {
     Invariants.checkInvariant(!closed, "the state store view is closed");
     try {
-      scanner.scanRows(snapshot, fromKey, toKey, visitor);
+      if (reverse) {
+        scanner.scanRowsInReverse(snapshot, fromKey, toKey, visitor);
+      } else {
+        scanner.scanRows(snapshot, fromKey, toKey, visitor);
+      }
     } catch (RocksDBException failure) {
       throw RocksCalls.translateFailure(failure);
     }

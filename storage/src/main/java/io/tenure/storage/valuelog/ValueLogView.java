@@ -54,7 +54,8 @@ final class ValueLogView implements StateStore.View {
   }
 
   @Override
-  public synchronized void scanRows(byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
+  public synchronized void scanRows(
+      byte[] fromKey, byte[] toKey, boolean reverse, StateStore.RowVisitor visitor)
       throws IOException {
     Invariants.checkInvariant(!closed, "the state store view is closed");
     byte[] endKey = limitKey(toKey);
@@ -67,7 +68,7 @@ final class ValueLogView implements StateStore.View {
         "a scan is outside the range of its view");
     try (RowReads reads = new RowReads(log)) {
       Scan scan = new Scan(reads, visitor);
-      orderedView.scanRows(fromKey, endKey, scan);
+      orderedView.scanRows(fromKey, endKey, reverse, scan);
       scan.visitReadRows();
     } catch (UncheckedIOException failure) {
       throw failure.getCause();

@@ -92,13 +92,14 @@ public final class MemoryStateStore implements StateStore {
       private boolean closed;
 
       @Override
-      public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+      public void scanRows(byte[] fromKey, byte[] toKey, boolean reverse, RowVisitor visitor) {
         Invariants.checkInvariant(!closed, "scan of a closed view");
         Invariants.checkInvariant(
             Arrays.compareUnsigned(lowerKey, fromKey) <= 0
                 && Arrays.compareUnsigned(toKey, upperKey) <= 0,
             "scan outside the range of its view");
-        for (Map.Entry<byte[], byte[]> row : viewRows.subMap(fromKey, toKey).entrySet()) {
+        var range = viewRows.subMap(fromKey, true, toKey, false);
+        for (Map.Entry<byte[], byte[]> row : (reverse ? range.descendingMap() : range).entrySet()) {
           if (!visitor.visitRow(row.getKey(), row.getValue())) {
             return;
           }

@@ -65,12 +65,14 @@ record DelayedStateStore(
   private static StateStore.View checkValues(StateStore.View view) {
     return new StateStore.View() {
       @Override
-      public void scanRows(byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
+      public void scanRows(
+          byte[] fromKey, byte[] toKey, boolean reverse, StateStore.RowVisitor visitor)
           throws IOException {
         byte[][] lastValue = {new byte[0]};
         view.scanRows(
             fromKey,
             toKey,
+            reverse,
             (key, value) -> {
               lastValue[0] = value;
               return !Arrays.equals(value, DAMAGED_VALUE) && visitor.visitRow(key, value);

@@ -209,6 +209,10 @@ class DataCommandsTest {
 
     assertThat(client.checkToken("{cli}/next", result.get("token").asLong())).isTrue();
     assertThat(commands.runCommand(0, "increment {cli}/n -7")).isEqualTo("-2");
+    client.put("{cli}/z", "last");
+    assertThat(commands.runCommand(0, "scan {cli}/ --reverse --end-before {cli}/n"))
+        .isEqualTo("{cli}/z\tlast");
+    assertThat(commands.runCommand(0, "delete --prefix {cli}/")).isEqualTo("2");
   }
 
   private JsonNode runJson(String arguments) throws Exception {

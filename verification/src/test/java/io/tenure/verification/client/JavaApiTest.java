@@ -20,6 +20,7 @@ import io.tenure.client.LockInfo;
 import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.PutOptions;
+import io.tenure.client.ScanOptions;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class JavaApiTest {
@@ -278,5 +281,31 @@ class JavaApiTest {
       assertThatThrownBy(transaction::commitWithResult).isInstanceOf(LockHeldException.class);
     }
     assertThat(transaction.commitWithResult().counters()).isEqualTo(Map.of("{atomic}/n", 2L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"range/, 1", "large-range/, 30000", "{range}/, 30000"})
+  void scansRangesInBothDirectionsAndDeletesPrefix(String prefix, int valueBytes) {
+    Map<String, byte[]> values = new TreeMap<>();
+    IntStream.range(100, 500).forEach(i -> values.put(prefix + i, new byte[valueBytes]));
+    client.putAll(values);
+    String adjacentKey = prefix.replace('/', '0');
+    client.put(adjacentKey, "");
+    List<String> keys = List.copyOf(values.keySet());
+    ScanOptions options = ScanOptions.defaults().pageSize(70);
+
+    assertThat(client.scan(prefix, options.startAfter(keys.get(9)).endBefore(keys.get(300))))
+        .map(KeyValue::key)
+        .isEqualTo(keys.subList(10, 300));
+    assertThat(
+            client.scan(prefix, options.reverse().startAfter(keys.get(300)).endBefore(keys.get(9))))
+        .map(KeyValue::key)
+        .isEqualTo(keys.subList(10, 300).reversed());
+    assertThat(client.scan(prefix, options.reverse().startAfter("~")))
+        .map(KeyValue::key)
+        .isEqualTo(keys.reversed());
+    assertThat(client.deletePrefix(prefix)).isEqualTo(400);
+    assertThat(client.scan(prefix, options.reverse()).nextPage()).isEmpty();
+    assertThat(client.get(adjacentKey)).isPresent();
   }
 }

@@ -451,4 +451,17 @@ class HttpApiTest {
         .isEqualTo(-2);
     node.expectError(400, "invalid_argument", "POST", "/v1/claims", "{'prefix': 'untagged/'}");
   }
+
+  @Test
+  void listsInReverseAndDeletesPrefix() throws IOException {
+    for (String key : List.of("r/a", "r/b", "r/c")) {
+      node.expectSuccess("PUT", "/v1/keys/" + key, "");
+    }
+    assertThat(
+            node.getJson("/v1/keys?prefix=r/&reverse=true&end_before=r/a").findValuesAsText("key"))
+        .containsExactly("r/c", "r/b");
+    node.expectError(400, "invalid_argument", "DELETE", "/v1/keys?prefix=", "");
+    assertThat(node.expectSuccess("DELETE", "/v1/keys?prefix=r/", "").get("deleted").asInt())
+        .isEqualTo(3);
+  }
 }

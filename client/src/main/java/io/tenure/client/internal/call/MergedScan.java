@@ -3,6 +3,7 @@ package io.tenure.client.internal.call;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.route.RouteTable;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.client.internal.support.ScanMemory;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -33,10 +35,11 @@ import org.jspecify.annotations.Nullable;
  * shorter pages. A scan has no close, so it drops all its rows when it has been idle for long.
  *
  * <p>The merge stops while it reads. So when one partition has no buffered row left, all that have
- * few are read together.
+ * few are read together. Keys take one call per node.
  */
 public final class MergedScan<T> {
   private static final int MAX_CONCURRENT_FETCHES = 32;
+  private static final int MAX_REQUEST_BYTES = 128 << 10;
   private static final int MAX_BUFFERED_ROWS = 65_536;
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final long MAX_PAGE_BYTES = 4 << 20;
@@ -73,6 +76,10 @@ public final class MergedScan<T> {
       this.partition = partition;
     }
 
+    byte[] getStartAfter() {
+      return rows.isEmpty() ? lastKey : rows.getLast().key();
+    }
+
     byte[] getNextKey() {
       return rows.isEmpty() ? Objects.requireNonNull(droppedKey) : rows.element().key();
     }
@@ -87,9 +94,8 @@ public final class MergedScan<T> {
   private final OperationFactory operationFactory;
   private final Function<Result, Page<T>> decoder;
   private final ArrayDeque<Cursor> unreadCursors = new ArrayDeque<>();
-  private final PriorityQueue<Cursor> readyCursors =
-      new PriorityQueue<>(
-          (left, right) -> Arrays.compareUnsigned(left.getNextKey(), right.getNextKey()));
+  private final PriorityQueue<Cursor> readyCursors;
+  private final Comparator<byte[]> keyOrder;
   private byte[] lastKey;
   private long remainingCount;
   private long bufferedBytes;
@@ -117,6 +123,9 @@ public final class MergedScan<T> {
     this.pageSize = options.getPageSize();
     this.operationFactory = operationFactory;
     this.decoder = decoder;
+    Comparator<byte[]> ascending = Arrays::compareUnsigned;
+    this.keyOrder = options.isReverse() ? ascending.reversed() : ascending;
+    this.readyCursors = new PriorityQueue<>(Comparator.comparing(Cursor::getNextKey, keyOrder));
     this.lastKey = Operations.encodeText("startAfter", options.getStartAfter());
     this.remainingCount = options.getLimit();
     int onlyPartition =
@@ -180,18 +189,40 @@ public final class MergedScan<T> {
       selectCursorsWithFewRows();
     }
     while (fetchCount < MAX_CONCURRENT_FETCHES && !unreadCursors.isEmpty()) {
-      Cursor cursor = unreadCursors.remove();
+      List<Cursor> cursors = new ArrayList<>(List.of(unreadCursors.remove()));
       fetchCount++;
-      byte[] startAfter = cursor.rows.isEmpty() ? lastKey : cursor.rows.getLast().key();
       Operation operation =
           operationFactory.createOperation(
-              prefix, startAfter, (int) Math.min(computeFetchSize(), remainingCount));
+              prefix,
+              cursors.get(0).getStartAfter(),
+              (int) Math.min(computeFetchSize(), remainingCount));
       engine.startCall(
-          cursor.partition,
-          operation,
+          cursors.get(0).partition,
+          operation instanceof Operation.Scan scan
+              ? addCursorsOfSameNode(scan, cursors)
+              : operation,
           Call.Priority.WINDOWED,
-          result -> handleResult(cursor, result));
+          result -> handleResult(cursors, result));
     }
+  }
+
+  /** Moves unread cursors with the first one's primary to {@code cursors}, and into the scan. */
+  private Operation addCursorsOfSameNode(Operation.Scan scan, List<Cursor> cursors) {
+    RouteTable routes = engine.getRoutes();
+    int primary = routes.getPrimary(cursors.get(0).partition);
+    List<Operation.Scan.PartitionStart> starts = new ArrayList<>();
+    int byteCount = 0;
+    for (int count = unreadCursors.size(); count > 0 && byteCount < MAX_REQUEST_BYTES; count--) {
+      Cursor cursor = unreadCursors.remove();
+      if (routes.getPrimary(cursor.partition) == primary) {
+        cursors.add(cursor);
+        starts.add(new Operation.Scan.PartitionStart(cursor.partition, cursor.getStartAfter()));
+        byteCount += cursor.getStartAfter().length;
+      } else {
+        unreadCursors.add(cursor);
+      }
+    }
+    return scan.withStarts(scan.startAfter(), starts);
   }
 
   /** Returns the row count at which a fetch from every partition fills half of the buffer. */
@@ -275,14 +306,19 @@ public final class MergedScan<T> {
     enqueueCursor(cursor);
   }
 
-  private void handleResult(Cursor cursor, Result result) {
+  private void handleResult(List<Cursor> cursors, Result result) {
     fetchCount--;
+    List<? extends Result> pages =
+        result instanceof Result.KeyPages batch ? batch.pages() : List.of(result);
+    int readCount = 0;
     try {
-      storePage(cursor, decoder.apply(result));
+      for (; readCount < pages.size(); readCount++) {
+        storePage(cursors.get(readCount), decoder.apply(pages.get(readCount)));
+      }
     } catch (TenureException failure) {
-      unreadCursors.add(cursor);
       Objects.requireNonNull(request).completeExceptionally(failure);
     }
+    unreadCursors.addAll(cursors.subList(readCount, cursors.size()));
     advanceScan();
   }
 
@@ -294,7 +330,7 @@ public final class MergedScan<T> {
     for (Row<T> row : fetched.rows()) {
       fetchedRowCount++;
       fetchedBytes += row.getByteCount();
-      boolean awaited = awaitedKey != null && Arrays.compareUnsigned(row.key(), awaitedKey) <= 0;
+      boolean awaited = awaitedKey != null && keyOrder.compare(row.key(), awaitedKey) <= 0;
       if (bufferedBytes + row.getByteCount() > limitBytes && !awaited) {
         cursor.droppedKey = row.key();
         break;

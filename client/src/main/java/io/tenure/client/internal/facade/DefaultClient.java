@@ -43,6 +43,7 @@ import io.tenure.client.internal.hold.LossCallbacks;
 import io.tenure.client.internal.hold.ReleasingCalls;
 import io.tenure.client.internal.keys.Batch;
 import io.tenure.client.internal.keys.KeyScan;
+import io.tenure.client.internal.keys.PrefixDeletion;
 import io.tenure.client.internal.keys.TransactionBuilder;
 import io.tenure.client.internal.keys.Writes;
 import io.tenure.client.internal.link.Call;
@@ -151,11 +152,25 @@ final class DefaultClient implements TenureClient {
   }
 
   @Override
+  public long deletePrefix(String prefix) {
+    return await(deletePrefixAsync(prefix));
+  }
+
+  @Override
+  public CompletableFuture<Long> deletePrefixAsync(String prefix) {
+    return new PrefixDeletion(this, prefix, ScanOptions.defaults()).start();
+  }
+
+  @Override
   public Scan scan(String prefix, ScanOptions options) {
+    byte[] endBefore = Operations.encodeText("endBefore", options.getEndBefore());
+    MergedScan.OperationFactory factory =
+        (prefixBytes, startAfter, limit) ->
+            new Operation.Scan(
+                prefixBytes, startAfter, limit, endBefore, options.isReverse(), List.of());
     return new KeyScan(
         engine,
-        new MergedScan<>(
-            engine, partitionCount, prefix, options, Operation.Scan::new, Results::toKeyPage));
+        new MergedScan<>(engine, partitionCount, prefix, options, factory, Results::toKeyPage));
   }
 
   @Override

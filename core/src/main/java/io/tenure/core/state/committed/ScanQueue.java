@@ -26,11 +26,51 @@ public final class ScanQueue {
   }
 
   private static final int SCANNER_COUNT = 2;
+  private static final int MAX_PAGES_PER_TURN = 32;
   private static final int LARGE_PAGE_BYTES = 64 << 10;
 
   /** It exists while a caller has tasks, and is in {@link #readyLanes} unless it has a turn. */
-  private record Lane(
-      Caller caller, LinkedHashMap<Integer, ArrayDeque<PageTask>> tasksByPartition) {}
+  private static final class Lane {
+    final Caller caller;
+    final LinkedHashMap<Integer, ArrayDeque<PageTask>> tasksByPartition = new LinkedHashMap<>();
+
+    /** Doubles while pages are small, which cost less to read than to pass between threads. */
+    int pagesPerTurn = 1;
+
+    Lane(Caller caller) {
+      this.caller = caller;
+    }
+  }
+
+  /** One page each of some of a lane's partitions, on one scan thread. */
+  private final class Turn {
+    final Lane lane;
+    final Worker scanner;
+    int unreadPageCount;
+    boolean hasLargePage;
+
+    Turn(Lane lane, Worker scanner) {
+      this.lane = lane;
+      this.scanner = scanner;
+      this.unreadPageCount = Math.min(lane.pagesPerTurn, lane.tasksByPartition.size());
+    }
+
+    void finishPage(long byteCount) {
+      disk.chargeBytes(byteCount, loop.getNanos());
+      hasLargePage |= byteCount >= LARGE_PAGE_BYTES;
+      if (--unreadPageCount > 0) {
+        return;
+      }
+      idleScanners.push(scanner);
+      lane.pagesPerTurn = hasLargePage ? 1 : Math.min(MAX_PAGES_PER_TURN, 2 * lane.pagesPerTurn);
+      if (hasLargePage) {
+        job.wake();
+        disk.submitRead(0, () -> endTurn(lane));
+      } else {
+        endTurn(lane);
+      }
+    }
+  }
 
   private final EventLoop loop;
   private final DiskBucket disk;
@@ -51,7 +91,7 @@ public final class ScanQueue {
   public void addTask(Caller caller, int partition, PageTask task) {
     Lane lane = lanesByCaller.get(caller);
     if (lane == null) {
-      lane = new Lane(caller, new LinkedHashMap<>());
+      lane = new Lane(caller);
       lanesByCaller.put(caller, lane);
       readyLanes.add(lane);
       job.wake();
@@ -64,24 +104,15 @@ public final class ScanQueue {
       return false;
     }
     Lane lane = readyLanes.remove();
-    Map.Entry<Integer, ArrayDeque<PageTask>> tasks = lane.tasksByPartition.pollFirstEntry();
-    PageTask task = tasks.getValue().remove();
-    if (!tasks.getValue().isEmpty()) {
-      lane.tasksByPartition.put(tasks.getKey(), tasks.getValue());
+    Turn turn = new Turn(lane, idleScanners.pop());
+    for (int count = turn.unreadPageCount; count > 0; count--) {
+      Map.Entry<Integer, ArrayDeque<PageTask>> tasks = lane.tasksByPartition.pollFirstEntry();
+      PageTask task = tasks.getValue().remove();
+      if (!tasks.getValue().isEmpty()) {
+        lane.tasksByPartition.put(tasks.getKey(), tasks.getValue());
+      }
+      task.startRead(turn.scanner, turn::finishPage);
     }
-    Worker scanner = idleScanners.pop();
-    task.startRead(
-        scanner,
-        byteCount -> {
-          idleScanners.push(scanner);
-          disk.chargeBytes(byteCount, loop.getNanos());
-          if (byteCount < LARGE_PAGE_BYTES) {
-            endTurn(lane);
-          } else {
-            job.wake();
-            disk.submitRead(0, () -> endTurn(lane));
-          }
-        });
     return true;
   }
 

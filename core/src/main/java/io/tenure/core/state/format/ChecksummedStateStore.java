@@ -139,11 +139,13 @@ public final class ChecksummedStateStore implements StateStore {
 
   private record ChecksummedView(View view) implements View {
     @Override
-    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) throws IOException {
+    public void scanRows(byte[] fromKey, byte[] toKey, boolean reverse, RowVisitor visitor)
+        throws IOException {
       List<byte[]> damagedKeys = new ArrayList<>();
       view.scanRows(
           fromKey,
           toKey,
+          reverse,
           (key, stored) -> {
             if (isIntact(key, stored)) {
               return visitor.visitRow(key, removeChecksum(stored));

@@ -132,9 +132,15 @@ final class KeyScanner {
       StateStore.View view, Keyspace keyspace, ScanCall scanCall, long timeMicros, StoredPage page)
       throws IOException {
     Operation.Scan scan = scanCall.scan;
+    byte[] lowerBound = scan.reverse() ? scan.endBefore() : scan.startAfter();
+    byte[] upperBound = scan.reverse() ? scan.startAfter() : scan.endBefore();
     byte[] fromKey =
-        keyspace.createKey(Keyspace.KEYS, Key.getPageStart(scan.prefix(), scan.startAfter()).bytes);
+        keyspace.createKey(Keyspace.KEYS, Key.getPageStart(scan.prefix(), lowerBound).bytes);
     byte[] toKey = Keyspace.getPrefixEnd(keyspace.createKey(Keyspace.KEYS, scan.prefix()));
+    byte[] upperKey = keyspace.createKey(Keyspace.KEYS, upperBound);
+    if (upperBound.length > 0 && Arrays.compareUnsigned(upperKey, toKey) < 0) {
+      toKey = upperKey;
+    }
     boolean includesInternalKeys = Keys.isInternal(scan.prefix());
     if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
       return page;
@@ -142,6 +148,7 @@ final class KeyScanner {
     view.scanRows(
         fromKey,
         toKey,
+        scan.reverse(),
         (storeKey, value) -> {
           byte[] key = Arrays.copyOfRange(storeKey, Keyspace.SUFFIX_OFFSET, storeKey.length);
           if (!includesInternalKeys && Keys.isInternal(key)) {
