@@ -1,0 +1,138 @@
+import io.tenure.client.ClaimedKey;
+import io.tenure.client.LockOptions;
+import io.tenure.client.ScanOptions;
+import io.tenure.client.TenureClient;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+// Times claims, increments, range scans and deletes by prefix on an empty cluster.
+// Usage: java -cp 'LIB/*' tools/bench/JobCalls.java ENDPOINT HTTP_URL
+
+final LockOptions options = LockOptions.ttl(Duration.ofMinutes(10));
+final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+final Map<String, String> environment = new HashMap<>();
+TenureClient client;
+String url;
+
+void main(String[] arguments) throws Exception {
+  environment.put("TENURE_ENDPOINTS", arguments[0]);
+  url = arguments[1];
+  client = TenureClient.connect(arguments[0]);
+  for (int keyCount : new int[] {1_000, 100_000}) {
+    measureScans(keyCount);
+    measureClaims(keyCount, 100);
+  }
+  measureClaims(500, 1 << 20);
+  measureCall("increment, Java", 200, () -> client.increment("counter", 1));
+  measureCall("increment, HTTP", 200, () -> sendRequest("POST", "counters/counter", "{}"));
+  measureCall("increment, CLI", 3, () -> runCommand("increment counter"));
+  client.close();
+}
+
+void measureScans(int keyCount) throws Exception {
+  String suffix = ", %d keys, ".formatted(keyCount);
+  writeKeys("scan/", keyCount, 100);
+  ScanOptions first = ScanOptions.defaults().limit(100);
+  measureCall(
+      "first 100" + suffix + "Java", 40, () -> client.scan("scan/", first).nextPage().get(99));
+  measureCall(
+      "last 100" + suffix + "Java",
+      20,
+      () -> client.scan("scan/", first.reverse()).nextPage().get(99));
+  measureCall(
+      "last 100" + suffix + "HTTP",
+      20,
+      () -> sendRequest("GET", "keys?prefix=scan/&reverse=true", ""));
+  measureCall("last 100" + suffix + "CLI", 3, () -> runCommand("scan scan/ --reverse --limit 100"));
+  measureCall("delete prefix" + suffix + "Java", 1, () -> client.deletePrefix("scan/"));
+  writeKeys("scan/", keyCount, 100);
+  measureCall("delete prefix" + suffix + "CLI", 1, () -> runCommand("delete --prefix scan/"));
+  writeKeys("scan/", keyCount, 100);
+  measureCall("delete prefix" + suffix + "HTTP", 1, this::deleteOverHttp);
+}
+
+boolean deleteOverHttp() throws Exception {
+  return sendRequest("DELETE", "keys?prefix=scan/", "").contains("next_start_after")
+      && deleteOverHttp();
+}
+
+void measureClaims(int jobCount, int valueBytes) throws Exception {
+  String prefix = "{%s}/".formatted(UUID.randomUUID());
+  String suffix = ", %d jobs of %d B, ".formatted(jobCount, valueBytes);
+  writeKeys(prefix, jobCount, valueBytes);
+  if (jobCount >= 100_000) {
+    // The timed claims then follow 70,000 finished and 20,000 locked jobs.
+    measureCall(
+        "claim and finish 70,000 jobs, 200 workers",
+        1,
+        () -> runWorkers(70_000, () -> finishJob(claimJob(prefix))));
+    runWorkers(20_000, () -> claimJob(prefix));
+  }
+  measureCall("claim" + suffix + "Java", 200, () -> claimJob(prefix));
+  measureCall(
+      "claim" + suffix + "HTTP",
+      200,
+      () -> sendRequest("POST", "claims", "{\"prefix\": \"%s\"}".formatted(prefix)));
+  measureCall("claim" + suffix + "CLI", 3, () -> runCommand("claim " + prefix));
+}
+
+ClaimedKey claimJob(String prefix) {
+  return client.claimNext(prefix, options).orElseThrow();
+}
+
+long finishJob(ClaimedKey job) {
+  return client.transaction().delete(job.entry().key()).release(job.lock()).commit();
+}
+
+int runWorkers(int callCount, Callable<Object> call) throws Exception {
+  try (ExecutorService workers = Executors.newFixedThreadPool(200)) {
+    for (Future<Object> result : workers.invokeAll(Collections.nCopies(callCount, call))) {
+      result.get();
+    }
+  }
+  return callCount;
+}
+
+void writeKeys(String prefix, int keyCount, int valueBytes) {
+  byte[] value = "v".repeat(valueBytes).getBytes(StandardCharsets.UTF_8);
+  client.putAll(
+      IntStream.range(0, keyCount).boxed().collect(Collectors.toMap(i -> prefix + i, i -> value)));
+}
+
+String sendRequest(String method, String path, String body) throws Exception {
+  HttpRequest request =
+      HttpRequest.newBuilder(URI.create(url + "/v1/" + path))
+          .header("Content-Type", "application/json")
+          .method(method, HttpRequest.BodyPublishers.ofString(body))
+          .build();
+  HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+  if (response.statusCode() != 200) {
+    throw new IOException(response.body());
+  }
+  return response.body();
+}
+
+String runCommand(String arguments) throws Exception {
+  ProcessBuilder builder = new ProcessBuilder(("./tenure " + arguments).split(" "));
+  builder.environment().putAll(environment);
+  Process process = builder.redirectErrorStream(true).start();
+  String output = process.inputReader().readAllAsString();
+  if (process.waitFor() != 0) {
+    throw new IOException(output);
+  }
+  return output;
+}
+
+void measureCall(String name, int callCount, Callable<?> call) throws Exception {
+  double[] millis = new double[callCount];
+  for (int i = 0; i < callCount; i++) {
+    long startNanos = System.nanoTime();
+    call.call();
+    millis[i] = (System.nanoTime() - startNanos) / 1e6;
+  }
+  Arrays.sort(millis);
+  System.out.printf(
+      "%-45s median %.2f ms, maximum %.1f ms%n",
+      name, millis[callCount / 2], millis[callCount - 1]);
+}
