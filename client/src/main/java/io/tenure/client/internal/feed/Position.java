@@ -46,8 +46,11 @@ record Position(
     return snapshotBound == null ? index : snapshotBound.coveredIndex();
   }
 
+  /** The page of an exact name is a get, which also returns a row up to the bound. */
   boolean needsRow(EncodedChange row) {
-    return row.index() > getCoveredIndex();
+    return row.index() > getCoveredIndex()
+        && snapshotBound != null
+        && snapshotBound.isLeftToLaterPage(row);
   }
 
   LogPosition getLastRecord() {

@@ -159,6 +159,29 @@ class WatchRulesTest extends FeedScenario {
   }
 
   @Test
+  void repeatsNoRowWhenOneNameResumesWithinSnapshotOfPrefix() {
+    cluster.awaitResult(client.acquireLockAsync("{job}/a"));
+    cluster.awaitResult(client.acquireLockAsync("{job}/b"));
+    putValue("{job}/a", "old");
+    putValue("{job}/b", "old");
+    FeedBatch snapshot =
+        cluster
+            .awaitResult(openWatch(WatchOptions.prefix("{job}/")).pollAsync(POLL_TIMEOUT))
+            .orElseThrow();
+    assertThat(snapshot.changes()).hasSize(4);
+    putValue("{job}/a", "new");
+
+    FeedReader lock = openWatch(WatchOptions.lock("{job}/a").resumeAfter(snapshot.cursorAfter(1)));
+    FeedCursor afterFirstKey = snapshot.cursorAfter(3);
+    FeedReader firstKey = openWatch(WatchOptions.key("{job}/a").resumeAfter(afterFirstKey));
+    FeedReader secondKey = openWatch(WatchOptions.key("{job}/b").resumeAfter(afterFirstKey));
+
+    assertThat(pollChanges(firstKey)).map(Change::valueAsString).containsExactly("new");
+    assertThat(pollChanges(secondKey)).map(Change::valueAsString).containsExactly("old");
+    assertThat(pollChanges(lock)).isEmpty();
+  }
+
+  @Test
   void keepsIdleWatchAheadOfRetention() {
     FeedReader watch = openWatch(WatchOptions.key("job"));
     pollChanges(watch);
