@@ -124,3 +124,19 @@ Seven model-run audits each read one area that the auditor had not written, for 
 
 A failing seed then showed that a snapshot or a checkpoint could become durable before its clock sample, which also ended a lease early. Both readings of the locks
 found faults, and so did each look at the partition clock, so those two areas need another.
+
+## Reading the value log, transfers, handovers and watches
+
+A model-run audit read what is new from `7089885` to `c22b0ba8` in these areas. It found nothing that loses or resurrects an acknowledged change, and one repeated delivery.
+
+| Area | Promise, and sequences examined | Result |
+| --- | --- | --- |
+| Value log | P1, R16: a flush that RocksDB starts itself, power loss within an index checkpoint or a file's deletion, reuse of a file's id, a full disk, a failed sync, relocation beside reads, views and a dropped keyspace, inline rows of 0.1.0 | None. Values are synced before any flush, and a file is deleted only after a flush that began when it was dead |
+| Row cache, write-back | P2: a read on the event loop beside a batch or a load, a checkpoint across a snapshot's installation, sweeps of a deadline index that lags, scans that skip empty ranges | None |
+| Batched syncs | R1: the end of pacing, and shutdown, with a sync pending | None. Only the start of a sync is delayed |
+| Windowed downloads | R6: a source that is deposed or finds damage between chunks, a close with chunks queued | None. Only the empty last chunk installs a snapshot |
+| Evictions, handovers | R3, R4, R6, R8: reads while a handover is pending, a primary that leaves the in-sync set | None. Every proposal passes `Membership`, and such reads are confirmed with the successor |
+| Feed | P4: prefix groups that trail the published index, rewinds, backlog turns, idle consumers' overlays across a change of owner | None |
+| Watches | P4: catch-up across a recovery's gap, late members of a merged stream, cursors into lost history or within a snapshot | **A watch of one name delivered its row twice** when it resumed from a prefix's cursor within the snapshot, because its page is a get, which has no start key. Rows up to the cursor's bound are now dropped |
+
+The simulator does not run the value log, so its interplay with replication is tested only on real processes. Its lock-free overwrites were read for x86's memory order only.
