@@ -12,13 +12,17 @@ final class HandshakeQueue {
 
   private final NettyEventLoop loop;
 
-  /** Bounded by the connections, because one with a queued step does not read. */
+  /**
+   * New inbound handshakes. They go last, because the callers that a server has already accepted
+   * depend on its outbound connections. A connection with a queued step does not read, which bounds
+   * the queue.
+   */
   private final ArrayDeque<Runnable> firstSteps = new ArrayDeque<>();
 
   /** These go first, so that under overload a started handshake completes before its timeout. */
   private final ArrayDeque<Runnable> laterSteps = new ArrayDeque<>();
 
-  /** These go last, so that a busy process starts no more handshakes than it can finish. */
+  /** These follow, so that a busy process starts no more handshakes than it can finish. */
   private final ArrayDeque<Runnable> outboundStarts = new ArrayDeque<>();
 
   private boolean scheduled;
@@ -52,7 +56,9 @@ final class HandshakeQueue {
     long startNanos = loop.getNanos();
     do {
       ArrayDeque<Runnable> steps =
-          !laterSteps.isEmpty() ? laterSteps : !firstSteps.isEmpty() ? firstSteps : outboundStarts;
+          !laterSteps.isEmpty()
+              ? laterSteps
+              : !outboundStarts.isEmpty() ? outboundStarts : firstSteps;
       loop.runTask(steps.remove());
     } while (hasSteps() && loop.getNanos() - startNanos < NANOS_PER_ITERATION);
     scheduled = hasSteps();

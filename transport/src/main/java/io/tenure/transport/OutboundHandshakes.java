@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * would advance together, and all time out after most of their work was done.
  */
 final class OutboundHandshakes {
-  private static final int MAX_HANDSHAKES_PER_ADDRESS = 16;
+  static final int MAX_HANDSHAKES_PER_ADDRESS = 16;
 
   /** An address that completes no handshake for this long is the cause of its queue. */
   private static final long MAX_COMPLETION_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -19,6 +19,9 @@ final class OutboundHandshakes {
   private record Attempt(NettyConnection connection, Runnable start) {}
 
   private static final class Destination {
+    /** Connections for calls or replication, which overtake those of feed readers. */
+    final ArrayDeque<Attempt> priorityAttempts = new ArrayDeque<>();
+
     final ArrayDeque<Attempt> waitingAttempts = new ArrayDeque<>();
     int activeCount;
 
@@ -26,6 +29,10 @@ final class OutboundHandshakes {
     int unstartedCount;
 
     long lastProgressNanos;
+
+    ArrayDeque<Attempt> getNextQueue() {
+      return priorityAttempts.isEmpty() ? waitingAttempts : priorityAttempts;
+    }
   }
 
   private final NettyEventLoop loop;
@@ -50,14 +57,15 @@ final class OutboundHandshakes {
         () ->
             destination.unstartedCount > 0
                 || loop.getNanos() - destination.lastProgressNanos < MAX_COMPLETION_GAP_NANOS);
-    destination.waitingAttempts.add(new Attempt(connection, start));
+    (connection.hasPriority() ? destination.priorityAttempts : destination.waitingAttempts)
+        .add(new Attempt(connection, start));
     startAttempts(address, destination);
   }
 
   private void startAttempts(Address address, Destination destination) {
     while (destination.activeCount < MAX_HANDSHAKES_PER_ADDRESS
-        && !destination.waitingAttempts.isEmpty()) {
-      Attempt attempt = destination.waitingAttempts.remove();
+        && !destination.getNextQueue().isEmpty()) {
+      Attempt attempt = destination.getNextQueue().remove();
       if (attempt.connection.isOpen()) {
         destination.activeCount++;
         attempt.connection.setFirstFrameOrCloseListener(

@@ -21,6 +21,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   private final HandshakeQueue queue;
   private final SslHandler sslHandler;
   private final NettyConnection connection;
+  private final boolean outbound;
   private int queuedStepCount;
   private long receivedBytes;
   private long peerDelayNanos;
@@ -32,6 +33,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     this.sslHandler = sslHandler;
     this.connection = connection;
     this.loop = loop;
+    this.outbound = sslHandler.engine().getUseClientMode();
     this.lastStepNanos = loop.getNanos();
   }
 
@@ -81,7 +83,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
   private void addStep(ChannelHandlerContext context, Runnable step) {
     // A step must not overtake a queued one of the same connection.
-    boolean handshakeStarted = receivedBytes > 0 && queuedStepCount == 0;
+    boolean handshakeStarted = outbound || (receivedBytes > 0 && queuedStepCount == 0);
     peerDelayNanos = getPeerDelayNanos();
     queuedStepCount++;
     queue.addStep(

@@ -99,6 +99,11 @@ public final class BenchCommand implements Callable<Integer> {
   @Nullable Integer watcherCount;
 
   @Option(
+      names = "--rotate-endpoints",
+      description = "Give each client another first endpoint, which spreads them over gateways.")
+  boolean rotateEndpoints;
+
+  @Option(
       names = "--shared-watchers",
       paramLabel = "N",
       description = "Add N watchers of one key, which changes every second.")
@@ -257,6 +262,7 @@ public final class BenchCommand implements Callable<Integer> {
     workload.warmup = Objects.requireNonNullElse(warmup, workload.warmup);
     workload.rampUp = Objects.requireNonNullElse(rampUp, workload.rampUp);
     workload.clients = Objects.requireNonNullElse(clientCount, workload.clients);
+    workload.rotateEndpoints |= rotateEndpoints;
     workload.watchers = new ArrayList<>(workload.watchers);
     if (watcherCount != null) {
       workload.watchers.add(WatcherSpec.ofOwnKeys(watcherCount));

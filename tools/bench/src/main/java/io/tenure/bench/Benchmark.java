@@ -113,7 +113,7 @@ public final class Benchmark {
   }
 
   public RunResult run() throws IOException, InterruptedException {
-    try (ClientPool pool = new ClientPool(options.connection)) {
+    try (ClientPool pool = new ClientPool(options.connection, workload.rotateEndpoints)) {
       RunCoordinator coordinator =
           new RunCoordinator(pool.connect(driver, 0), namespace, shard, listener);
       coordinator.lockKeyPrefix();
@@ -151,7 +151,7 @@ public final class Benchmark {
     if (options.skipPreload) {
       return;
     }
-    try (ClientPool pool = new ClientPool(options.connection)) {
+    try (ClientPool pool = new ClientPool(options.connection, workload.rotateEndpoints)) {
       List<StoreClient> clients = pool.connectAll(driver, shard, Keyspace.BULK_CLIENT_COUNT);
       for (Keyspace keyspace : keyspaces.values()) {
         keyspace.preload(clients, namespace, shard, valueRandom, listener);

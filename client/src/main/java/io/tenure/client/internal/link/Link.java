@@ -162,16 +162,17 @@ public abstract class Link implements ConnectionHandler {
   }
 
   void countSilentTick(long tick, long nowNanos, ProbePriority priority) {
-    if (!openConnection(nowNanos, priority == ProbePriority.HIGH) || isQueued()) {
+    if (!openConnection(nowNanos, priority.isFree()) || isQueued()) {
       return;
     }
     silentTicks++;
     int timeoutTicks = getTimeoutTicks();
     if (probeTicks == NO_PROBE) {
-      boolean free = priority == ProbePriority.HIGH;
+      boolean free = priority.isFree();
       if (welcome == null || probePending) {
         probeTicks = silentTicks >= timeoutTicks ? silentTicks : NO_PROBE;
-      } else if (silentTicks >= timeoutTicks * (free ? 1 : getProbeTimeoutCount(priority))
+      } else if (silentTicks
+              >= timeoutTicks * (free ? priority.probeTimeoutCount : getProbeTimeoutCount(priority))
           && (free || pool.getSearchTokens().tryAcquire(nowNanos))) {
         sendProbe(nowNanos);
         probeTicks = silentTicks;

@@ -238,7 +238,7 @@ public final class NodeLinks {
   /** Checks the links that streams depend on. */
   public void checkStreamLinks(long tick, long nowNanos) {
     if (gateway != null && needsTicks()) {
-      checkGateway(gateway, tick, nowNanos, ProbePriority.HIGH);
+      gateway.checkLiveness(tick, nowNanos, ProbePriority.STREAM);
     }
     if (retainedLinks.isEmpty()) {
       return;

@@ -6,6 +6,12 @@ public enum ProbePriority {
   HIGH(1),
 
   /**
+   * Only watches or feed streams depend on a gateway. Silence is then normal, so probes are as rare
+   * as a move within a second allows. They need no token.
+   */
+  STREAM(2),
+
+  /**
    * An ordinary call. Its age already starts a route watch, and a probe or a reconnect from every
    * client would overload a node that is merely slow.
    */
@@ -19,6 +25,11 @@ public enum ProbePriority {
 
   ProbePriority(int probeTimeoutCount) {
     this.probeTimeoutCount = probeTimeoutCount;
+  }
+
+  /** Returns whether probes and reconnects need no token, and probes keep their interval. */
+  boolean isFree() {
+    return this == HIGH || this == STREAM;
   }
 
   /** Returns the ticks for which a probe may stay unanswered before the connection is closed. */

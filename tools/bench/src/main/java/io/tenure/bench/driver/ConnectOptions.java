@@ -2,6 +2,9 @@ package io.tenure.bench.driver;
 
 import io.tenure.client.Credentials;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,5 +15,12 @@ public record ConnectOptions(
   /** Creates options for a store without security. */
   public ConnectOptions(String endpoints, Duration callTimeout) {
     this(endpoints, callTimeout, null);
+  }
+
+  /** Returns options whose endpoints start at {@code firstIndex}, modulo their count. */
+  public ConnectOptions rotateEndpoints(int firstIndex) {
+    List<String> rotated = Arrays.asList(endpoints.split(",", -1));
+    Collections.rotate(rotated, -firstIndex);
+    return new ConnectOptions(String.join(",", rotated), callTimeout, credentials);
   }
 }

@@ -14,14 +14,22 @@ public final class ClientPool implements AutoCloseable {
   private static final int CONCURRENCY = 32;
 
   private final ConnectOptions connection;
+  private final boolean rotateEndpoints;
   private final Queue<StoreClient> clients = new ConcurrentLinkedQueue<>();
 
   public ClientPool(ConnectOptions connection) {
+    this(connection, /* rotateEndpoints= */ false);
+  }
+
+  public ClientPool(ConnectOptions connection, boolean rotateEndpoints) {
     this.connection = connection;
+    this.rotateEndpoints = rotateEndpoints;
   }
 
   public StoreClient connect(Driver driver, int clientId) {
-    StoreClient client = driver.connect(connection, clientId);
+    StoreClient client =
+        driver.connect(
+            rotateEndpoints ? connection.rotateEndpoints(clientId) : connection, clientId);
     clients.add(client);
     return client;
   }

@@ -24,6 +24,10 @@ public final class Workload {
 
   public Duration duration = Duration.ofMinutes(1);
   public int clients = 4;
+
+  /** Whether each client gets another first endpoint, which spreads them over gateways. */
+  public boolean rotateEndpoints;
+
   public List<KeyspaceSpec> keyspaces = List.of();
   public LeaseSpec leases = new LeaseSpec();
   public JobSpec jobs = new JobSpec();

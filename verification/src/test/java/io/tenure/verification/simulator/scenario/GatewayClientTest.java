@@ -10,6 +10,7 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.WatchOptions;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
@@ -46,6 +47,19 @@ class GatewayClientTest extends GatewayScenario {
     cluster.awaitResult(worker.getAsync("key"));
 
     assertThat(worker.getStatistics().connectionAttempts()).isEqualTo(2);
+  }
+
+  @Test
+  void probesRarelyForAnIdleWatchAndStillMovesWithinASecond() {
+    runPuts(6);
+    cluster.awaitResult(worker.watchAsync(WatchOptions.key("idle")));
+    FrameRules.Rule probes = rules.countFrames(selectFrames(host, first, FrameTypes.CLOCK_PROBE));
+    cluster.runFor(ofSeconds(20));
+    assertThat(probes.getMatchCount()).as("one per 600 ms").isLessThanOrEqualTo(34);
+
+    FrameRules.Rule moves = rules.countFrames(selectFrames(host, second, FrameTypes.CHANNEL_OPEN));
+    first.pause();
+    cluster.runUntil(moves::hasMatched, ofMillis(900));
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.tenure.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.runtime.Address;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HandshakeQueueTest {
+  private final NettyEventLoop loop = NettyEventLoop.start("test");
+  private final HandshakeQueue queue = new HandshakeQueue(loop);
+  private final OutboundHandshakes outbound = new OutboundHandshakes(loop, queue);
+  private final BlockingQueue<String> steps = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void acceptsNewHandshakesAfterAllOtherSteps() throws InterruptedException {
+    loop.execute(
+        () -> {
+          queue.addStep(() -> steps.add("inbound"), /* handshakeStarted= */ false);
+          queue.addOutboundStart(() -> steps.add("outbound"));
+          queue.addStep(() -> steps.add("started"), /* handshakeStarted= */ true);
+        });
+
+    assertThat(List.of(steps.take(), steps.take(), steps.take()))
+        .containsExactly("started", "outbound", "inbound");
+  }
+
+  @Test
+  void startsAPriorityConnectionBeforeTheWaitingOnes() throws InterruptedException {
+    loop.execute(
+        () -> {
+          NettyConnection first = addAttempt("feed", false);
+          for (int index = 1; index < 100; index++) {
+            addAttempt("feed", false);
+          }
+          addAttempt("renewals", true);
+          first.close();
+        });
+
+    for (int index = 0; index < OutboundHandshakes.MAX_HANDSHAKES_PER_ADDRESS; index++) {
+      assertThat(steps.take()).isEqualTo("feed");
+    }
+    assertThat(steps.take()).isEqualTo("renewals");
+  }
+
+  private NettyConnection addAttempt(String name, boolean hasPriority) {
+    NettyConnection connection = new NettyConnection(loop, new SharedBuffers(), new ArrayDeque<>());
+    if (hasPriority) {
+      connection.prioritizeInput();
+    }
+    outbound.addAttempt(new Address("127.0.0.1", 1), connection, () -> steps.add(name));
+    return connection;
+  }
+}
