@@ -449,6 +449,15 @@ class HttpApiTest {
                 .get("value")
                 .asLong())
         .isEqualTo(-2);
+    for (ApiClient sender : List.of(node, otherNode)) {
+      assertThat(
+              sender
+                  .withIdempotencyKey("increment")
+                  .expectSuccess("POST", "/v1/counters/once", "{}")
+                  .get("value")
+                  .asLong())
+          .isOne();
+    }
     node.expectError(400, "invalid_argument", "POST", "/v1/claims", "{'prefix': 'untagged/'}");
   }
 

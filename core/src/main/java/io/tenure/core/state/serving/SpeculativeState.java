@@ -234,6 +234,7 @@ final class SpeculativeState {
         result instanceof Result.Written written
             && written.index() != 0
             && written.deletedCount() == 0
+            && written.counters().isEmpty()
             && !written.revoked();
     RecordBody.Call cause =
         new RecordBody.Call(
