@@ -140,3 +140,21 @@ A model-run audit read what is new from `7089885` to `c22b0ba8` in these areas. 
 | Watches | P4: catch-up across a recovery's gap, late members of a merged stream, cursors into lost history or within a snapshot | **A watch of one name delivered its row twice** when it resumed from a prefix's cursor within the snapshot, because its page is a get, which has no start key. Rows up to the cursor's bound are now dropped |
 
 The simulator does not run the value log, so its interplay with replication is tested only on real processes. Its lock-free overwrites were read for x86's memory order only.
+
+## Reading the clock, expiry and the gateway's path
+
+A further model-run audit read the partition clock, expiry in turns, request ids, the client's retries and holds, the call queues, channels and credentials. It reproduced no lost data and no second holder.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A learner joined while its lowered time was not on disk. A crash could restore the higher time, which a primary adopts from any incarnation of a listed node | The join is reproduced. An early expiry is only suspected: three scenarios with a crash after the join showed none, and the reason was not established | A replacement counts for a join only once it is durable |
+| The history checkers and `FrozenClocks` excused the freeze of any node | A falsified history | Only a node with a replica of the partition counts. A history that names no partition for a key still excuses all |
+| `InvalidFrameTest` skipped the forwarding role | | It covers every role again |
+
+| Changed check | Verdict |
+| --- | --- |
+| `586e3bf`: the clock scenarios block the journal; the simulated feed reader does not sleep during the liveness check | The scenarios are stricter. The reader's own think time no longer counts against the feed, and the limit is unchanged |
+| `FrozenClocks.recordJoins` | It matches the guarantee about a replica that rejoins a running primary |
+| `EvictionTest`, `PlacementPlannerTest`, `ManagerServiceTest` | They follow the new health policy, and are not all as strict: a write behind a stuck sync may take 770 ms instead of 570, and a draining node is shown to keep its primaries for 1 s instead of 30 |
+| `AmplificationTest` | It bounds memory directly, but accepts any failure where it required `OVERLOADED` |
+| Deleted with their classes: the tests of `RecoveryBudget`, `RequestPacer`, `CommitBacklog`, `CallScheduler`, `ParkedCalls` and `Timeouts` | No replacement was found for the test that a renewal overtakes the parked calls after a failover |

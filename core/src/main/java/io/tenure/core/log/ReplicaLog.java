@@ -110,6 +110,15 @@ public final class ReplicaLog {
     }
   }
 
+  /** Returns whether a restart could restore a time that {@link #replaceTime} has lowered. */
+  public boolean hasUnsyncedTimeDrop() {
+    return !applyLimits.isEmpty();
+  }
+
+  public void requestSync(Runnable onDurable) {
+    store.requestSync(onDurable);
+  }
+
   /**
    * Commits and applies every durable record for a forced recovery, which ends their leases (R15).
    */

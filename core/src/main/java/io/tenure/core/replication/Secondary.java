@@ -127,7 +127,6 @@ public final class Secondary {
   private void updateClock(Append append) {
     long nowNanos = node.loop().getNanos();
     boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
-    replacementCount += ordered ? 1 : 0;
     appendTimeMicros = append.timeMicros();
     if (append.timeOrder() == Append.TimeOrder.RAISE) {
       listedCommitIndex = append.commitIndex();
@@ -144,6 +143,28 @@ public final class Secondary {
         && append.timeOrder() != Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
       replica.setLastRecordNanos(nowNanos);
     }
+    if (ordered) {
+      countReplacement();
+    }
+  }
+
+  /**
+   * A replacement allows a join, after which the primary adopts this replica's time also from its
+   * next incarnation. So it counts only once no restart can undo it.
+   */
+  private void countReplacement() {
+    if (!log.hasUnsyncedTimeDrop()) {
+      replacementCount++;
+      return;
+    }
+    long expectedRound = round;
+    log.requestSync(
+        () -> {
+          if (!closed && round == expectedRound) {
+            replacementCount++;
+            acknowledgeRecords();
+          }
+        });
   }
 
   private boolean commitsWithoutThisTime(Append append) {

@@ -145,6 +145,7 @@ final class HistoryCodec {
         out.writeEnum(Tag.NODE_FREEZE);
         out.writeLong(freeze.startNanos());
         out.writeLong(freeze.endNanos());
+        out.writeList(freeze.partitions(), (partition, writer) -> writer.writeVarInt(partition));
       }
       case HistoryEvent.PrimaryLag lag -> {
         out.writeEnum(Tag.PRIMARY_LAG);
@@ -229,7 +230,9 @@ final class HistoryCodec {
               in.readLong());
       case WRITES_ENDED -> new WritesEnded(in.readLong());
       case POWER_OUTAGE -> new HistoryEvent.PowerOutage(in.readLong(), in.readLong());
-      case NODE_FREEZE -> new HistoryEvent.NodeFreeze(in.readLong(), in.readLong());
+      case NODE_FREEZE ->
+          new HistoryEvent.NodeFreeze(
+              in.readLong(), in.readLong(), in.readList(ByteReader::readVarInt));
       case PRIMARY_LAG ->
           new HistoryEvent.PrimaryLag(
               in.readString(), in.readVarLong(), in.readLong(), in.readLong());

@@ -1,5 +1,7 @@
 package io.tenure.history;
 
+import java.util.List;
+
 /**
  * One observation made by a client. Times are nanoseconds on the recorder's clock (see {@link
  * HistoryHeader}). A call's {@code startNanos} is read before it is sent and its {@code endNanos}
@@ -210,8 +212,11 @@ public sealed interface HistoryEvent {
   /**
    * A fault injector had frozen a node's machine with its clocks. A period can end that much later,
    * or earlier if the node started it before it had regained the time (R11).
+   *
+   * @param partitions those of which the node had a replica during the freeze
    */
-  record NodeFreeze(long startNanos, long endNanos) implements HistoryEvent {}
+  record NodeFreeze(long startNanos, long endNanos, List<Integer> partitions)
+      implements HistoryEvent {}
 
   /**
    * At {@code timeNanos}, a primary set a deadline while delayed acknowledgements hid that a member

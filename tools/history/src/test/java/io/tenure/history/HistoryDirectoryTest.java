@@ -55,7 +55,7 @@ class HistoryDirectoryTest {
           new FeedCaughtUp(3, 15),
           new FeedDigest(3, 7, 1, 12, 5, -3),
           new HistoryEvent.PowerOutage(2, 3),
-          new HistoryEvent.NodeFreeze(4, 5),
+          new HistoryEvent.NodeFreeze(4, 5, List.of(0, 300)),
           new HistoryEvent.PrimaryLag("key", 6, 7, 8),
           new WritesEnded(16));
 

@@ -25,7 +25,6 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.server.raft.RaftProto;
 import io.tenure.verification.simulator.RawConnection.Frame;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -55,9 +54,9 @@ class InvalidFrameTest {
 
   @Test
   void explainsUnknownFrameTypeInEveryRole() {
-    for (Role role : EnumSet.complementOf(EnumSet.of(Role.FORWARDING))) {
+    for (Role role : Role.values()) {
       RawConnection connection =
-          role.compareTo(Role.NODE) < 0 || role == Role.GATEWAY
+          role.compareTo(Role.NODE) < 0 || role == Role.GATEWAY || role == Role.FORWARDING
               ? connectToSecondary(role, Member.NONE)
               : connectToLeader(role);
       assertThat(connection.expectRefusal(Frame.ofBytes(200, new byte[0]))).contains("type 200");

@@ -90,12 +90,13 @@ final class EarlyExpiryChecker extends Checker {
         call == null
             ? -IndexedHistory.NEVER
             : computeEarliestEndNanos(
-                history, "", call.leaseId(), call.startNanos(), call.ttlMillis()));
+                history, call.lock(), call.leaseId(), call.startNanos(), call.ttlMillis()));
   }
 
   /** Returns the end of a period, less the time that its primary may have lacked (R11). */
   private static long computeEarliestEndNanos(
-      IndexedHistory history, String key, long leaseId, long startNanos, long ttlMillis) {
+      IndexedHistory history, String name, long leaseId, long startNanos, long ttlMillis) {
+    String key = leaseId == 0 ? name : "";
     long endNanos = LeaseHistory.computePeriodEndNanos(startNanos, ttlMillis);
     long lagNanos =
         history.primaryLags.stream()
@@ -104,7 +105,7 @@ final class EarlyExpiryChecker extends Checker {
             .mapToLong(HistoryEvent.PrimaryLag::lagNanos)
             .max()
             .orElse(0);
-    return endNanos - lagNanos - history.sumFrozenNanos(endNanos);
+    return endNanos - lagNanos - history.sumFrozenNanos(name, endNanos);
   }
 
   private static void checkExpiry(

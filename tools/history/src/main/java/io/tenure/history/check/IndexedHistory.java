@@ -77,9 +77,14 @@ final class IndexedHistory {
         .anyMatch(reader -> reader.isCovering(name, startNanos, endNanos));
   }
 
-  /** Returns the most by which a node's clock can lack time at {@code timeNanos}. */
-  long sumFrozenNanos(long timeNanos) {
+  /**
+   * Returns the most by which a replica of the key or lock {@code name} can lack time at {@code
+   * timeNanos}. Every freeze counts if no feed change names its partition.
+   */
+  long sumFrozenNanos(String name, long timeNanos) {
+    int partition = getPartition(name);
     return freezes.stream()
+        .filter(freeze -> partition < 0 || freeze.partitions().contains(partition))
         .mapToLong(
             freeze -> Math.max(0, Math.min(timeNanos, freeze.endNanos()) - freeze.startNanos()))
         .sum();

@@ -186,8 +186,8 @@ final class LateExpiryChecker extends Checker {
               long frozenNanos =
                   Math.max(
                       0,
-                      history.sumFrozenNanos(witness.timeNanos())
-                          - history.sumFrozenNanos(start.endNanos()));
+                      history.sumFrozenNanos(name, witness.timeNanos())
+                          - history.sumFrozenNanos(name, start.endNanos()));
               long elapsedMillis =
                   TimeUnit.NANOSECONDS.toMillis(
                       availability.measureAvailableNanos(

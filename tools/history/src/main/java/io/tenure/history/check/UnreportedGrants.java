@@ -136,7 +136,8 @@ final class UnreportedGrants {
             .filter(bounds -> history.isBefore(bounds.endNanos(), call.startNanos()))
             .mapToLong(PartitionTimeline.RecordBounds::startNanos)
             .reduce(-IndexedHistory.NEVER, Math::max);
-    return history.sumFrozenNanos(call.endNanos()) - history.sumFrozenNanos(correctedNanos);
+    return history.sumFrozenNanos(call.lock(), call.endNanos())
+        - history.sumFrozenNanos(call.lock(), correctedNanos);
   }
 
   /** Returns how many more grants a wait can have had by being absent at its turn. */

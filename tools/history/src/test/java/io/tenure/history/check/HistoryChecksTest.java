@@ -109,7 +109,8 @@ class HistoryChecksTest {
           history.addLockChange(FeedChange.Kind.LOCK_GRANT, 2_001, 5, 5);
           history.addLockChange(FeedChange.Kind.LOCK_EXPIRE, 11_000, 6, 5);
           history.addEvent(
-              new HistoryEvent.NodeFreeze(0, HistoryBuilder.toNanos(faulty ? 900 : 1_100)));
+              new HistoryEvent.NodeFreeze(
+                  0, HistoryBuilder.toNanos(faulty ? 900 : 1_100), List.of(0)));
         });
   }
 
@@ -341,7 +342,8 @@ class HistoryChecksTest {
     assertDetects(
         "at most once",
         (history, faulty) -> {
-          history.addEvent(new HistoryEvent.NodeFreeze(0, HistoryBuilder.toNanos(11_000)));
+          history.addEvent(
+              new HistoryEvent.NodeFreeze(0, HistoryBuilder.toNanos(11_000), List.of(0)));
           if (faulty) {
             history.addPut(KEY, 11_001, 11_002, 4);
           }
@@ -583,6 +585,18 @@ class HistoryChecksTest {
           history.addPut(OTHER_KEY, 60, 61, 6);
           history.addWait(1_600, 13_000, Outcome.OK, 100, 21_600);
           history.addLeaseChange(13_000, faulty ? 99 : 101, 100);
+        });
+  }
+
+  @Test
+  void exemptsOnlyFreezeOfNodeWithReplicaOfPartition() {
+    assertDetects(
+        "no late expiry",
+        (history, faulty) -> {
+          addAbandonedLock(history, 15_000);
+          history.addPut(OTHER_KEY, 14_900, 14_901, 99);
+          history.addEvent(
+              new HistoryEvent.NodeFreeze(toNanos(1_000), toNanos(6_000), List.of(faulty ? 1 : 0)));
         });
   }
 

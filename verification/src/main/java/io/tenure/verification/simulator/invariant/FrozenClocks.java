@@ -7,7 +7,9 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,11 @@ final class FrozenClocks {
   /** The members that lack no time, or null if that is all of them. */
   private @Nullable Set<Member> currentMembers;
 
-  /** The frozen time of all nodes together when {@link #currentMembers} was last null. */
-  private long settledFrozenNanos;
+  /**
+   * The replicas' nodes that have frozen since {@link #currentMembers} was last null, each with its
+   * frozen time before that.
+   */
+  private final Map<SimulatedNode, Long> settledFrozenNanos = new HashMap<>();
 
   /** The members that every promotion since the last commit has listed. */
   private @Nullable Set<Member> promotionMembers;
@@ -55,10 +60,16 @@ final class FrozenClocks {
   }
 
   void recordFreeze(SimulatedNode node) {
+    if (cluster.getConfig(partition).assigned().stream()
+        .map(cluster::getNode)
+        .noneMatch(node::equals)) {
+      return;
+    }
     if (currentMembers == null) {
       currentMembers = new HashSet<>(cluster.getConfig(partition).inSync());
-      settledFrozenNanos = sumFrozenNanos();
+      settledFrozenNanos.clear();
     }
+    settledFrozenNanos.putIfAbsent(node, node.getMachine().getFrozenNanos());
     currentMembers.removeIf(member -> cluster.getNode(member.nodeId()).equals(node));
     lastFreezeNanos = cluster.getNanos();
   }
@@ -108,7 +119,7 @@ final class FrozenClocks {
       return;
     }
     if (Collections.disjoint(currentMembers, config.inSync())) {
-      lostNanos += sumFrozenNanos() - settledFrozenNanos;
+      lostNanos += sumFrozenNanos();
     }
     currentMembers.add(config.primary());
   }
@@ -118,6 +129,8 @@ final class FrozenClocks {
   }
 
   private long sumFrozenNanos() {
-    return cluster.getNodes().stream().mapToLong(node -> node.getMachine().getFrozenNanos()).sum();
+    return settledFrozenNanos.entrySet().stream()
+        .mapToLong(entry -> entry.getKey().getMachine().getFrozenNanos() - entry.getValue())
+        .sum();
   }
 }

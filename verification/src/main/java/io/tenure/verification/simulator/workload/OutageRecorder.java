@@ -9,6 +9,7 @@ import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * since its last record, and a frozen node counts none.
  */
 final class OutageRecorder implements ClusterObserver {
-  private record FreezeStart(SimulatedHost node, long startNanos, long earlierFrozenNanos) {}
+  private record FreezeStart(
+      SimulatedNode node, long startNanos, long earlierFrozenNanos, BitSet partitions) {}
 
   private final SimulatedCluster cluster;
   private final HistorySink history;
@@ -31,10 +33,20 @@ final class OutageRecorder implements ClusterObserver {
 
   @Override
   public void onFrozen(SimulatedHost host) {
-    if (host instanceof SimulatedNode) {
+    if (host instanceof SimulatedNode node) {
+      BitSet partitions = new BitSet();
+      for (int partition = 0; partition < cluster.getSpec().partitionCount; partition++) {
+        partitions.set(
+            partition,
+            cluster.getConfig(partition).assigned().stream()
+                .map(cluster::getNode)
+                .anyMatch(node::equals));
+      }
       FreezeStart previous =
           lastFreezes.put(
-              host, new FreezeStart(host, cluster.getNanos(), host.getMachine().getFrozenNanos()));
+              host,
+              new FreezeStart(
+                  node, cluster.getNanos(), host.getMachine().getFrozenNanos(), partitions));
       if (previous != null) {
         recordFreeze(previous);
       }
@@ -49,11 +61,20 @@ final class OutageRecorder implements ClusterObserver {
   private void recordFreeze(FreezeStart freeze) {
     long durationNanos = freeze.node.getMachine().getFrozenNanos() - freeze.earlierFrozenNanos;
     history.append(
-        new HistoryEvent.NodeFreeze(freeze.startNanos, freeze.startNanos + durationNanos));
+        new HistoryEvent.NodeFreeze(
+            freeze.startNanos,
+            freeze.startNanos + durationNanos,
+            freeze.partitions.stream().boxed().toList()));
   }
 
   @Override
   public void onConfigChanged(@Nullable PartitionConfig previous, PartitionConfig config) {
+    for (int nodeId : config.assigned()) {
+      FreezeStart freeze = lastFreezes.get(cluster.getNode(nodeId));
+      if (freeze != null && freeze.node.getMachine().isFrozen()) {
+        freeze.partitions.set(config.partition());
+      }
+    }
     long powerLossNanos = cluster.getPrimary(config.partition()).getLastPowerLossNanos();
     CommittedLog log = cluster.getCommittedLog(config.partition());
     LogRecord lastRecord = log.findLastRecord();

@@ -233,6 +233,25 @@ class PartitionClockRulesTest extends ScriptedPartition {
     assertExpiry(lock, period);
   }
 
+  @Test
+  void admitsNoLearnerUntilItsLoweredTimeIsDurable() {
+    rules.holdFrames(
+        selectAppends(
+            nodeC, append -> append.order() == Append.Order.COMMIT && append.commitIndex() > 1));
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLockWithoutLearner(period);
+    awaitSync(nodeC, lock.fencingToken());
+    blockJournal(nodeC);
+    rules.removeRules();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertJoinCount(nodeA, 0);
+    nodeC.getDisk().setSyncStuck(false);
+    cluster.awaitHealthy();
+
+    assertExpiry(lock, period);
+  }
+
   /** The time of the learner C is 2 s ahead until it commits the lock. */
   private Lock acquireLockWithoutLearner(Duration period) {
     rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));

@@ -82,6 +82,10 @@ final class ServerClockVariants {
                 "!secondary.isTimeCountedThrough(position.index())",
                 "map.findConfig(log.getPartition()).findInSync(self.nodeId()) == null"),
         new BrokenVariant(
+                "A replica joins before its lowered time is synced",
+                "PartitionClockRulesTest.admitsNoLearnerUntilItsLoweredTimeIsDurable")
+            .replaceSource("core.replication.Secondary", "!log.hasUnsyncedTimeDrop()", "true"),
+        new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
             .replaceSource(CLOCK, "Math.max(lagMicros, roundTripMicros)", "0"),
