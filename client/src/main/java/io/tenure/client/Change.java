@@ -3,6 +3,7 @@ package io.tenure.client;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 
 /**
@@ -78,6 +79,19 @@ public interface Change {
    * read.
    */
   Optional<Duration> ttl();
+
+  /**
+   * Returns the primary's wall clock, in whole milliseconds, when it accepted the change. It is for
+   * information only: order changes by {@link #index}. It is empty for a snapshot row, and for a
+   * change from before every server was upgraded from release 0.1.0.
+   */
+  Optional<Instant> time();
+
+  /**
+   * Returns the principal whose call made the change. It is empty without authentication, for an
+   * expiry, and whenever {@link #time} is.
+   */
+  Optional<String> principal();
 
   /**
    * Returns whether a deadline caused this change: a lease or lock expired, or a key was deleted by

@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import io.tenure.protocol.Limits;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -15,6 +16,7 @@ final class FeedOptionValues implements FeedOptions {
 
   private final Start start;
   private final @Nullable FeedCursor cursor;
+  private final @Nullable Instant time;
   private final String prefix;
   private final Set<Change.Kind> kinds;
   private final List<Integer> partitions;
@@ -22,12 +24,17 @@ final class FeedOptionValues implements FeedOptions {
   private final boolean snapshotIfExpired;
 
   FeedOptionValues(Start start, @Nullable FeedCursor cursor) {
-    this(start, cursor, "", EnumSet.allOf(Change.Kind.class), List.of(), false, false);
+    this(start, cursor, null, "", EnumSet.allOf(Change.Kind.class), List.of(), false, false);
+  }
+
+  FeedOptionValues(Instant time) {
+    this(Start.TIME, null, time, "", EnumSet.allOf(Change.Kind.class), List.of(), false, false);
   }
 
   private FeedOptionValues(
       Start start,
       @Nullable FeedCursor cursor,
+      @Nullable Instant time,
       String prefix,
       Set<Change.Kind> kinds,
       List<Integer> partitions,
@@ -35,6 +42,7 @@ final class FeedOptionValues implements FeedOptions {
       boolean snapshotIfExpired) {
     this.start = start;
     this.cursor = cursor;
+    this.time = time;
     this.prefix = prefix;
     this.kinds = kinds;
     this.partitions = partitions;
@@ -53,7 +61,7 @@ final class FeedOptionValues implements FeedOptions {
       throw new IllegalArgumentException("prefix '%s' has an unpaired surrogate".formatted(prefix));
     }
     return new FeedOptionValues(
-        start, cursor, prefix, kinds, partitions, untilCaughtUp, snapshotIfExpired);
+        start, cursor, time, prefix, kinds, partitions, untilCaughtUp, snapshotIfExpired);
   }
 
   @Override
@@ -64,6 +72,7 @@ final class FeedOptionValues implements FeedOptions {
     return new FeedOptionValues(
         start,
         cursor,
+        time,
         prefix,
         EnumSet.copyOf(List.of(kinds)),
         partitions,
@@ -77,17 +86,26 @@ final class FeedOptionValues implements FeedOptions {
       throw new IllegalArgumentException("partitions is empty; name at least one partition");
     }
     return new FeedOptionValues(
-        start, cursor, prefix, kinds, List.copyOf(partitions), untilCaughtUp, snapshotIfExpired);
+        start,
+        cursor,
+        time,
+        prefix,
+        kinds,
+        List.copyOf(partitions),
+        untilCaughtUp,
+        snapshotIfExpired);
   }
 
   @Override
   public FeedOptions untilCaughtUp() {
-    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, true, snapshotIfExpired);
+    return new FeedOptionValues(
+        start, cursor, time, prefix, kinds, partitions, true, snapshotIfExpired);
   }
 
   @Override
   public FeedOptions snapshotIfExpired() {
-    return new FeedOptionValues(start, cursor, prefix, kinds, partitions, untilCaughtUp, true);
+    return new FeedOptionValues(
+        start, cursor, time, prefix, kinds, partitions, untilCaughtUp, true);
   }
 
   @Override
@@ -98,6 +116,11 @@ final class FeedOptionValues implements FeedOptions {
   @Override
   public Optional<FeedCursor> getCursor() {
     return Optional.ofNullable(cursor);
+  }
+
+  @Override
+  public Optional<Instant> getTime() {
+    return Optional.ofNullable(time);
   }
 
   @Override

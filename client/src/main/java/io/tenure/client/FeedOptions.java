@@ -1,7 +1,11 @@
 package io.tenure.client;
 
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -16,7 +20,8 @@ public sealed interface FeedOptions permits FeedOptionValues {
     EARLIEST,
     LATEST,
     SNAPSHOT,
-    CURSOR
+    CURSOR,
+    TIME
   }
 
   /** Starts at the oldest retained change. */
@@ -38,6 +43,39 @@ public sealed interface FeedOptions permits FeedOptionValues {
    */
   static FeedOptions fromSnapshot() {
     return new FeedOptionValues(Start.SNAPSHOT, null);
+  }
+
+  /**
+   * Starts in each partition at the first change whose {@link Change#time} is not before {@code
+   * time}, or at the partition's end if there is none yet. Opening fails with {@code
+   * CURSOR_EXPIRED} if the history does not reach back that far.
+   */
+  static FeedOptions fromTime(Instant time) {
+    if (time.isBefore(Instant.EPOCH) || time.isAfter(Instant.parse("9999-12-31T23:59:59Z"))) {
+      throw new IllegalArgumentException(
+          "time is %s; expected the years 1970 to 9999".formatted(time));
+    }
+    return new FeedOptionValues(time);
+  }
+
+  /**
+   * Returns the start that {@code text} names: {@code earliest}, {@code latest}, {@code snapshot},
+   * or an ISO 8601 time with its offset.
+   */
+  static FeedOptions parseStart(String text) {
+    try {
+      return switch (text.toLowerCase(Locale.ROOT)) {
+        case "earliest" -> fromEarliest();
+        case "latest" -> fromLatest();
+        case "snapshot" -> fromSnapshot();
+        default -> fromTime(OffsetDateTime.parse(text).toInstant());
+      };
+    } catch (DateTimeParseException exception) {
+      throw new IllegalArgumentException(
+          "the start is '%.100s'; expected earliest, latest, snapshot, or a time with its offset such as 2026-03-01T08:00:00Z"
+              .formatted(text),
+          exception);
+    }
   }
 
   /**
@@ -76,6 +114,8 @@ public sealed interface FeedOptions permits FeedOptionValues {
   Start getStart();
 
   Optional<FeedCursor> getCursor();
+
+  Optional<Instant> getTime();
 
   String getPrefix();
 

@@ -436,7 +436,7 @@ components:
     LeasePeriod: {type: integer, minimum: 1000, maximum: 3600000, description: The default is 10000.}
     ValidFor: {type: integer, minimum: 0, description: 'How long the caller may rely on the hold, from before its first attempt. It is 12% less than the time waited and left.'}
     Revoked: {const: true, description: 'A release lacked the secret, so the lease ends at its deadline.'}
-    FeedStart: {type: string, enum: [earliest, latest, snapshot], default: latest}
+    FeedStart: {type: string, description: 'earliest, latest, snapshot, or an ISO 8601 time with its offset.', default: latest}
     Error:
       type: object
       additionalProperties: false
@@ -626,5 +626,8 @@ components:
               value_base64: {type: string, contentEncoding: base64}
               token: {type: integer, format: int64}
               lease: {$ref: '#/components/schemas/LeaseId'}
+              ttl_ms: {type: integer, description: 'The TTL of a put, or the time left of a snapshot row.'}
+              time: {type: string, format: date-time, description: The primary's wall clock. Absent from snapshot rows.}
+              principal: {type: string, description: Who made the change.}
               expiry: {type: boolean, description: A deadline caused the change.}
               snapshot: {type: boolean, description: The change is a row of the initial snapshot.}

@@ -17,6 +17,9 @@ public interface EventLoop extends Executor {
    */
   long getNanos();
 
+  /** Returns the wall clock in ms since 1970. It can step, so no promise may depend on it. */
+  long getWallMillis();
+
   /** Runs {@code task} on the loop later, in submission order. */
   @Override
   void execute(Runnable task);

@@ -134,6 +134,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getNanos() {
     return clock.getAsLong();
   }

@@ -4,11 +4,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.Change;
+import java.time.Duration;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The line that stands for a change. */
 final class ChangeFormat {
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
   private ChangeFormat() {}
 
   static String formatColumns(Change change) {
@@ -40,6 +47,9 @@ final class ChangeFormat {
         .put("id", change.id())
         .put("expiry", change.isExpiry())
         .put("snapshot", change.isSnapshot())
+        .put("ttl_ms", change.ttl().map(Duration::toMillis).orElse(null))
+        .put("time", change.time().map(TIME_FORMAT::format).orElse(null))
+        .put("principal", change.principal().orElse(null))
         .toString();
   }
 

@@ -34,17 +34,13 @@ public final class FeedCommand extends ClientCommand {
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long STOP_TIMEOUT_SECONDS = 3;
 
-  enum Start {
-    EARLIEST,
-    LATEST,
-    SNAPSHOT
-  }
-
   @Option(
       names = "--from",
-      paramLabel = "earliest|latest|snapshot",
-      description = "Where to start without a saved cursor. Default: latest.")
-  Start start = Start.LATEST;
+      paramLabel = "earliest|latest|snapshot|TIME",
+      description =
+          "Where to start without a saved cursor. TIME is such as 2026-03-01T08:00:00Z. Default:"
+              + " latest.")
+  String start = "latest";
 
   @Option(
       names = "--cursor-file",
@@ -156,14 +152,8 @@ public final class FeedCommand extends ClientCommand {
   }
 
   private FeedOptions createOptions(@Nullable FeedCursor savedCursor) {
-    FeedOptions options =
-        savedCursor != null
-            ? FeedOptions.from(savedCursor)
-            : switch (start) {
-              case EARLIEST -> FeedOptions.fromEarliest();
-              case LATEST -> FeedOptions.fromLatest();
-              case SNAPSHOT -> FeedOptions.fromSnapshot();
-            };
+    FeedOptions startOptions = FeedOptions.parseStart(start);
+    FeedOptions options = savedCursor != null ? FeedOptions.from(savedCursor) : startOptions;
     options = options.prefix(prefix).kinds(kinds);
     options = partitions.isEmpty() ? options : options.partitions(partitions);
     options = snapshotIfExpired ? options.snapshotIfExpired() : options;

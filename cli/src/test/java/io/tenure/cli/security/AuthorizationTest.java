@@ -219,6 +219,7 @@ class AuthorizationTest {
         live.poll(Duration.ofSeconds(1)).ifPresent(batch -> liveChanges.addAll(batch.changes()));
       }
       assertThat(liveChanges).extracting(Change::key).containsExactly(prefix + "a");
+      assertThat(liveChanges.getFirst().principal()).contains("admin");
       for (FeedOptions start : List.of(FeedOptions.fromEarliest(), FeedOptions.fromSnapshot())) {
         assertThat(readKeys(reader, start.prefix(prefix))).containsExactly(prefix + "a");
         assertNotAuthorized(() -> readKeys(reader, start));

@@ -12,6 +12,7 @@ import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.feed.ConsumerRegister;
 import io.tenure.protocol.feed.FeedConfirm;
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.LagRequest;
@@ -262,6 +263,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     private final Connection connection;
     private final BitSet confirmingPartitions = new BitSet();
     private final LagResponder lagResponder;
+    private final TimeSearch timeSearch;
     private boolean opened;
     private boolean registering;
 
@@ -269,6 +271,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       this.connection = connection;
       this.stream = stream;
       this.lagResponder = new LagResponder(logs, store, history, connection);
+      this.timeSearch = new TimeSearch(context.loop(), logs, store, history, this::answerConfirm);
     }
 
     @Override
@@ -296,7 +299,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       opened = true;
       switch (type) {
         case FrameTypes.FEED_OPEN -> openStream(FeedOpen.decode(body));
-        case FrameTypes.FEED_CONFIRM -> confirmCommitIndex(FeedConfirm.decode(body).partition());
+        case FrameTypes.FEED_CONFIRM -> handleConfirm(FeedConfirm.decode(body));
         case FrameTypes.FEED_SUBSCRIBE -> startSubscription(FeedSubscribe.decode(body));
         default ->
             throw new MalformedDataException(
@@ -319,15 +322,19 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       }
     }
 
-    private void confirmCommitIndex(int partition) {
-      checkNoRequestPending(partition);
-      confirmingPartitions.set(partition);
-      history.confirmCommitIndex(
-          partition,
-          notice -> {
-            confirmingPartitions.clear(partition);
-            stream.addNotice(notice);
-          });
+    private void handleConfirm(FeedConfirm request) {
+      checkNoRequestPending(request.partition());
+      confirmingPartitions.set(request.partition());
+      if (request.beforeWallMillis() == 0) {
+        history.confirmCommitIndex(request.partition(), this::answerConfirm);
+      } else {
+        timeSearch.addRequest(request);
+      }
+    }
+
+    private void answerConfirm(FeedNotice notice) {
+      confirmingPartitions.clear(notice.partition());
+      stream.addNotice(notice);
     }
 
     private void startSubscription(FeedSubscribe request) {
@@ -365,6 +372,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
     @Override
     public void onClose(CloseReason reason, String detail) {
+      timeSearch.cancelRequests();
       removeStream(stream);
     }
   }

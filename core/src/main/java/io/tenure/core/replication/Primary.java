@@ -8,6 +8,8 @@ import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordMetadata;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.ClockRange;
@@ -184,8 +186,12 @@ public final class Primary implements PrimaryLog {
   }
 
   @Override
-  public ByteWriter beginRecord(long timeMicros) {
-    return writeHeader(LogRecord.Kind.EFFECTS, timeMicros);
+  public ByteWriter beginRecord(long timeMicros, String principal) {
+    ByteWriter writer = writeHeader(LogRecord.Kind.EFFECTS, timeMicros);
+    if (replica.getFeatureLevel() >= ClusterMode.RECORD_METADATA_LEVEL) {
+      RecordMetadata.encode(writer, node.loop().getWallMillis(), principal);
+    }
+    return writer;
   }
 
   @Override

@@ -257,6 +257,10 @@ public final class Replica implements ReplicaLog.Listener {
     return listener;
   }
 
+  int getFeatureLevel() {
+    return map.getMode().featureLevel();
+  }
+
   int getPartitionCount() {
     return map.getPartitionCount();
   }

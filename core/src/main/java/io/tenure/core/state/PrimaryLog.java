@@ -32,10 +32,10 @@ public interface PrimaryLog {
   long getLastIndex();
 
   /**
-   * Starts the next record and returns the writer for its body. {@code timeMicros} is a reading of
-   * the clock made since the previous record.
+   * Starts the next record and returns the writer for its cause. {@code timeMicros} is a reading of
+   * the clock made since the previous record. {@code principal} is that of the call, or empty.
    */
-  ByteWriter beginRecord(long timeMicros);
+  ByteWriter beginRecord(long timeMicros, String principal);
 
   /** Appends and replicates the record begun last. It is never applied during this call. */
   LogRecord appendRecord();

@@ -18,6 +18,11 @@ final class ManualLoop implements EventLoop {
   }
 
   @Override
+  public long getWallMillis() {
+    return nowNanos / 1_000_000;
+  }
+
+  @Override
   public long getNanos() {
     return nowNanos;
   }

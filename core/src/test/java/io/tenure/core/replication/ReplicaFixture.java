@@ -136,7 +136,7 @@ final class ReplicaFixture {
 
   /** Makes the primary append a record, and returns its index. */
   long appendRecord() {
-    getPrimary().beginRecord(getPrimary().getTimeMicros());
+    getPrimary().beginRecord(getPrimary().getTimeMicros(), "");
     long index = getPrimary().appendRecord().getIndex();
     runDeferredTasks();
     return index;

@@ -13,7 +13,10 @@ import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -35,6 +38,9 @@ final class EventStream {
 
   /** A change is held decoded, as a JSON tree and as its bytes. */
   private static final int EVENT_COPY_COUNT = 4;
+
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private static final int FREE_EVENT_KIBIBYTES = 16;
 
@@ -137,6 +143,9 @@ final class EventStream {
       json.put("token", change.token());
     }
     ResultJson.putLease(json, change.lease());
+    change.ttl().ifPresent(ttl -> json.put("ttl_ms", ttl.toMillis()));
+    change.time().ifPresent(time -> json.put("time", TIME_FORMAT.format(time)));
+    change.principal().ifPresent(principal -> json.put("principal", principal));
     if (change.isExpiry()) {
       json.put("expiry", true);
     }

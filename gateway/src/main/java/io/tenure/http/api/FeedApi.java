@@ -165,19 +165,9 @@ public final class FeedApi {
   }
 
   private static FeedOptions parseStart(Parameters parameters, String lastEventId) {
-    Optional<FeedCursor> cursor = findCursor(parameters, lastEventId);
-    if (cursor.isPresent()) {
-      return FeedOptions.from(cursor.get());
-    }
-    String start = parameters.getText("from", "latest");
-    return switch (start) {
-      case "earliest" -> FeedOptions.fromEarliest();
-      case "latest" -> FeedOptions.fromLatest();
-      case "snapshot" -> FeedOptions.fromSnapshot();
-      default ->
-          throw new IllegalArgumentException(
-              "from is '%.100s'; expected earliest, latest or snapshot".formatted(start));
-    };
+    return findCursor(parameters, lastEventId)
+        .map(FeedOptions::from)
+        .orElseGet(() -> FeedOptions.parseStart(parameters.getText("from", "latest")));
   }
 
   private static <T> List<T> parseList(

@@ -5,11 +5,13 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.log.RecordMetadata;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -30,6 +32,8 @@ public class EncodedChange {
   private final long token;
   private final long leaseField;
   private final boolean version1;
+  private final int metadataOffset;
+  private final byte metadataLength;
   private final int keyOffset;
   private final int keyLength;
   private final int valueOffset;
@@ -47,7 +51,9 @@ public class EncodedChange {
     token = reader.readVarLong();
     ttlMillis = reader.readVarLong();
     version1 = reader.getOffset() < headerEndOffset && (reader.readByte() & VERSION_1_FLAG) != 0;
-    reader.skip(headerEndOffset - reader.getOffset());
+    metadataOffset = reader.getOffset();
+    metadataLength = (byte) (headerEndOffset - metadataOffset);
+    reader.skip(headerEndOffset - metadataOffset);
     keyLength = reader.readVarInt();
     keyOffset = reader.getOffset();
     reader.skip(keyLength);
@@ -113,10 +119,11 @@ public class EncodedChange {
             : 0;
     int lengthOffset = writer.getSize();
     writeHeader(writer, record.getIndex(), ordinal, kind, effect.getLeaseId(), token, ttlMillis);
-    if (RecordBody.isVersion1(record, effect)) {
-      writer.writeByte(VERSION_1_FLAG);
-      writer.getArray()[lengthOffset]++;
-    }
+    writer.writeByte(RecordBody.isVersion1(record, effect) ? VERSION_1_FLAG : 0);
+    ByteReader body = record.openBody();
+    int metadataLength = RecordMetadata.skipIfPresent(body);
+    writer.writeRaw(body.getArray(), body.getOffset() - metadataLength, metadataLength);
+    writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
     writer.writeVarInt(effect.getKeyLength());
     writer.writeRaw(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
     int valueLength = kind == EffectKind.PUT ? effect.getValueLength() : 0;
@@ -148,6 +155,26 @@ public class EncodedChange {
 
   public final Optional<Duration> ttl() {
     return ttlMillis == 0 ? Optional.empty() : Optional.of(Duration.ofMillis(ttlMillis));
+  }
+
+  public final Optional<Instant> time() {
+    return metadataLength == 0
+        ? Optional.empty()
+        : Optional.of(Instant.ofEpochMilli(openMetadata().readVarLong()));
+  }
+
+  /** Returns the principal whose call caused this change's record, or an empty string. */
+  public final String getRecordPrincipal() {
+    if (metadataLength == 0) {
+      return "";
+    }
+    ByteReader metadata = openMetadata();
+    metadata.readVarLong();
+    return metadata.readString();
+  }
+
+  private ByteReader openMetadata() {
+    return new ByteReader(array, metadataOffset, Byte.toUnsignedInt(metadataLength));
   }
 
   public final long lease() {

@@ -7,8 +7,14 @@ import io.tenure.runtime.Message;
 
 /**
  * Asks a primary for an index that covers every acknowledged change. A {@link FeedNotice} answers.
+ *
+ * @param beforeWallMillis unless 0, asks any replica for the last index before this time instead
  */
-public record FeedConfirm(int partition) implements Message {
+public record FeedConfirm(int partition, long beforeWallMillis) implements Message {
+  public FeedConfirm(int partition) {
+    this(partition, 0);
+  }
+
   @Override
   public int getType() {
     return FrameTypes.FEED_CONFIRM;
@@ -17,9 +23,13 @@ public record FeedConfirm(int partition) implements Message {
   @Override
   public void encode(ByteWriter writer) {
     writer.writeVarInt(partition);
+    if (beforeWallMillis != 0) {
+      writer.writeVarLong(beforeWallMillis);
+    }
   }
 
   public static FeedConfirm decode(ByteReader reader) {
-    return new FeedConfirm(reader.readVarInt());
+    return new FeedConfirm(
+        reader.readVarInt(), reader.getRemaining() == 0 ? 0 : reader.readVarLong());
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a request, or ends a subscription after its last {@link FeedChanges}.
  *
- * @param primaryEpoch with {@code CONFIRMED}, that of the record at {@code value}
+ * @param primaryEpoch with {@code CONFIRMED} and {@code TIME_FOUND}, that of the record at {@code
+ *     value}
  * @param config with {@code HISTORY_MISSING}, the configuration that names the other replicas
  */
 public record FeedNotice(
@@ -32,7 +33,14 @@ public record FeedNotice(
      */
     HISTORY_REPLACED,
     /** Node {@code value} should serve this reader, to balance the load. */
-    MOVED
+    MOVED,
+    /** {@code value} is the last index before the requested time. */
+    TIME_FOUND,
+    /**
+     * Like {@code HISTORY_MISSING}, but the requested time is within the retention, so the records
+     * that retention deleted precede it.
+     */
+    TIME_BEFORE_FIRST_RECORD
   }
 
   @Override

@@ -6,7 +6,10 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The body of an {@code EFFECTS} record is a {@link Cause}, then any number of {@link Effect}s. */
+/**
+ * The body of an {@code EFFECTS} record is optional {@link RecordMetadata}, a {@link Cause}, then
+ * any number of {@link Effect}s.
+ */
 public final class RecordBody {
   private RecordBody() {}
 
@@ -34,7 +37,9 @@ public final class RecordBody {
   public sealed interface Cause {
     void encode(ByteWriter writer);
 
+    /** Decodes the cause at the start of a body, after any metadata. */
     static Cause decode(ByteReader reader) {
+      RecordMetadata.skipIfPresent(reader);
       int type = reader.readByte();
       return switch (type) {
         case Call.VERSION_1_TYPE, Call.TYPE -> Call.decodeFields(type, reader);

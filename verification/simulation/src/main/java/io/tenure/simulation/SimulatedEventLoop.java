@@ -39,6 +39,11 @@ final class SimulatedEventLoop implements EventLoop {
   }
 
   @Override
+  public long getWallMillis() {
+    return process.getMachine().getWallMillis();
+  }
+
+  @Override
   public long getNanos() {
     return process.getMachine().getNanos();
   }

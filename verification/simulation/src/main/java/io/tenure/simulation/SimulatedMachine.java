@@ -104,6 +104,11 @@ public final class SimulatedMachine {
     return baseClockNanos + elapsedNanos + (long) (elapsedNanos * clockDrift);
   }
 
+  /** Returns the wall clock, which shows the true time from the start of 2020. */
+  public long getWallMillis() {
+    return 1_577_836_800_000L + simulation.getNanos() / 1_000_000;
+  }
+
   /** Makes the boot clock advance at {@code 1 + clockDrift} times the true rate from now on. */
   public void setClockDrift(double clockDrift) {
     changeClock(clockDrift, frozen);

@@ -34,6 +34,11 @@ final class KillableRuntime implements EventLoop, Network {
   }
 
   @Override
+  public long getWallMillis() {
+    return loop.getWallMillis();
+  }
+
+  @Override
   public long getNanos() {
     return loop.getNanos();
   }

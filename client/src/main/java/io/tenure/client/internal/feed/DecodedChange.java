@@ -6,6 +6,7 @@ import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.runtime.ByteReader;
 import java.util.Base64;
+import java.util.Optional;
 
 /** The implementation of {@link Change}. */
 final class DecodedChange extends EncodedChange implements Change {
@@ -72,6 +73,12 @@ final class DecodedChange extends EncodedChange implements Change {
       case KEY_EXPIRE, LOCK_EXPIRE, LEASE_EXPIRE -> true;
       default -> false;
     };
+  }
+
+  /** A call's record also holds the expiries that the call found due. */
+  @Override
+  public Optional<String> principal() {
+    return Optional.of(getRecordPrincipal()).filter(name -> !name.isEmpty() && !isExpiry());
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.tenure.protocol.feed.IndexRange;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * Keeps one partition subscribed on a replica, and checks that what arrives continues its position.
  */
 final class PartitionFollower {
-  /** What the follower is asking replicas for. A follower may skip the first two phases. */
+  /** What the follower is asking replicas for. A follower may skip any but the last phase. */
   private enum Phase {
+    FINDING_TIME,
     FINDING_EARLIEST,
     CONFIRMING,
     PREPARED
@@ -50,6 +52,8 @@ final class PartitionFollower {
   private boolean needsTarget;
   private boolean reading;
   private boolean snapshotIfExpired;
+  private Instant startTime = Instant.EPOCH;
+  private boolean startTimeRetained;
   private long targetIndex = Long.MAX_VALUE;
   private int requestNodeId = PartitionConfig.NO_NODE;
   private @Nullable ReplicaSearch search;
@@ -82,7 +86,8 @@ final class PartitionFollower {
         && position.snapshotBound() == null
         && options.getStart() != FeedOptions.Start.LATEST) {
       position = position.advanceTo(0, 0);
-      enterPhase(Phase.FINDING_EARLIEST);
+      startTime = options.getTime().orElse(startTime);
+      enterPhase(options.getTime().isPresent() ? Phase.FINDING_TIME : Phase.FINDING_EARLIEST);
     } else {
       confirmIfNeeded();
     }
@@ -165,7 +170,18 @@ final class PartitionFollower {
 
   void handleNotice(FeedNotice notice, int nodeId) {
     switch (notice.kind()) {
+      case TIME_FOUND -> {
+        position = position.advanceTo(notice.value(), notice.primaryEpoch());
+        confirmIfNeeded();
+      }
       case CONFIRMED -> {
+        if (phase == Phase.FINDING_TIME) {
+          host.stop(
+              Errors.toException(
+                  ErrorCode.UNSUPPORTED_VERSION,
+                  "node %d cannot start a reader at a time; upgrade it".formatted(nodeId)));
+          return;
+        }
         if (!reading) {
           targetIndex = notice.value();
         }
@@ -185,7 +201,8 @@ final class PartitionFollower {
         sendRequest();
       }
       case NOT_CURRENT -> tryNextReplica(0);
-      case HISTORY_MISSING -> {
+      case HISTORY_MISSING, TIME_BEFORE_FIRST_RECORD -> {
+        startTimeRetained |= notice.kind() == FeedNotice.Kind.TIME_BEFORE_FIRST_RECORD;
         getSearch().markHistoryMissing(nodeId, notice);
         sendRequest();
       }
@@ -219,6 +236,7 @@ final class PartitionFollower {
     leaveStream();
     Message request =
         switch (phase) {
+          case FINDING_TIME -> new FeedConfirm(partition, Math.max(1, startTime.toEpochMilli()));
           case FINDING_EARLIEST -> createSubscription(position.index());
           case CONFIRMING -> new FeedConfirm(partition);
           case PREPARED ->
@@ -251,7 +269,7 @@ final class PartitionFollower {
             .orElse(null);
     if (historyMissing
         && (unresolvedNodeIds.isEmpty()
-            || (phase == Phase.FINDING_EARLIEST
+            || ((phase == Phase.FINDING_EARLIEST || phase == Phase.FINDING_TIME)
                 && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
       handleLostHistory(
           round.getRetainedAfterIndex(),
@@ -272,7 +290,13 @@ final class PartitionFollower {
   }
 
   private void handleLostHistory(long retainedAfterIndex, long coveredIndex, String reason) {
-    if (phase == Phase.FINDING_EARLIEST) {
+    if (phase == Phase.FINDING_TIME && !startTimeRetained) {
+      host.stop(
+          Errors.toException(
+              ErrorCode.CURSOR_EXPIRED,
+              "partition %d: the history does not reach back to %s; start later, from the earliest change or from a snapshot"
+                  .formatted(partition, startTime)));
+    } else if (phase == Phase.FINDING_TIME || phase == Phase.FINDING_EARLIEST) {
       position = position.advanceTo(retainedAfterIndex, 0);
       enterPhase(Phase.FINDING_EARLIEST);
     } else if (snapshotIfExpired) {

@@ -248,7 +248,7 @@ final class SpeculativeState {
             TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
     PendingRecord pending =
         new PendingRecord(
-            appendRecord(cause),
+            appendRecord(cause, call == null ? "" : call.getPrincipal()),
             cause,
             call,
             result,
@@ -262,7 +262,7 @@ final class SpeculativeState {
 
   /** Appends the added effects with the cause {@link RecordBody.Expiry}. */
   void appendExpiryRecord(long sweptMicros) {
-    LogRecord record = appendRecord(new RecordBody.Expiry(sweptMicros));
+    LogRecord record = appendRecord(new RecordBody.Expiry(sweptMicros), "");
     pendingRecords.add(
         new PendingRecord(record, null, null, new Result.Written(record.getIndex(), 0), 0));
   }
@@ -316,8 +316,8 @@ final class SpeculativeState {
     }
   }
 
-  private LogRecord appendRecord(RecordBody.Cause cause) {
-    ByteWriter writer = log.beginRecord(timeMicros);
+  private LogRecord appendRecord(RecordBody.Cause cause, String principal) {
+    ByteWriter writer = log.beginRecord(timeMicros, principal);
     cause.encode(writer);
     int sizeBeforeEffects = writer.getSize();
     for (Effect effect : effects) {

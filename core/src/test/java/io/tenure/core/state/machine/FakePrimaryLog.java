@@ -4,6 +4,7 @@ import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordMetadata;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
@@ -74,9 +75,10 @@ final class FakePrimaryLog implements PrimaryLog {
   }
 
   @Override
-  public ByteWriter beginRecord(long timeMicros) {
+  public ByteWriter beginRecord(long timeMicros, String principal) {
     writer.truncate(0);
     LogRecord.writeHeader(writer, LogRecord.Kind.EFFECTS, getLastIndex() + 1, 1, timeMicros);
+    RecordMetadata.encode(writer, timeMicros / 1000, principal);
     return writer;
   }
 

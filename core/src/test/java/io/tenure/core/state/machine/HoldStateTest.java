@@ -69,7 +69,7 @@ final class HoldStateTest {
     long leaseId = grantLease();
     FakeCall call = node.createCall(createAcquire(leaseId));
     // The record of an HTTP wait that release 0.1.0 queued, and that has ended since.
-    ByteWriter writer = node.log.beginRecord(node.log.getTimeMicros());
+    ByteWriter writer = node.log.beginRecord(node.log.getTimeMicros(), "");
     new RecordBody.Call(
             call.getRequest().clientId(),
             call.getRequest().sequence(),

@@ -1,0 +1,155 @@
+package io.tenure.core.feed;
+
+import io.tenure.core.store.LogStore;
+import io.tenure.protocol.feed.FeedConfirm;
+import io.tenure.protocol.feed.FeedNotice;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordMetadata;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Finds the last record before a wall-clock time by binary search, for one stream. It has one read
+ * in flight, so that a start in thousands of partitions does not delay other readers of the log.
+ */
+final class TimeSearch {
+  private static final int PROBE_BYTES = 16 << 10;
+
+  private final EventLoop loop;
+  private final CommittedLogs logs;
+  private final LogStore store;
+  private final HistoryChecks history;
+  private final Consumer<FeedNotice> listener;
+  private final Queue<FeedConfirm> requests = new ArrayDeque<>();
+  private boolean reading;
+
+  TimeSearch(
+      EventLoop loop,
+      CommittedLogs logs,
+      LogStore store,
+      HistoryChecks history,
+      Consumer<FeedNotice> listener) {
+    this.loop = loop;
+    this.logs = logs;
+    this.store = store;
+    this.history = history;
+    this.listener = listener;
+  }
+
+  void addRequest(FeedConfirm request) {
+    requests.add(request);
+    startNextSearch();
+  }
+
+  void cancelRequests() {
+    requests.clear();
+  }
+
+  private void startNextSearch() {
+    while (!reading && !requests.isEmpty()) {
+      FeedConfirm request = requests.remove();
+      if (history.isCurrent(request.partition())) {
+        new Search(request.partition(), request.beforeWallMillis()).probeOrAnswer();
+      } else {
+        refuseRequest(request.partition());
+      }
+    }
+  }
+
+  private void refuseRequest(int partition) {
+    listener.accept(HistoryChecks.createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0));
+  }
+
+  /**
+   * The changes up to {@code lowIndex} precede the time, and those after {@code highIndex} do not.
+   */
+  private final class Search {
+    private final int partition;
+    private final long wallMillis;
+    private final PartitionConfig config;
+    private long lowIndex;
+    private long lowEpoch;
+    private long highIndex;
+
+    /** Whether the history that this replica lacks is known to precede the time. */
+    private boolean covered;
+
+    Search(int partition, long wallMillis) {
+      this.partition = partition;
+      this.wallMillis = wallMillis;
+      config = Objects.requireNonNull(logs.getMap().findConfig(partition));
+      lowIndex = Math.max(store.getFirstIndex(partition) - 1, config.generationIndex());
+      highIndex = logs.getAppliedIndex(partition);
+      covered = lowIndex == 0;
+    }
+
+    void probeOrAnswer() {
+      if (lowIndex >= highIndex) {
+        listener.accept(createAnswer());
+        return;
+      }
+      reading = true;
+      store.read(
+          partition,
+          lowIndex + (highIndex - lowIndex + 1) / 2,
+          highIndex,
+          PROBE_BYTES,
+          records -> {
+            reading = false;
+            if (records.isEmpty() || !history.isCurrent(partition)) {
+              refuseRequest(partition);
+            } else {
+              narrowRange(records);
+              probeOrAnswer();
+            }
+            startNextSearch();
+          });
+    }
+
+    private void narrowRange(List<LogRecord> records) {
+      long previousIndex = records.getFirst().getPreviousIndex();
+      for (LogRecord record : records) {
+        boolean earlier = getWallMillis(record) < wallMillis;
+        covered |= earlier;
+        if (earlier) {
+          lowIndex = record.getIndex();
+          lowEpoch = record.getPrimaryEpoch();
+          previousIndex = lowIndex;
+        } else if (record.getKind() == LogRecord.Kind.EFFECTS) {
+          break;
+        }
+      }
+      if (lowIndex < records.getLast().getIndex()) {
+        highIndex = previousIndex;
+      }
+    }
+
+    /** Partition time omits power failures, so an estimate from it is late, and skips no change. */
+    private long getWallMillis(LogRecord record) {
+      long recordedMillis = RecordMetadata.findWallMillis(record);
+      return recordedMillis != 0
+          ? recordedMillis
+          : loop.getWallMillis() - (logs.getTimeMicros(partition) - record.getTimeMicros()) / 1000;
+    }
+
+    private FeedNotice createAnswer() {
+      if (covered) {
+        return new FeedNotice(partition, FeedNotice.Kind.TIME_FOUND, lowIndex, lowEpoch, null);
+      }
+      FeedNotice.Kind kind;
+      if (lowIndex == config.generationIndex()) {
+        kind = FeedNotice.Kind.HISTORY_REPLACED;
+      } else if (loop.getWallMillis() - wallMillis < store.estimateRetention().toMillis()) {
+        kind = FeedNotice.Kind.TIME_BEFORE_FIRST_RECORD;
+      } else {
+        kind = FeedNotice.Kind.HISTORY_MISSING;
+      }
+      return new FeedNotice(partition, kind, lowIndex, 0, config);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedOptions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The wall-clock time of changes, and starts at a time. */
+class FeedTimeTest extends FeedScenario {
+  @Test
+  void startsAtFirstChangeOfEachTimeAcrossFailoversAndPowerFailure() {
+    for (int index = 0; index < 40; index++) {
+      // A probe of the search reads only a few of these values.
+      cluster.awaitResult(client.putAsync("order/" + index, "v".repeat(6000)));
+      cluster.runFor(Duration.ofMillis(5));
+      if (index == 10) {
+        cluster.getPrimary(0).restart();
+      } else if (index == 25) {
+        cluster.getNodes().forEach(node -> node.losePower());
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getNodes().forEach(node -> node.start());
+        cluster.awaitHealthy();
+      }
+    }
+    List<Change> changes = readChanges(FeedOptions.fromTime(Instant.EPOCH));
+    List<String> keys = changes.stream().map(Change::key).toList();
+    assertThat(keys).hasSize(40);
+
+    for (int index = 0; index < keys.size(); index++) {
+      Instant time = changes.get(index).time().orElseThrow();
+      assertThat(readKeys(time)).isEqualTo(keys.subList(index, keys.size()));
+      assertThat(readKeys(time.plusMillis(1))).isEqualTo(keys.subList(index + 1, keys.size()));
+    }
+  }
+
+  @Test
+  void refusesTimeOfDeletedHistoryButNotIdleTimeWithinRetention() {
+    putOrders(1);
+    Instant deletedTime = readChanges(FeedOptions.fromEarliest()).getFirst().time().orElseThrow();
+    expireHistory();
+    cluster.awaitResult(client.putAsync("recent", "value"));
+    Instant recentTime = readChanges(FeedOptions.fromEarliest()).getFirst().time().orElseThrow();
+
+    assertExpired(FeedOptions.fromTime(deletedTime));
+    assertThat(readKeys(recentTime.minusSeconds(30))).containsExactly("recent");
+  }
+
+  private List<String> readKeys(Instant time) {
+    return readChanges(FeedOptions.fromTime(time)).stream().map(Change::key).toList();
+  }
+}
