@@ -2,6 +2,7 @@ package io.tenure.client.internal.link;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int MAX_SMALL_CALL_BYTES = 16 << 10;
 
+  /** A longer time without a sent call is a failover or a pause, and not overload. */
+  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final NodeLink link;
   private final ArrayDeque<Call> smallCalls = new ArrayDeque<>(0);
   private final ArrayDeque<Call> largeCalls = new ArrayDeque<>(0);
 
   /** What small calls may send before the next large one. */
   private int deficitBytes;
+
+  private long lastProgressNanos;
+
+  /** After a stall, the node gets as long again to catch up. */
+  private long catchUpEndNanos;
 
   Backlog(NodeLink link) {
     this.link = link;
@@ -32,6 +41,10 @@ final class Backlog {
   }
 
   void addCall(Call call) {
+    if (isEmpty()) {
+      lastProgressNanos = call.dispatchNanos;
+    }
+
     Call predecessor = call.predecessor;
     call.state = Call.State.QUEUED;
     call.queuedAsLarge =
@@ -49,16 +62,27 @@ final class Backlog {
   }
 
   /** Removes the result of {@link #peekCall}. */
-  void removeCall(Call call) {
+  void removeCall(Call call, long nowNanos) {
+    long gapNanos = nowNanos - lastProgressNanos;
+    if (gapNanos >= MIN_STALL_NANOS) {
+      catchUpEndNanos = Math.max(catchUpEndNanos, nowNanos + gapNanos);
+    }
+    lastProgressNanos = nowNanos;
+
     (call.queuedAsLarge ? largeCalls : smallCalls).remove();
     deficitBytes =
         call.queuedAsLarge ? call.windowBytes : Math.max(0, deficitBytes - call.windowBytes);
   }
 
-  /** Returns when the oldest call of the queue that {@code call} would join was dispatched. */
-  long getOldestDispatchNanos(Call call) {
+  /**
+   * Returns how long the oldest call of the queue that {@code call} would join has waited, apart
+   * from stalls and the catch-up after them.
+   */
+  long getDelayNanos(Call call, long nowNanos) {
     Call oldest = peekCall(call.windowBytes > MAX_SMALL_CALL_BYTES);
-    return oldest == null ? Long.MAX_VALUE : oldest.dispatchNanos;
+    return oldest == null || nowNanos - lastProgressNanos >= MIN_STALL_NANOS
+        ? 0
+        : nowNanos - Math.max(oldest.dispatchNanos, catchUpEndNanos);
   }
 
   /** Returns the queued calls that need not wait for their turn. */

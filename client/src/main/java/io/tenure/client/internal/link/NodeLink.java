@@ -120,7 +120,8 @@ public final class NodeLink extends Link {
   /** Returns whether the node answers, but has not kept up with calls like {@code call}. */
   public boolean isOverloaded(Call call, long nowNanos) {
     return !backlog.isEmpty()
-        && Math.max(backlog.getOldestDispatchNanos(call), readyNanos) < nowNanos - MAX_BACKLOG_NANOS
+        && Math.min(backlog.getDelayNanos(call, nowNanos), nowNanos - readyNanos)
+            > MAX_BACKLOG_NANOS
         && canSendCalls()
         && !isSilent();
   }
@@ -341,8 +342,9 @@ public final class NodeLink extends Link {
       if (call == null || !hasRoom(call)) {
         return;
       }
-      backlog.removeCall(call);
-      writeAttempt(call, loop.getNanos());
+      long nowNanos = loop.getNanos();
+      backlog.removeCall(call, nowNanos);
+      writeAttempt(call, nowNanos);
     }
   }
 

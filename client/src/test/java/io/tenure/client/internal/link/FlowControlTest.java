@@ -18,6 +18,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.EventLoop;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +89,22 @@ class FlowControlTest {
         .isInstanceOf(OverloadedException.class);
     puts.forEach(cluster::await);
     assertThat(cluster.await(client.putAsync(key, "a"))).isOne();
+  }
+
+  @Test
+  void refusesNoCallDuringAStallOrTheCatchUpAfterIt() {
+    grantWindow(1);
+    answerAfter(ofMillis(1_500));
+    List<CompletableFuture<Long>> puts = new ArrayList<>(startPuts(40, 1));
+    simulation.runFor(ofMillis(10));
+    answerAfter(ofMillis(50));
+
+    for (int index = 0; index < 15; index++) {
+      simulation.runFor(ofMillis(200));
+      puts.add(client.putAsync(key, "a"));
+    }
+
+    assertThat(puts).allMatch(put -> cluster.await(put) == 1);
   }
 
   @Test
