@@ -24,6 +24,9 @@ public final class CommitWindow {
   /** The limit falls by this factor, and rises by its inverse. */
   private static final double STEP_FACTOR = 0.8;
 
+  /** A write up to this size is slowed only by the limit. */
+  private static final int MAX_UNPACED_BYTES = 16 << 10;
+
   private static final int SAMPLE_PERIOD = 16;
   private static final long NO_SAMPLE = Long.MAX_VALUE;
 
@@ -39,6 +42,11 @@ public final class CommitWindow {
 
   /** {@link #limitBytes}, lowered by the backlog of background work. */
   private long effectiveLimitBytes;
+
+  /** What the backlog of background work alone allows. */
+  private long ceilingBytes;
+
+  private long lastPacedNanos;
 
   private long baseDelayNanos = NO_SAMPLE;
   private long intervalStartNanos;
@@ -57,6 +65,7 @@ public final class CommitWindow {
    */
   public CommitWindow(long maxBytes) {
     this.maxBytes = maxBytes;
+    this.ceilingBytes = maxBytes;
     this.effectiveLimitBytes = Math.min(limitBytes, maxBytes);
   }
 
@@ -80,6 +89,23 @@ public final class CommitWindow {
   /** Returns whether a backlog of background work allows no bulk write at all. */
   public boolean isClosed() {
     return effectiveLimitBytes == 0;
+  }
+
+  /**
+   * Returns whether a write for which there is room may start now. Any write fits into an empty
+   * window, so no limit slows writes that exceed it, and they would raise the backlog until it
+   * stops every caller. Instead they share one backlog's ceiling per interval.
+   */
+  public boolean tryStartWrite(int byteCount, long nowNanos) {
+    if (byteCount <= MAX_UNPACED_BYTES || byteCount <= ceilingBytes || ceilingBytes == maxBytes) {
+      return true;
+    }
+    if ((double) (nowNanos - lastPacedNanos) / INTERVAL_NANOS * ceilingBytes < byteCount) {
+      return false;
+    }
+
+    lastPacedNanos = nowNanos;
+    return true;
   }
 
   /** Wakes {@code job} once there is room, and at the next tick at the latest. */
@@ -110,8 +136,8 @@ public final class CommitWindow {
       backlog = Math.max(backlog, source.getAsDouble());
     }
     // The limit spans several orders of magnitude: at half of the backlog, a sixteenth remains.
-    double ceilingBytes = maxBytes * Math.pow(1 - Math.min(backlog, 1), 4);
-    effectiveLimitBytes = Math.min(limitBytes, (long) Math.ceil(ceilingBytes));
+    ceilingBytes = (long) Math.ceil(maxBytes * Math.pow(1 - Math.min(backlog, 1), 4));
+    effectiveLimitBytes = Math.min(limitBytes, ceilingBytes);
     wakeJobs();
   }
 

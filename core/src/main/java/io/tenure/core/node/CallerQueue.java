@@ -3,6 +3,7 @@ package io.tenure.core.node;
 import io.tenure.core.Counters;
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.Caller;
+import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
@@ -84,7 +85,7 @@ final class CallerQueue {
     this.writes = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.WRITE)));
     this.results = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.READ)));
     this.window = new CreditWindow(connection);
-    this.output = new ResponseBuffer(queues, connection, memory, this::resumeReads, onStalled);
+    this.output = new ResponseBuffer(queues, connection, memory, this::resumeCalls, onStalled);
     memory.charge(SESSION_BYTES);
   }
 
@@ -156,15 +157,17 @@ final class CallerQueue {
         output.requestTick();
         return CallFlow.CALLER_BLOCKED;
       }
-    } else if (flow == writes
-        && !queues.admission.commitWindow().hasRoom()
-        && !call.isUrgent()
-        && !call.wasEvaluated()) {
+    } else if (flow == writes && !call.isUrgent() && !call.wasEvaluated()) {
+      CommitWindow commitWindow = queues.admission.commitWindow();
       refused =
-          queues.admission.commitWindow().isClosed()
+          commitWindow.isClosed()
               && flow.getDelayNanos(queues.getTickNanos()) > ParkedCalls.MAX_PARKED_NANOS;
-      if (!refused) {
+      if (!refused && !commitWindow.hasRoom()) {
         return flow.awaitCommitWindow(queues.admission);
+      }
+      if (!refused && !commitWindow.tryStartWrite(call.memoryBytes, queues.getTickNanos())) {
+        output.requestTick();
+        return CallFlow.CALLER_BLOCKED;
       }
     }
     flow.removeFirst(call);
@@ -225,24 +228,27 @@ final class CallerQueue {
 
   void handleWritable() {
     output.handleWritable();
-    resumeReads();
+    resumeCalls();
   }
 
   /** Queued writes are still evaluated, and queued reads are dropped. */
   void handleClose() {
     memory.release(SESSION_BYTES);
     output.updateCharge();
-    resumeReads();
+    resumeCalls();
   }
 
   private void decreaseWindow() {
     window.decreaseWindow(queues.getTickNanos(), queues.getTickNanos());
   }
 
-  private void resumeReads() {
+  private void resumeCalls() {
     readsDeferred = false;
     if (!reads.isEmpty()) {
       reads.activate();
+    }
+    if (!writes.isEmpty()) {
+      writes.activate();
     }
   }
 

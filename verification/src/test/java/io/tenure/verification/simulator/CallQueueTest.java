@@ -168,6 +168,23 @@ class CallQueueTest {
   }
 
   @Test
+  void pacesLargeWritesBehindABacklogAndLetsSmallOnesPass() {
+    backlog = 0.75; // The ceiling is 256 KiB.
+    cluster.runFor(Duration.ofMillis(50));
+    TenureClient greedy = cluster.connectClient().getApi();
+    List<CompletableFuture<Long>> largePuts =
+        Stream.generate(() -> greedy.putAsync(LARGE_KEY, new byte[1 << 20])).limit(8).toList();
+    cluster.runFor(Duration.ofMillis(900));
+
+    CompletableFuture<Long> smallPut = calm.putAsync("small", "value");
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(smallPut).isCompleted();
+    assertThat(largePuts).filteredOn(CompletableFuture::isDone).hasSize(3);
+    largePuts.forEach(cluster::awaitResult);
+  }
+
+  @Test
   void resumesParkedWritesAheadOfTheCallersQueuedOnes() {
     // Requests for the next primary epoch wait until it begins, and then commit one at a time.
     long nextEpoch = cluster.getConfig(0).epoch() + 1;
