@@ -65,8 +65,12 @@ public final class NodeSettings {
   /** The amount of uncommitted log above which writes get {@code OVERLOADED}. */
   public long maxUncommittedBytes = 64L << 20;
 
-  /** The largest size of a journal segment. Segments start smaller and grow with the write rate. */
-  public int journalSegmentBytes = 64 << 20;
+  /**
+   * The largest size of a journal segment. Segments start smaller and grow with the write rate. The
+   * archiver holds one in the heap.
+   */
+  public int journalSegmentBytes =
+      (int) Math.min(64 << 20, Long.highestOneBit(Runtime.getRuntime().maxMemory() / 16));
 
   /** How long committed records stay available to feed readers. */
   public Duration retention = Duration.ofHours(24);

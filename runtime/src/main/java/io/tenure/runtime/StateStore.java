@@ -44,6 +44,15 @@ public interface StateStore extends Closeable {
   /** Returns each key's value, or null where it is absent. */
   List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException;
 
+  /**
+   * Like {@link #getValues}, but may end after the value with which the total exceeds {@code
+   * maxBytes}.
+   */
+  default List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes)
+      throws IOException {
+    return getValues(keys);
+  }
+
   /** Applies atomically the changes that {@code producer} makes. */
   void writeBatch(Consumer<Batch> producer) throws IOException;
 

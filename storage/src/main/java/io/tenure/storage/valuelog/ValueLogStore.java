@@ -152,14 +152,23 @@ public final class ValueLogStore implements StateStore {
 
   @Override
   public List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException {
+    return getLeadingValues(keys, Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes)
+      throws IOException {
     try (RowReads reads = new RowReads(log)) {
       for (byte[] key : keys) {
         if (!tryAddRead(key, reads)) {
           addReadBetweenCommits(key, reads);
         }
+        if (reads.getByteCount() > maxBytes) {
+          break;
+        }
       }
-      List<byte @Nullable []> values = new ArrayList<>(keys.size());
-      for (int i = 0; i < keys.size(); i++) {
+      List<byte @Nullable []> values = new ArrayList<>(reads.getRowCount());
+      for (int i = 0; i < reads.getRowCount(); i++) {
         values.add(reads.getValue(i));
       }
       return values;

@@ -43,6 +43,24 @@ final class StateStoresTest {
         path, CLUSTER_ID, 1 << 20, new ValueLogOptions(40_000, 256 << 10, 0));
   }
 
+  @Test
+  void endsLeadingValuesAfterTheByteLimit() throws IOException {
+    List<byte[]> keys = IntStream.range(0, 10).mapToObj(row -> createKey(0, row)).toList();
+    try (StateStore store = openStore(path)) {
+      store.writeBatch(batch -> keys.forEach(key -> batch.put(key, createRandomValue(), 0, 1000)));
+
+      assertThat(store.getLeadingValues(keys, 1)).containsExactly(createRandomValue());
+      assertThat(store.getLeadingValues(keys, 2500)).hasSize(3);
+      assertThat(store.getValues(keys)).hasSameSizeAs(keys);
+    }
+  }
+
+  private static byte[] createRandomValue() {
+    byte[] value = new byte[1000];
+    new SplittableRandom(1).nextBytes(value);
+    return value;
+  }
+
   private static byte[] createKey(int partition, int row) {
     return new Keyspace(partition, (byte) 0).createOrderedKey(Keyspace.KEYS, row);
   }

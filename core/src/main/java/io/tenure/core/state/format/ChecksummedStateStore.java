@@ -44,8 +44,14 @@ public final class ChecksummedStateStore implements StateStore {
 
   @Override
   public List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException {
-    List<byte @Nullable []> values = new ArrayList<>(store.getValues(keys));
-    for (int i = 0; i < keys.size(); i++) {
+    return getLeadingValues(keys, Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes)
+      throws IOException {
+    List<byte @Nullable []> values = new ArrayList<>(store.getLeadingValues(keys, maxBytes));
+    for (int i = 0; i < values.size(); i++) {
       byte[] stored = values.get(i);
       if (stored != null) {
         if (!isIntact(keys.get(i), stored)) {

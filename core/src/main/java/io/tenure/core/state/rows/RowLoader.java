@@ -15,6 +15,9 @@ public final class RowLoader {
   private static final int READER_COUNT = 4;
   private static final int MAX_BATCH_KEYS = 64;
 
+  /** A value's size is unknown before its load, so no caller has been charged for it. */
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+
   private record Load(RowTable table, PinnedKey pinned, Runnable onLoaded) {}
 
   private final EventLoop loop;
@@ -50,9 +53,12 @@ public final class RowLoader {
       }
       Worker reader = idleReaders.pop();
       reader.submit(
-          () -> store.getValues(loads.stream().map(RowLoader::createStoreKey).toList()),
+          () ->
+              store.getLeadingValues(
+                  loads.stream().map(RowLoader::createStoreKey).toList(), MAX_BATCH_BYTES),
           values -> {
             idleReaders.push(reader);
+            loads.subList(values.size(), loads.size()).reversed().forEach(queuedLoads::addFirst);
             submitBatches();
             completeLoads(loads, values);
           });
@@ -64,7 +70,7 @@ public final class RowLoader {
   }
 
   private void completeLoads(List<Load> loads, List<byte @Nullable []> values) {
-    for (int i = 0; i < loads.size(); i++) {
+    for (int i = 0; i < values.size(); i++) {
       Load load = loads.get(i);
       load.table().completeLoad(load.pinned(), values.get(i));
       load.onLoaded().run();
