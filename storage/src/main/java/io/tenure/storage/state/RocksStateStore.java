@@ -47,16 +47,11 @@ import org.rocksdb.util.Environment;
 final class RocksStateStore implements StateStore {
   private static final String HEADER_FILE_NAME = "TENURE";
   private static final int MAGIC = 0x544E5354; // "TNST"
-
-  /** Whether it holds the values too, and so has the sizes from before the value log. */
-  private static final boolean IS_ALONE =
-      "leveled".equals(System.getProperty("tenure.state.store"));
-
   private static final int WRITE_BUFFER_COUNT = 2;
-  private static final long MAX_WRITE_BUFFER_BYTES = IS_ALONE ? 256 << 20 : 64 << 20;
+  private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
   /** The level below level 0 may grow to this many write buffers. */
-  private static final int BASE_LEVEL_WRITE_BUFFERS = IS_ALONE ? 8 : 4;
+  private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
 
   private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 40;
   private static final long PACED_BYTES_PER_SECOND = 16 << 20;

@@ -26,16 +26,6 @@ public final class StateStores {
    */
   public static StateStore openStore(Path path, UUID clusterId, NodeSettings settings)
       throws IOException {
-    // For comparisons on new data directories only. See journal/value-log.md.
-    switch (System.getProperty("tenure.state.store", "value-log")) {
-      case "leveled" -> {
-        return RocksStateStore.open(path, clusterId, settings.stateMemoryBytes);
-      }
-      case "sharded" -> {
-        return ShardedRocksStore.open(path);
-      }
-      default -> {}
-    }
     long indexBytes = settings.stateMemoryBytes * 2 / 3;
     // The recommended settings leave about twice state_memory_bytes to the page cache.
     ValueLogOptions options =
