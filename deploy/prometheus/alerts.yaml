@@ -62,6 +62,18 @@ groups:
           and increase(tenure_early_history_deletions_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} holds only {{ $value | humanizeDuration }} of feed history."}
+      - alert: TenureConsumerStalled
+        expr: >-
+          max by (job, consumer) (tenure_consumer_lag_seconds > 120 and delta(tenure_consumer_lag_seconds[3m]) > 0
+          unless delta(tenure_consumer_snapshot_partitions[3m]) < 0 unless tenure_consumer_instances == 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Consumer {{ $labels.consumer }} is {{ $value | humanizeDuration }} behind, and is not catching up."}
+      - alert: TenureConsumerHasNoInstance
+        expr: max by (job, consumer) (tenure_consumer_instances) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Consumer {{ $labels.consumer }} has no running instance."}
       - alert: TenureConsumerAtRisk
         expr: max by (job, consumer) (tenure_consumer_at_risk) == 1
         labels: {severity: warning}

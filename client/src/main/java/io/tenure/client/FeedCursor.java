@@ -47,6 +47,9 @@ public interface FeedCursor {
    */
   boolean hasReached(FeedCursor other);
 
+  /** Returns false while a partition has snapshot rows after this cursor. */
+  boolean isSnapshotComplete();
+
   byte[] toBytes();
 
   /** Returns the text form, which is URL-safe Base64. */

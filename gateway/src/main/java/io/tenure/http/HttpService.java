@@ -1,6 +1,7 @@
 package io.tenure.http;
 
 import io.tenure.gateway.GatewayProcess;
+import io.tenure.http.api.ConsumerApi;
 import io.tenure.http.api.FeedApi;
 import io.tenure.http.api.GatewayClients;
 import io.tenure.http.api.KeyApi;
@@ -113,6 +114,7 @@ public final class HttpService {
             new LeaseApi(clients).listRoutes(),
             new ListingApi(clients).listRoutes(),
             new FeedApi(clients).listRoutes(),
+            new ConsumerApi(clients).listRoutes(),
             List.of(createResourceRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))
         .flatMap(List::stream)
         .toList();

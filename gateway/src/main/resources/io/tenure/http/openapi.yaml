@@ -332,6 +332,115 @@ paths:
                 required: [consumers]
                 properties: {consumers: {type: array, items: {$ref: '#/components/schemas/Consumer'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/consumers/{name}/feed:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: readConsumer
+      summary: Run an instance of a named consumer. Each batch waits for the acknowledgement of the one before.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                from: {$ref: '#/components/schemas/FeedStart'}
+                cursor: {type: string}
+                prefix: {type: string}
+                kinds: {type: string}
+                partitions: {type: string}
+                until_caught_up: {type: boolean}
+                snapshot_if_expired: {type: boolean}
+                label: {type: string}
+                ttl_ms: {type: integer}
+                processing_timeout_ms: {type: integer}
+                max_batch_changes: {type: integer}
+      responses:
+        '200': {$ref: '#/components/responses/Events'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/consumers/{name}/acknowledge:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: acknowledgeBatch
+      summary: Mark a batch as processed.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                receipt: {type: string}
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/consumers/{name}/reset:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: resetConsumer
+      summary: Move a stopped consumer to a start or a cursor.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                from: {$ref: '#/components/schemas/FeedStart'}
+                cursor: {type: string}
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/consumers/{name}/skip:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: skipChange
+      summary: Move a stopped consumer past its next change in one partition.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                id: {type: string}
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/consumers/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getConsumer
+      summary: Show the owner and the lag of each shard.
+      responses:
+        '200':
+          description: The shards.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot_complete, shards]
+                properties:
+                  snapshot_complete: {type: boolean}
+                  shards:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      properties:
+                        shard: {type: integer}
+                        owner: {type: string}
+                        lag_records: {type: integer}
+                        lag_ms: {type: integer}
+                        expired_partitions: {type: integer}
+                        unavailable_partitions: {type: integer}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteConsumer
+      summary: Delete a stopped consumer and its cursor.
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object, properties: {existed: {type: boolean}}}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -607,6 +716,8 @@ components:
       additionalProperties: false
       required: [changes]
       properties:
+        receipt: {type: string, description: Acknowledges this batch of a named consumer.}
+        snapshot_complete: {type: boolean, description: This batch completes the reader's snapshot.}
         changes:
           type: array
           items:

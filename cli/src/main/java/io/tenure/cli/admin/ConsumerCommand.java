@@ -8,10 +8,13 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
+import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.ConsumerStatus;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.ShardStatus;
 import io.tenure.core.manager.proto.AdminRequest;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -20,15 +23,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
     name = "consumer",
-    description = "Inspect or delete named feed consumers.",
+    description = "Inspect, move or delete named feed consumers.",
     synopsisSubcommandLabel = "COMMAND")
 public final class ConsumerCommand {
   @Spec CommandSpec spec;
@@ -73,6 +79,85 @@ public final class ConsumerCommand {
         out.println();
         PlainText.printTable(out, rows);
       }
+    }
+  }
+
+  @Command(name = "shards", description = "Show the owner and the lag of each shard of a consumer.")
+  void listShards(
+      @Mixin(name = "client") ClientArguments arguments,
+      @Parameters(paramLabel = "NAME") String name) {
+    try (TenureClient client = arguments.connect()) {
+      PrintWriter out = spec.commandLine().getOut();
+      List<ShardStatus> shards = new Consumers(client).listShards(name);
+      if (arguments.isJson()) {
+        shards.forEach(shard -> out.println(toShardJson(shard)));
+        return;
+      }
+      List<List<?>> rows = new ArrayList<>();
+      rows.add(List.of("SHARD", "OWNER", "LAG RECORDS", "LAG AGE"));
+      for (ShardStatus shard : shards) {
+        rows.add(
+            List.of(
+                shard.index(),
+                shard.owner().map(PlainText::escapeText).orElse("-"),
+                formatRecordCount(shard.lag()),
+                formatDuration(shard.lag().age())));
+      }
+      PlainText.printTable(out, rows);
+    }
+  }
+
+  /** Where {@code reset} moves a consumer. */
+  static final class ResetTarget {
+    @Option(
+        names = "--to",
+        paramLabel = "earliest|latest|snapshot|TIME",
+        description = "The new start. TIME is such as 2026-03-01T08:00:00Z.")
+    String start = "";
+
+    @Option(
+        names = "--to-cursor",
+        paramLabel = "CURSOR",
+        description = "A cursor, as in a cursor file or in 'consumer show --json'.")
+    @Nullable String cursor;
+  }
+
+  @Command(name = "reset", description = "Move a stopped consumer to a start, a time or a cursor.")
+  void resetConsumer(
+      @Mixin(name = "client") ClientArguments arguments,
+      @Parameters(paramLabel = "NAME") String name,
+      @ArgGroup(multiplicity = "1") ResetTarget target) {
+    FeedOptions start =
+        target.cursor == null
+            ? FeedOptions.parseStart(target.start)
+            : FeedOptions.from(FeedCursor.parse(target.cursor));
+    try (TenureClient client = arguments.connect()) {
+      new Consumers(client).resetConsumer(name, start);
+    }
+    if (arguments.isJson()) {
+      spec.commandLine()
+          .getOut()
+          .println(JsonLines.createObject().put("name", name).put("reset", true));
+    }
+  }
+
+  @Command(
+      name = "skip",
+      description = "Move a stopped consumer past a change that it cannot process.")
+  void skipChange(
+      @Mixin(name = "client") ClientArguments arguments,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(
+              paramLabel = "CHANGE_ID",
+              description = "The consumer's next change in its partition.")
+          String changeId) {
+    try (TenureClient client = arguments.connect()) {
+      new Consumers(client).skipChange(name, changeId);
+    }
+    if (arguments.isJson()) {
+      spec.commandLine()
+          .getOut()
+          .println(JsonLines.createObject().put("name", name).put("skipped", changeId));
     }
   }
 
@@ -133,14 +218,18 @@ public final class ConsumerCommand {
                           .map(PlainText::formatConstant)
                           .collect(Collectors.joining(",")),
                   status.instances().size(),
-                  lag.recordCount()
-                      + formatPartitionCount(lag.snapshotPartitionCount(), "in snapshot")
-                      + formatPartitionCount(lag.unavailablePartitionCount(), "unavailable"),
+                  formatRecordCount(lag),
                   formatDuration(lag.age()),
                   formatDuration(lag.retention())));
         });
     PlainText.printTable(out, rows);
     warnings.forEach(warning -> out.println("warning: " + warning));
+  }
+
+  private static String formatRecordCount(FeedLag lag) {
+    return lag.recordCount()
+        + formatPartitionCount(lag.snapshotPartitionCount(), "in snapshot")
+        + formatPartitionCount(lag.unavailablePartitionCount(), "unavailable");
   }
 
   private static String formatPartitionCount(int partitionCount, String state) {
@@ -155,19 +244,28 @@ public final class ConsumerCommand {
         .toLowerCase(Locale.ROOT);
   }
 
-  private static ObjectNode toJson(ConsumerStatus status) {
-    FeedLag lag = status.lag();
+  private static ObjectNode putLag(ObjectNode json, FeedLag lag) {
+    return json.put("lag_records", lag.recordCount())
+        .put("lag_ms", lag.age().toMillis())
+        .put("retention_ms", lag.retention().toMillis())
+        .put("expired_partitions", lag.expiredPartitionCount())
+        .put("unavailable_partitions", lag.unavailablePartitionCount())
+        .put("snapshot_partitions", lag.snapshotPartitionCount());
+  }
+
+  private static ObjectNode toShardJson(ShardStatus shard) {
     ObjectNode json =
         JsonLines.createObject()
-            .put("name", status.name())
-            .put("prefix", status.prefix())
-            .put("lag_records", lag.recordCount())
-            .put("lag_ms", lag.age().toMillis())
-            .put("retention_ms", lag.retention().toMillis())
-            .put("expired_partitions", lag.expiredPartitionCount())
-            .put("unavailable_partitions", lag.unavailablePartitionCount())
-            .put("snapshot_partitions", lag.snapshotPartitionCount())
-            .put("warning", status.findWarning().orElse(null));
+            .put("shard", shard.index())
+            .put("owner", shard.owner().orElse(null));
+    shard.partitions().forEach(putLag(json, shard.lag()).putArray("partitions")::add);
+    return json;
+  }
+
+  private static ObjectNode toJson(ConsumerStatus status) {
+    ObjectNode json =
+        JsonLines.createObject().put("name", status.name()).put("prefix", status.prefix());
+    putLag(json, status.lag()).put("warning", status.findWarning().orElse(null));
     status.kinds().stream().map(PlainText::formatConstant).forEach(json.putArray("kinds")::add);
     ArrayNode instances = json.putArray("instances");
     for (ConsumerStatus.Instance instance : status.instances()) {

@@ -166,6 +166,7 @@ public final class FeedCommand extends ClientCommand {
     long nextSaveNanos = System.nanoTime();
     FeedBatch batch = null;
     int deliveredCount = 0;
+    boolean inSnapshot = !reader.cursor().isSnapshotComplete();
     try {
       while (remainingCount > 0 && !stopRequested && !reader.isFinished()) {
         boolean acknowledged = command != null && deliveredCount > 0;
@@ -183,6 +184,13 @@ public final class FeedCommand extends ClientCommand {
           deliveredCount += sink.deliverChanges(changes.subList(deliveredCount, endIndex));
         }
         remainingCount -= deliveredCount;
+        if (inSnapshot
+            && !untilCaughtUp
+            && deliveredCount == changes.size()
+            && reader.cursor().isSnapshotComplete()) {
+          inSnapshot = false;
+          spec.commandLine().getErr().println("the snapshot is complete");
+        }
       }
     } finally {
       if (cursorFile != null) {

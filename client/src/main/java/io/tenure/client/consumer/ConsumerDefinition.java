@@ -71,6 +71,10 @@ record ConsumerDefinition(
   }
 
   FeedOptions createFeedOptions(FeedCursor cursor) {
-    return FeedOptions.from(cursor).prefix(prefix).kinds(kinds.toArray(Change.Kind[]::new));
+    return applyFilter(FeedOptions.from(cursor));
+  }
+
+  FeedOptions applyFilter(FeedOptions options) {
+    return options.prefix(prefix).kinds(kinds.toArray(Change.Kind[]::new));
   }
 }

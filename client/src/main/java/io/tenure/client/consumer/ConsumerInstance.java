@@ -76,6 +76,39 @@ final class ConsumerInstance {
     return current == null ? List.of() : current.getPartitions();
   }
 
+  List<AssignedShard> getShards() {
+    ConsumerSession current = findLiveSession();
+    return current == null ? List.of() : current.getShards();
+  }
+
+  FeedCursor getStart(AssignedShard shard) {
+    return definition.start().selectPartitions(shard.partitions());
+  }
+
+  /** Returns whether nothing is read until {@link #resumeShard}. */
+  boolean needsApplicationCursor() {
+    ConsumerSession current = findLiveSession();
+    return options.shardListener != null && current != null && !current.isResumed();
+  }
+
+  void resumeShard(AssignedShard shard, FeedCursor cursor) {
+    var unused =
+        runStep(
+            () -> {
+              Optional.ofNullable(session).ifPresent(current -> current.resumeShard(shard, cursor));
+              return completedFuture(true);
+            });
+  }
+
+  @Nullable FeedCursor findAcknowledgedCursor() {
+    ConsumerSession current = session;
+    return current == null ? null : current.findAcknowledgedCursor();
+  }
+
+  CompletableFuture<FeedCursor> loadCommittedCursor() {
+    return store.loadCursors(definition).thenApply(StoredCursors::computeMergedCursor);
+  }
+
   /**
    * Coordinates if that is due, and then waits for unacknowledged changes until the next
    * coordination, or for {@code timeoutNanos}.
@@ -121,7 +154,7 @@ final class ConsumerInstance {
   }
 
   private CompletableFuture<Optional<PendingBatch>> readBatch(long timeoutNanos) {
-    if (finished) {
+    if (finished || needsApplicationCursor()) {
       return completedFuture(Optional.empty());
     }
     long waitNanos = Math.max(0, Math.min(timeoutNanos, nextCoordinationNanos - getNanos()));
@@ -181,7 +214,7 @@ final class ConsumerInstance {
 
   private CompletableFuture<?> checkTarget() {
     FeedCursor expected = target;
-    return expected == null
+    return expected == null || needsApplicationCursor()
         ? completedFuture(true)
         : store
             .loadCursors(definition)

@@ -5,7 +5,9 @@ import io.tenure.client.LeaseOptions;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.Limits;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Immutable options of one instance of a named consumer. */
 public final class ConsumerOptions {
@@ -14,13 +16,16 @@ public final class ConsumerOptions {
   final LeaseOptions lease;
   final Duration processingTimeout;
   final int maxBatchChanges;
+  final @Nullable ShardListener shardListener;
 
   private ConsumerOptions(
       FeedOptions feed,
       String label,
       LeaseOptions lease,
       Duration processingTimeout,
-      int maxBatchChanges) {
+      int maxBatchChanges,
+      @Nullable ShardListener shardListener) {
+    this.shardListener = shardListener;
     this.maxBatchChanges = maxBatchChanges;
     this.feed = feed;
     this.label = label;
@@ -38,7 +43,8 @@ public final class ConsumerOptions {
         "pid " + ProcessHandle.current().pid(),
         LeaseOptions.defaults(),
         Duration.ofMinutes(5),
-        500);
+        500,
+        null);
   }
 
   /** Sets the label that identifies this instance to operators. */
@@ -48,7 +54,8 @@ public final class ConsumerOptions {
         Operations.encodeText("label", label).length,
         0,
         Limits.MAX_HOLDER_BYTES);
-    return new ConsumerOptions(feed, label, lease, processingTimeout, maxBatchChanges);
+    return new ConsumerOptions(
+        feed, label, lease, processingTimeout, maxBatchChanges, shardListener);
   }
 
   /**
@@ -57,7 +64,7 @@ public final class ConsumerOptions {
    */
   public ConsumerOptions ttl(Duration ttl) {
     return new ConsumerOptions(
-        feed, label, LeaseOptions.ttl(ttl), processingTimeout, maxBatchChanges);
+        feed, label, LeaseOptions.ttl(ttl), processingTimeout, maxBatchChanges, shardListener);
   }
 
   /**
@@ -70,7 +77,7 @@ public final class ConsumerOptions {
         TimeUnit.MILLISECONDS.convert(timeout),
         1,
         TimeUnit.DAYS.toMillis(1));
-    return new ConsumerOptions(feed, label, lease, timeout, maxBatchChanges);
+    return new ConsumerOptions(feed, label, lease, timeout, maxBatchChanges, shardListener);
   }
 
   /**
@@ -79,6 +86,20 @@ public final class ConsumerOptions {
    */
   public ConsumerOptions maxBatchChanges(int changeCount) {
     Limits.checkRange("maxBatchChanges", changeCount, 1, Integer.MAX_VALUE);
-    return new ConsumerOptions(feed, label, lease, processingTimeout, changeCount);
+    return new ConsumerOptions(feed, label, lease, processingTimeout, changeCount, shardListener);
+  }
+
+  /**
+   * Makes the application store each shard's cursor with its output, which applies every change
+   * exactly once. All instances must do so. See {@link FeedConsumer#getCursorsToStore}.
+   */
+  public ConsumerOptions applicationCursors(ShardListener listener) {
+    return new ConsumerOptions(
+        feed,
+        label,
+        lease,
+        processingTimeout,
+        maxBatchChanges,
+        Objects.requireNonNull(listener, "listener"));
   }
 }

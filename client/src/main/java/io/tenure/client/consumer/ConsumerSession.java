@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,11 @@ final class ConsumerSession {
   private final NavigableMap<Integer, OwnedShard> ownedShards = new ConcurrentSkipListMap<>();
   private @Nullable FeedReader reader;
 
+  /** By shard, the fencing token under which the application last supplied its cursor. */
+  private final Map<Integer, Long> resumedTokens = new ConcurrentHashMap<>();
+
   /** The reader's last batch. All earlier ones are acknowledged. */
-  private @Nullable PendingBatch batch;
+  private volatile @Nullable PendingBatch batch;
 
   /** Counts the changes that were acknowledged in earlier batches. */
   private long earlierChangeCount;
@@ -94,6 +98,40 @@ final class ConsumerSession {
         .toList();
   }
 
+  /** Thread-safe. */
+  List<AssignedShard> getShards() {
+    return ownedShards.entrySet().stream()
+        .map(
+            entry ->
+                new AssignedShard(
+                    entry.getKey(),
+                    entry.getValue().lock.fencingToken(),
+                    partitionsByShard.get(entry.getKey())))
+        .toList();
+  }
+
+  /** Returns whether the application has supplied the cursor of every owned shard. Thread-safe. */
+  boolean isResumed() {
+    return getShards().stream()
+        .allMatch(shard -> resumedTokens.getOrDefault(shard.index(), 0L) == shard.fencingToken());
+  }
+
+  /** Makes the next reader start {@code shard} at the application's {@code cursor}. */
+  void resumeShard(AssignedShard shard, FeedCursor cursor) {
+    OwnedShard owned = ownedShards.get(shard.index());
+    if (owned != null && owned.lock.fencingToken() == shard.fencingToken()) {
+      closeReader();
+      ownedShards.put(shard.index(), new OwnedShard(owned.lock, owned.storedCursor, cursor));
+      resumedTokens.put(shard.index(), shard.fencingToken());
+    }
+  }
+
+  /** Returns the reader's acknowledged position, or null before its first batch. Thread-safe. */
+  @Nullable FeedCursor findAcknowledgedCursor() {
+    PendingBatch current = batch;
+    return current == null ? null : current.getCursorAfter(current.getAcknowledgedCount());
+  }
+
   /** Returns the batch with the next unacknowledged change. A shard must be owned. */
   CompletableFuture<Optional<PendingBatch>> readBatch(Duration timeout) {
     if (batch != null && !batch.isAcknowledged()) {
@@ -103,7 +141,9 @@ final class ConsumerSession {
         .thenCompose(current -> current.pollAsync(timeout))
         .thenApply(
             received -> {
-              received.map(PendingBatch::new).ifPresent(this::replaceBatch);
+              received
+                  .map(next -> new PendingBatch(next, lease.id()))
+                  .ifPresent(this::replaceBatch);
               return Optional.ofNullable(batch).filter(pending -> !pending.isAcknowledged());
             });
   }

@@ -5,6 +5,7 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
+import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.RefusedException;
 import io.tenure.client.Scan;
@@ -42,6 +43,8 @@ final class ConsumerStore {
    * Bounds a transaction's size: during a snapshot, a shard's cursor may hold 256 keys of 1 KiB.
    */
   private static final int SHARDS_PER_TRANSACTION = 13;
+
+  private static final int ACKNOWLEDGEMENT_KEY_COUNT = 16;
 
   final String name;
   final TenureClient client;
@@ -87,6 +90,83 @@ final class ConsumerStore {
     return client
         .getAsync(getDefinitionKey())
         .thenApply(entry -> entry.map(ConsumerDefinition::decode));
+  }
+
+  ConsumerDefinition loadDefinition() {
+    return Futures.await(findDefinition())
+        .orElseThrow(
+            () -> new ConditionFailedException("consumer %s does not exist".formatted(name)));
+  }
+
+  void checkStopped() {
+    List<String> labels =
+        selectInstances(Futures.await(listLocks())).stream().map(LockInfo::holder).toList();
+    if (!labels.isEmpty()) {
+      throw new LockHeldException(
+          "consumer %s has the running instances %s; stop them first".formatted(name, labels));
+    }
+  }
+
+  /** The new version of the definition refuses the commits of an instance that opened meanwhile. */
+  void replaceStart(ConsumerDefinition definition, FeedCursor start) {
+    if (!definition.registered()) {
+      Futures.await(registerName());
+    }
+    Transaction transaction =
+        client.transaction().ifVersion(getDefinitionKey(), definition.version());
+    InternalWrites.addPut(
+        transaction,
+        getDefinitionKey(),
+        ConsumerDefinition.encode(start, definition.createFeedOptions(start))
+            .getBytes(StandardCharsets.UTF_8));
+    addCursorDeletes(transaction);
+    transaction.commit();
+    deleteOverlays(definition);
+  }
+
+  private void addCursorDeletes(Transaction transaction) {
+    InternalWrites.addDelete(transaction, getApplicationCursorsKey());
+    for (int index = 0; index < ConsumerDefinition.MAX_SHARDS; index++) {
+      InternalWrites.addDelete(transaction, getShardKey(index));
+    }
+  }
+
+  private String getApplicationCursorsKey() {
+    return keyPrefix + "/application-cursors";
+  }
+
+  CompletableFuture<?> markApplicationCursors() {
+    Transaction transaction = client.transaction();
+    InternalWrites.addPut(transaction, getApplicationCursorsKey(), new byte[0]);
+    return transaction.commitAsync();
+  }
+
+  boolean hasApplicationCursors(ConsumerDefinition definition) {
+    return client.get(getApplicationCursorsKey()).map(KeyValue::version).orElse(0L)
+        > definition.version();
+  }
+
+  /** Stores the number of the last poll that was processed. The key ends with the lease. */
+  void saveAcknowledgement(long leaseId, long pollNumber) {
+    Transaction transaction = client.transaction();
+    InternalWrites.addPut(
+        transaction,
+        getAcknowledgementKey(leaseId, pollNumber),
+        Long.toString(pollNumber).getBytes(StandardCharsets.UTF_8),
+        leaseId);
+    transaction.commit();
+  }
+
+  boolean hasAcknowledgement(long leaseId, long pollNumber) {
+    return client
+        .get(getAcknowledgementKey(leaseId, pollNumber))
+        .filter(entry -> entry.valueAsString().equals(Long.toString(pollNumber)))
+        .isPresent();
+  }
+
+  /** The keys rotate, so that a delayed retry does not overwrite the next acknowledgement. */
+  private String getAcknowledgementKey(long leaseId, long pollNumber) {
+    return getInstanceLockName(leaseId) + "/acknowledged/" + pollNumber % ACKNOWLEDGEMENT_KEY_COUNT;
   }
 
   /** Fails unless {@code definition} is still the stored one. */
@@ -272,9 +352,7 @@ final class ConsumerStore {
       InternalWrites.addPut(transaction, getTombstoneKey(), new byte[0]);
     }
     InternalWrites.addDelete(transaction, getDefinitionKey());
-    for (int shard = 0; shard < ConsumerDefinition.MAX_SHARDS; shard++) {
-      InternalWrites.addDelete(transaction, getShardKey(shard));
-    }
+    addCursorDeletes(transaction);
     transaction.commit();
     definition.ifPresent(this::deleteOverlays);
     return true;

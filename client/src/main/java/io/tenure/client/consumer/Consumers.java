@@ -1,8 +1,10 @@
 package io.tenure.client.consumer;
 
+import io.tenure.client.ConditionFailedException;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.LeaseNotFoundException;
 import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.RefusedException;
@@ -57,7 +59,12 @@ public final class Consumers {
   public CompletableFuture<FeedConsumer> openInstanceAsync(String name, ConsumerOptions options) {
     ConsumerStore store = new ConsumerStore(client, name);
     return findOrCreateDefinition(store, options.feed)
-        .thenCompose(definition -> createInstance(store, definition, options));
+        .thenCompose(definition -> createInstance(store, definition, options))
+        .thenCompose(
+            instance ->
+                options.shardListener == null
+                    ? CompletableFuture.completedFuture(instance)
+                    : store.markApplicationCursors().thenApply(marked -> instance));
   }
 
   private CompletableFuture<ConsumerDefinition> findOrCreateDefinition(
@@ -112,9 +119,9 @@ public final class Consumers {
     return target.thenApply(
         cursor ->
             new FeedConsumer(
-                store.engine,
+                store,
                 new ConsumerInstance(store, definition, options, cursor.orElse(null)),
-                new BatchLimit(options)));
+                options));
   }
 
   /** Returns every consumer in order of name. It scans all partitions, so all must be available. */
@@ -179,15 +186,67 @@ public final class Consumers {
   public boolean deleteConsumer(String name) {
     ConsumerStore store = new ConsumerStore(client, name);
     Optional<ConsumerDefinition> definition = Futures.await(store.findDefinition());
-    List<String> labels =
-        store.selectInstances(Futures.await(store.listLocks())).stream()
-            .map(LockInfo::holder)
-            .toList();
-    if (!labels.isEmpty()) {
-      throw new LockHeldException(
-          "consumer %s has the running instances %s; stop them first".formatted(name, labels));
-    }
+    store.checkStopped();
     return store.deleteKeys(definition);
+  }
+
+  /**
+   * Moves a stopped consumer to the start of {@code start}. The consumer keeps its filter.
+   *
+   * @throws ConditionFailedException if the consumer does not exist
+   * @throws LockHeldException if an instance is running
+   */
+  public void resetConsumer(String name, FeedOptions start) {
+    new ConsumerRepositioner(new ConsumerStore(client, name)).resetCursor(start);
+  }
+
+  /**
+   * Moves a stopped consumer past one change.
+   *
+   * @throws ConditionFailedException unless it is the consumer's next change in its partition
+   * @throws LockHeldException if an instance is running
+   */
+  public void skipChange(String name, String changeId) {
+    new ConsumerRepositioner(new ConsumerStore(client, name)).skipChange(changeId);
+  }
+
+  /**
+   * Marks the changes of a {@link FeedConsumer#getReceipt} as processed.
+   *
+   * @throws LeaseNotFoundException if that instance has lost its partitions
+   */
+  public void acknowledgeReceipt(String name, String receipt) {
+    if (!receipt.matches("[1-9][0-9]{0,18}-[0-9]{1,18}")) {
+      throw new IllegalArgumentException(
+          "receipt is '%.100s'; expected that of a batch, such as 49206-3".formatted(receipt));
+    }
+    String[] fields = receipt.split("-", 2);
+    new ConsumerStore(client, name)
+        .saveAcknowledgement(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+  }
+
+  /**
+   * Returns the owner and the lag of each shard.
+   *
+   * @throws ConditionFailedException if the consumer does not exist
+   */
+  public List<ShardStatus> listShards(String name) {
+    ConsumerStore store = new ConsumerStore(client, name);
+    ConsumerDefinition definition = store.loadDefinition();
+    StoredCursors stored = Futures.await(store.loadCursors(definition));
+    List<FeedCursor> cursors =
+        IntStream.range(0, stored.shardCursors().size()).mapToObj(stored::computeCursor).toList();
+    List<FeedLag> lags = client.measureLag(cursors);
+    Map<String, LockInfo> locks = Futures.await(store.listLocks());
+    return IntStream.range(0, cursors.size())
+        .mapToObj(
+            shard ->
+                new ShardStatus(
+                    shard,
+                    cursors.get(shard).partitions(),
+                    Optional.ofNullable(locks.get(store.getShardKey(shard))).map(LockInfo::holder),
+                    lags.get(shard)))
+        .toList();
   }
 
   /**

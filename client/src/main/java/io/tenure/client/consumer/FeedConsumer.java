@@ -1,11 +1,13 @@
 package io.tenure.client.consumer;
 
 import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,12 +26,20 @@ public final class FeedConsumer implements AutoCloseable {
   private final ClientEngine engine;
   private final ConsumerInstance instance;
   private final BatchLimit batchLimit;
+  private final ConsumerStore store;
+  private final @Nullable ApplicationCursors applicationCursors;
   private @Nullable Poll lastPoll;
+  private long pollCount;
 
-  FeedConsumer(ClientEngine engine, ConsumerInstance instance, BatchLimit batchLimit) {
-    this.engine = engine;
+  FeedConsumer(ConsumerStore store, ConsumerInstance instance, ConsumerOptions options) {
+    this.store = store;
+    this.engine = store.engine;
     this.instance = instance;
-    this.batchLimit = batchLimit;
+    this.batchLimit = new BatchLimit(options);
+    this.applicationCursors =
+        options.shardListener == null
+            ? null
+            : new ApplicationCursors(instance, options.shardListener, engine.getLoop().getNanos());
   }
 
   /**
@@ -79,8 +89,64 @@ public final class FeedConsumer implements AutoCloseable {
     PendingBatch.Slice slice = findReturnedSlice();
     Limits.checkRange("changeCount", changeCount, 0, slice == null ? 0 : slice.changes().size());
     if (slice != null) {
+      if (applicationCursors != null && changeCount < slice.changes().size()) {
+        throw new IllegalArgumentException(
+            "changeCount is %d, but the cursors to store cover all %d changes of the poll"
+                .formatted(changeCount, slice.changes().size()));
+      }
       slice.acknowledgeChanges(changeCount);
     }
+    if (applicationCursors != null) {
+      applicationCursors.markSaved();
+    }
+  }
+
+  /**
+   * With {@link ConsumerOptions#applicationCursors}, returns the cursors to store in the same
+   * transaction as the last poll's changes. That transaction must abort unless each shard's stored
+   * token equals its fencing token. Call this after an empty poll too, and {@link #acknowledge}
+   * after the commit. Without that, the next poll assigns every shard again.
+   */
+  public Map<AssignedShard, FeedCursor> getCursorsToStore() {
+    if (applicationCursors == null) {
+      throw new IllegalStateException("the instance was opened without applicationCursors");
+    }
+    PendingBatch.Slice slice = findReturnedSlice();
+    List<Change> changes = slice == null ? List.of() : slice.changes();
+    FeedCursor cursor =
+        slice == null
+            ? instance.findAcknowledgedCursor()
+            : slice.batch().getCursorAfter(slice.offset() + changes.size());
+    if (cursor != null) {
+      applicationCursors.selectDueCursors(changes, cursor, engine.getLoop().getNanos());
+    }
+    return applicationCursors.getDueCursors();
+  }
+
+  /**
+   * Returns a short text with which another process can acknowledge the last poll's changes,
+   * through {@link Consumers#acknowledgeReceipt}.
+   */
+  public String getReceipt() {
+    return getReturnedLeaseId() + "-" + pollCount;
+  }
+
+  /** Asks the cluster whether {@link #getReceipt} was acknowledged. */
+  public boolean isReceiptAcknowledged() {
+    return store.hasAcknowledgement(getReturnedLeaseId(), pollCount);
+  }
+
+  private long getReturnedLeaseId() {
+    PendingBatch.Slice slice = findReturnedSlice();
+    if (slice == null) {
+      throw new IllegalStateException("the last poll returned no change");
+    }
+    return slice.batch().leaseId;
+  }
+
+  /** Asks the cluster whether all instances together have committed the whole snapshot. */
+  public boolean isSnapshotComplete() {
+    return Futures.await(instance.loadCommittedCursor()).isSnapshotComplete();
   }
 
   /**
@@ -143,7 +209,15 @@ public final class FeedConsumer implements AutoCloseable {
           acknowledgedCount > 0 ? acknowledgedCount : slice.changes().size(),
           poll.startNanos - lastPoll.endNanos);
     }
+    if (applicationCursors != null) {
+      if (slice != null && slice.getAcknowledgedCount() == 0) {
+        applicationCursors.markInDoubt();
+      }
+      lastPoll = null;
+      applicationCursors.announceShards();
+    }
     lastPoll = poll;
+    pollCount++;
     return poll;
   }
 
@@ -183,7 +257,10 @@ public final class FeedConsumer implements AutoCloseable {
       if (result.isDone()) {
         return;
       }
-      if (batch.isEmpty() && !instance.isFinished() && endNanos - startNanos < timeoutNanos) {
+      if (batch.isEmpty()
+          && !instance.isFinished()
+          && !instance.needsApplicationCursor()
+          && endNanos - startNanos < timeoutNanos) {
         pollBatch();
         return;
       }

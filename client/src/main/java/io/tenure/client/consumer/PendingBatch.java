@@ -19,11 +19,15 @@ final class PendingBatch {
     }
   }
 
+  /** The lease of the session that read the batch. */
+  final long leaseId;
+
   private final FeedBatch batch;
   private final List<Change> changes;
   private final AtomicInteger acknowledgedCount = new AtomicInteger();
 
-  PendingBatch(FeedBatch batch) {
+  PendingBatch(FeedBatch batch, long leaseId) {
+    this.leaseId = leaseId;
     this.batch = batch;
     this.changes = batch.changes();
   }

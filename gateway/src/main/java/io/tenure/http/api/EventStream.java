@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * reader receives both or neither.
  */
 final class EventStream {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
 
   /** Lets an expired cursor fail before the status line is sent. */
   private static final Duration FIRST_POLL_TIMEOUT = Duration.ofMillis(250);
@@ -45,6 +45,7 @@ final class EventStream {
   private static final int FREE_EVENT_KIBIBYTES = 16;
 
   private final Exchange exchange;
+  private boolean inSnapshot;
 
   EventStream(Exchange exchange) {
     this.exchange = exchange;
@@ -55,6 +56,7 @@ final class EventStream {
    */
   void copyBatches(FeedReader reader, @Nullable FeedCursor requestedCursor) {
     FeedCursor start = reader.cursor();
+    inSnapshot = !start.isSnapshotComplete();
     if (requestedCursor == null || !requestedCursor.hasReached(start)) {
       // The caller saves the resolved start before it applies a change (R15).
       sendChanges(List.of(), start);
@@ -99,7 +101,7 @@ final class EventStream {
         });
   }
 
-  private void sendHeartbeat() {
+  void sendHeartbeat() {
     exchange.sendEventBytes(encodeText(":\n\n"));
   }
 
@@ -120,10 +122,20 @@ final class EventStream {
     return dataBytes.length;
   }
 
-  private void sendChanges(List<Change> changes, FeedCursor cursor) {
+  static ObjectNode encodeChanges(List<Change> changes) {
     ObjectNode data = Json.createObject();
     ArrayNode array = data.putArray("changes");
     changes.forEach(change -> putChange(array.addObject(), change));
+    return data;
+  }
+
+  private void sendChanges(List<Change> changes, FeedCursor cursor) {
+    ObjectNode data = encodeChanges(changes);
+    boolean snapshotComplete = cursor.isSnapshotComplete();
+    if (inSnapshot && snapshotComplete) {
+      data.put("snapshot_complete", true);
+    }
+    inSnapshot = !snapshotComplete;
     String id = cursor.toString();
     int dataBytes = sendEvent("changes", data, id);
     LockSupport.parkNanos(

@@ -5,19 +5,25 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.WatchOptions;
+import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
+import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Permission;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -58,19 +64,64 @@ public final class FeedApi {
             "POST",
             "/v1/feed",
             exchange -> streamFeed(exchange, exchange.parseBody(PARAMETER_NAMES))),
+        Route.create("POST", "/v1/consumers/{name}/feed", this::streamConsumer),
+        Route.create("POST", "/v1/consumers/{name}/acknowledge", this::acknowledgeReceipt),
         Route.create("GET", "/v1/watch", this::streamWatch, "key", "lock", "prefix", "cursor"));
   }
 
   private void streamFeed(Exchange exchange, Parameters parameters) {
     String lastEventId = exchange.getHeader("Last-Event-ID");
     FeedOptions options = parseOptions(parameters, lastEventId);
+    checkPermission(exchange, options);
+    runStream(exchange, stream -> copyFeed(exchange, options, stream));
+  }
+
+  private static void checkPermission(Exchange exchange, FeedOptions options) {
     // The nodes check this too, but their refusal can arrive after the status line was sent.
     byte[] prefix = options.getPrefix().getBytes(StandardCharsets.UTF_8);
     if (!exchange.getPrincipal().hasPermission(Permission.FEED, prefix)) {
       throw new ApiException(
           ApiError.NOT_AUTHORIZED, exchange.getPrincipal().describeDenial(Permission.FEED, prefix));
     }
-    runStream(exchange, stream -> copyFeed(exchange, options, stream));
+  }
+
+  private void streamConsumer(Exchange exchange) {
+    Parameters body =
+        exchange.parseBody(
+            Stream.concat(
+                    Stream.of(PARAMETER_NAMES),
+                    Stream.of("label", "ttl_ms", "processing_timeout_ms", "max_batch_changes"))
+                .toArray(String[]::new));
+    FeedOptions feed = parseOptions(body, "");
+    checkPermission(exchange, feed);
+    Duration timeout =
+        Duration.ofMillis(
+            body.getLong("processing_timeout_ms", 1, TimeUnit.DAYS.toMillis(1), 60_000));
+    ConsumerOptions options =
+        ConsumerOptions.of(feed)
+            .label(body.getText("label", "http"))
+            .ttl(Duration.ofMillis(LeaseApi.getPeriodMillis(body)))
+            .processingTimeout(timeout)
+            .maxBatchChanges((int) body.getLong("max_batch_changes", 1, Integer.MAX_VALUE, 500));
+    runStream(
+        exchange,
+        stream -> {
+          acquirePermit();
+          try (FeedConsumer consumer =
+              new Consumers(clients.getClient(exchange))
+                  .openInstance(exchange.getPathParameter(), options)) {
+            new ConsumerStream(exchange, stream, consumer, timeout).copyBatches();
+          } finally {
+            permits.release();
+          }
+        });
+  }
+
+  private void acknowledgeReceipt(Exchange exchange) {
+    new Consumers(clients.getClient(exchange))
+        .acknowledgeReceipt(
+            exchange.getPathParameter(), exchange.parseBody("receipt").getText("receipt"));
+    exchange.sendJson(Json.createObject());
   }
 
   private void streamWatch(Exchange exchange) {
@@ -120,13 +171,17 @@ public final class FeedApi {
     }
   }
 
-  private void copyFeed(Exchange exchange, FeedOptions options, EventStream stream) {
+  private void acquirePermit() {
     if (!permits.tryAcquire()) {
       throw new ApiException(
           ApiError.OVERLOADED,
           "the node serves its limit of %d HTTP feed streams; use another node"
               .formatted(MAX_STREAMS));
     }
+  }
+
+  private void copyFeed(Exchange exchange, FeedOptions options, EventStream stream) {
+    acquirePermit();
     try (FeedReader reader = clients.getClient(exchange).openFeed(options)) {
       var _ = exchange.getDisconnection().thenRun(reader::close);
       stream.copyBatches(reader, options.getCursor().orElse(null));
@@ -164,7 +219,7 @@ public final class FeedApi {
             FeedCursor.parse(lastEventId.isEmpty() ? parameters.getText("cursor") : lastEventId));
   }
 
-  private static FeedOptions parseStart(Parameters parameters, String lastEventId) {
+  static FeedOptions parseStart(Parameters parameters, String lastEventId) {
     return findCursor(parameters, lastEventId)
         .map(FeedOptions::from)
         .orElseGet(() -> FeedOptions.parseStart(parameters.getText("from", "latest")));

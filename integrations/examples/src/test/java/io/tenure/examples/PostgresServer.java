@@ -35,7 +35,7 @@ final class PostgresServer implements AutoCloseable {
     if (installation.isEmpty()) {
       String message =
           "initdb is neither on PATH nor in /usr/lib/postgresql; install PostgreSQL to run the"
-              + " shipment test";
+              + " examples' tests";
       assertThat(Boolean.getBoolean("tenure.requirePostgres")).withFailMessage(message).isFalse();
       System.err.println("Skipped: " + message);
       Assumptions.abort(message);
@@ -63,6 +63,16 @@ final class PostgresServer implements AutoCloseable {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
+    startServer();
+  }
+
+  /** An immediate stop ends every process without a checkpoint, so the start replays the log. */
+  void crashAndRestart() throws IOException {
+    close();
+    startServer();
+  }
+
+  private void startServer() throws IOException {
     runProgram(
         "pg_ctl",
         "start",

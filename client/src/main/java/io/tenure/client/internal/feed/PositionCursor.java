@@ -259,6 +259,12 @@ public final class PositionCursor implements FeedCursor {
   }
 
   @Override
+  public boolean isSnapshotComplete() {
+    return listReadPartitions().stream()
+        .allMatch(partition -> getPosition(partition).snapshotBound() == null);
+  }
+
+  @Override
   public byte[] toBytes() {
     return CursorCodec.encodeCursor(this);
   }

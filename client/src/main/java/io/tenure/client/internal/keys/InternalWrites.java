@@ -25,9 +25,13 @@ public final class InternalWrites {
   }
 
   public static void addPut(Transaction transaction, String key, byte[] value) {
+    addPut(transaction, key, value, LeaseIds.NONE);
+  }
+
+  public static void addPut(Transaction transaction, String key, byte[] value, long leaseId) {
     ((TransactionBuilder) transaction)
         .addMutation(
-            new Mutation.Put(Operations.encodeKey(key), value, 0, LeaseIds.NONE),
+            new Mutation.Put(Operations.encodeKey(key), value, 0, leaseId),
             key.length() + value.length);
   }
 

@@ -1,0 +1,90 @@
+package io.tenure.client.consumer;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What a {@link ShardListener} has been told, and what it has stored. Used by the polling thread.
+ */
+final class ApplicationCursors {
+  /** A cursor that has passed no change is saved this often, so that it keeps up with retention. */
+  private static final long IDLE_SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final ConsumerInstance instance;
+  private final ShardListener listener;
+  private final Map<AssignedShard, FeedCursor> savedCursors = new LinkedHashMap<>();
+  private Map<AssignedShard, FeedCursor> dueCursors = Map.of();
+  private long nextIdleSaveNanos;
+  private boolean inDoubt;
+
+  ApplicationCursors(ConsumerInstance instance, ShardListener listener, long nowNanos) {
+    this.instance = instance;
+    this.listener = listener;
+    nextIdleSaveNanos = nowNanos;
+  }
+
+  /** Notes that the last changes may or may not have been stored. Only the stored cursors tell. */
+  void markInDoubt() {
+    inDoubt = true;
+  }
+
+  void announceShards() {
+    dueCursors = Map.of();
+    List<AssignedShard> owned = instance.getShards();
+    for (AssignedShard shard : List.copyOf(savedCursors.keySet())) {
+      if (inDoubt || !owned.contains(shard)) {
+        listener.onRevoked(shard);
+        savedCursors.remove(shard);
+      }
+    }
+    inDoubt = false;
+    for (AssignedShard shard : owned) {
+      if (!savedCursors.containsKey(shard)) {
+        FeedCursor cursor = listener.onAssigned(shard).orElseGet(() -> instance.getStart(shard));
+        if (!cursor.partitions().equals(shard.partitions())) {
+          throw new IllegalArgumentException(
+              "onAssigned returned a cursor of other partitions than those of shard "
+                  + shard.index());
+        }
+        instance.resumeShard(shard, cursor);
+        savedCursors.put(shard, cursor);
+      }
+    }
+  }
+
+  /** Selects the cursors to store with {@code changes}, which {@code cursor} follows. */
+  void selectDueCursors(List<Change> changes, FeedCursor cursor, long nowNanos) {
+    Set<Integer> duePartitions = new HashSet<>();
+    changes.forEach(change -> duePartitions.add(change.partition()));
+    if (nowNanos - nextIdleSaveNanos >= 0) {
+      nextIdleSaveNanos = nowNanos + IDLE_SAVE_INTERVAL_NANOS;
+      duePartitions.addAll(cursor.partitions());
+    }
+    Map<AssignedShard, FeedCursor> selected = new LinkedHashMap<>(dueCursors);
+    savedCursors.forEach(
+        (shard, saved) -> {
+          if (!Collections.disjoint(duePartitions, shard.partitions())) {
+            FeedCursor next = cursor.selectPartitions(shard.partitions());
+            if (!next.equals(saved)) {
+              selected.put(shard, next);
+            }
+          }
+        });
+    dueCursors = Collections.unmodifiableMap(selected);
+  }
+
+  Map<AssignedShard, FeedCursor> getDueCursors() {
+    return dueCursors;
+  }
+
+  void markSaved() {
+    savedCursors.putAll(dueCursors);
+  }
+}
