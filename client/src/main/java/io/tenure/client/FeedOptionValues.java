@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.feed.FeedFilter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collection;
@@ -17,25 +18,41 @@ final class FeedOptionValues implements FeedOptions {
   private final Start start;
   private final @Nullable FeedCursor cursor;
   private final @Nullable Instant time;
-  private final String prefix;
+  private final List<String> prefixes;
   private final Set<Change.Kind> kinds;
   private final List<Integer> partitions;
   private final boolean untilCaughtUp;
   private final boolean snapshotIfExpired;
 
   FeedOptionValues(Start start, @Nullable FeedCursor cursor) {
-    this(start, cursor, null, "", EnumSet.allOf(Change.Kind.class), List.of(), false, false);
+    this(
+        start,
+        cursor,
+        null,
+        List.of(""),
+        EnumSet.allOf(Change.Kind.class),
+        List.of(),
+        false,
+        false);
   }
 
   FeedOptionValues(Instant time) {
-    this(Start.TIME, null, time, "", EnumSet.allOf(Change.Kind.class), List.of(), false, false);
+    this(
+        Start.TIME,
+        null,
+        time,
+        List.of(""),
+        EnumSet.allOf(Change.Kind.class),
+        List.of(),
+        false,
+        false);
   }
 
   private FeedOptionValues(
       Start start,
       @Nullable FeedCursor cursor,
       @Nullable Instant time,
-      String prefix,
+      List<String> prefixes,
       Set<Change.Kind> kinds,
       List<Integer> partitions,
       boolean untilCaughtUp,
@@ -43,7 +60,7 @@ final class FeedOptionValues implements FeedOptions {
     this.start = start;
     this.cursor = cursor;
     this.time = time;
-    this.prefix = prefix;
+    this.prefixes = prefixes;
     this.kinds = kinds;
     this.partitions = partitions;
     this.untilCaughtUp = untilCaughtUp;
@@ -52,16 +69,26 @@ final class FeedOptionValues implements FeedOptions {
 
   @Override
   public FeedOptions prefix(String prefix) {
+    return prefixes(List.of(prefix));
+  }
+
+  @Override
+  public FeedOptions prefixes(Collection<String> alternatives) {
+    Limits.checkRange("prefix count", alternatives.size(), 1, FeedFilter.MAX_PREFIX_COUNT);
     Limits.checkRange(
-        "prefix length in bytes",
-        prefix.getBytes(StandardCharsets.UTF_8).length,
+        alternatives.size() == 1 ? "prefix length in bytes" : "total prefix length in bytes",
+        String.join("", alternatives).getBytes(StandardCharsets.UTF_8).length,
         0,
         Limits.MAX_KEY_BYTES);
-    if (!StandardCharsets.UTF_8.newEncoder().canEncode(prefix)) {
-      throw new IllegalArgumentException("prefix '%s' has an unpaired surrogate".formatted(prefix));
+    for (String prefix : alternatives) {
+      if (!StandardCharsets.UTF_8.newEncoder().canEncode(prefix)) {
+        throw new IllegalArgumentException(
+            "prefix '%s' has an unpaired surrogate".formatted(prefix));
+      }
     }
+    List<String> prefixes = FeedFilter.ofPrefixes(alternatives, 0).listPrefixes();
     return new FeedOptionValues(
-        start, cursor, time, prefix, kinds, partitions, untilCaughtUp, snapshotIfExpired);
+        start, cursor, time, prefixes, kinds, partitions, untilCaughtUp, snapshotIfExpired);
   }
 
   @Override
@@ -73,7 +100,7 @@ final class FeedOptionValues implements FeedOptions {
         start,
         cursor,
         time,
-        prefix,
+        prefixes,
         EnumSet.copyOf(List.of(kinds)),
         partitions,
         untilCaughtUp,
@@ -89,7 +116,7 @@ final class FeedOptionValues implements FeedOptions {
         start,
         cursor,
         time,
-        prefix,
+        prefixes,
         kinds,
         List.copyOf(partitions),
         untilCaughtUp,
@@ -99,13 +126,13 @@ final class FeedOptionValues implements FeedOptions {
   @Override
   public FeedOptions untilCaughtUp() {
     return new FeedOptionValues(
-        start, cursor, time, prefix, kinds, partitions, true, snapshotIfExpired);
+        start, cursor, time, prefixes, kinds, partitions, true, snapshotIfExpired);
   }
 
   @Override
   public FeedOptions snapshotIfExpired() {
     return new FeedOptionValues(
-        start, cursor, time, prefix, kinds, partitions, untilCaughtUp, true);
+        start, cursor, time, prefixes, kinds, partitions, untilCaughtUp, true);
   }
 
   @Override
@@ -125,7 +152,12 @@ final class FeedOptionValues implements FeedOptions {
 
   @Override
   public String getPrefix() {
-    return prefix;
+    return prefixes.size() == 1 ? prefixes.get(0) : "";
+  }
+
+  @Override
+  public List<String> getPrefixes() {
+    return prefixes;
   }
 
   @Override

@@ -92,6 +92,11 @@ public sealed interface FeedOptions permits FeedOptionValues {
    */
   FeedOptions prefix(String prefix);
 
+  /**
+   * Like {@link #prefix}, for any of up to 64 prefixes of 1 KiB in total. It replaces that prefix.
+   */
+  FeedOptions prefixes(Collection<String> alternatives);
+
   /** Delivers only changes of {@code kinds}. */
   FeedOptions kinds(Change.Kind... kinds);
 
@@ -117,7 +122,11 @@ public sealed interface FeedOptions permits FeedOptionValues {
 
   Optional<Instant> getTime();
 
+  /** Returns the only prefix, or an empty string if there are several. */
   String getPrefix();
+
+  /** Returns the prefixes in byte order, without those that start with another. */
+  List<String> getPrefixes();
 
   Set<Change.Kind> getKinds();
 

@@ -298,6 +298,7 @@ paths:
                 from: {$ref: '#/components/schemas/FeedStart'}
                 cursor: {type: string}
                 prefix: {type: string}
+                prefixes: {type: array, items: {type: string}, maxItems: 64}
                 kinds: {type: string}
                 partitions: {type: string}
                 until_caught_up: {type: boolean}
@@ -347,6 +348,7 @@ paths:
                 from: {$ref: '#/components/schemas/FeedStart'}
                 cursor: {type: string}
                 prefix: {type: string}
+                prefixes: {type: array, items: {type: string}, maxItems: 64}
                 kinds: {type: string}
                 partitions: {type: string}
                 until_caught_up: {type: boolean}

@@ -57,8 +57,8 @@ public final class FeedCommand extends ClientCommand {
   @Option(
       names = "--prefix",
       paramLabel = "PREFIX",
-      description = "Print only keys and locks with this prefix.")
-  String prefix = "";
+      description = "Print only keys and locks with this prefix. Repeat it for several.")
+  List<String> prefixes = new ArrayList<>();
 
   @Option(
       names = "--kind",
@@ -154,7 +154,7 @@ public final class FeedCommand extends ClientCommand {
   private FeedOptions createOptions(@Nullable FeedCursor savedCursor) {
     FeedOptions startOptions = FeedOptions.parseStart(start);
     FeedOptions options = savedCursor != null ? FeedOptions.from(savedCursor) : startOptions;
-    options = options.prefix(prefix).kinds(kinds);
+    options = options.prefixes(prefixes.isEmpty() ? List.of("") : prefixes).kinds(kinds);
     options = partitions.isEmpty() ? options : options.partitions(partitions);
     options = snapshotIfExpired ? options.snapshotIfExpired() : options;
     return untilCaughtUp ? options.untilCaughtUp() : options;

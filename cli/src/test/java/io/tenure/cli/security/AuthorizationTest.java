@@ -220,6 +220,14 @@ class AuthorizationTest {
       }
       assertThat(liveChanges).extracting(Change::key).containsExactly(prefix + "a");
       assertThat(liveChanges.getFirst().principal()).contains("admin");
+      assertThat(
+              readKeys(
+                  reader, FeedOptions.fromSnapshot().prefixes(List.of(prefix + "0", prefix + "a"))))
+          .containsExactly(prefix + "a");
+      assertThatThrownBy(
+              () ->
+                  readKeys(reader, FeedOptions.fromEarliest().prefixes(List.of(prefix, "~other/"))))
+          .hasMessageContaining("~other/");
       for (FeedOptions start : List.of(FeedOptions.fromEarliest(), FeedOptions.fromSnapshot())) {
         assertThat(readKeys(reader, start.prefix(prefix))).containsExactly(prefix + "a");
         assertNotAuthorized(() -> readKeys(reader, start));

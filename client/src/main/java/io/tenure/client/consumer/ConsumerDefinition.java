@@ -6,11 +6,13 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.KeyValue;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureException;
+import io.tenure.client.internal.feed.PositionCursor;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -57,6 +59,10 @@ record ConsumerDefinition(
         registered);
   }
 
+  UUID getClusterId() {
+    return PositionCursor.of(start).getClusterId();
+  }
+
   /** Returns the partitions of each shard. */
   List<List<Integer>> computeShards() {
     List<Integer> partitions = start.partitions();
@@ -74,7 +80,13 @@ record ConsumerDefinition(
     return applyFilter(FeedOptions.from(cursor));
   }
 
+  /** Several prefixes are stored only in the start cursor. */
+  List<String> listPrefixes() {
+    List<String> alternatives = PositionCursor.of(start).getFilter().alternatives();
+    return alternatives.isEmpty() ? List.of(prefix) : alternatives;
+  }
+
   FeedOptions applyFilter(FeedOptions options) {
-    return options.prefix(prefix).kinds(kinds.toArray(Change.Kind[]::new));
+    return options.prefixes(listPrefixes()).kinds(kinds.toArray(Change.Kind[]::new));
   }
 }

@@ -88,7 +88,11 @@ final class ConsumerInstance {
   /** Returns whether nothing is read until {@link #resumeShard}. */
   boolean needsApplicationCursor() {
     ConsumerSession current = findLiveSession();
-    return options.shardListener != null && current != null && !current.isResumed();
+    return current != null && needsApplicationCursor(current);
+  }
+
+  private boolean needsApplicationCursor(ConsumerSession current) {
+    return options.shardListener != null && !current.isResumed();
   }
 
   void resumeShard(AssignedShard shard, FeedCursor cursor) {
@@ -159,7 +163,7 @@ final class ConsumerInstance {
     }
     long waitNanos = Math.max(0, Math.min(timeoutNanos, nextCoordinationNanos - getNanos()));
     ConsumerSession current = findLiveSession();
-    if (current == null || !current.hasShards()) {
+    if (current == null || !current.hasShards() || needsApplicationCursor(current)) {
       CompletableFuture<Optional<PendingBatch>> elapsed = new CompletableFuture<>();
       engine
           .getLoop()

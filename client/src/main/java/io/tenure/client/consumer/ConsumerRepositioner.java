@@ -21,6 +21,7 @@ final class ConsumerRepositioner {
   ConsumerRepositioner(ConsumerStore store) {
     this.store = store;
     definition = store.loadDefinition();
+    store.checkCluster(definition);
     store.checkStopped();
     if (store.hasApplicationCursors(definition)) {
       throw new IllegalArgumentException(

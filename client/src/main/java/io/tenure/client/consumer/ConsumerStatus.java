@@ -10,6 +10,7 @@ import java.util.Set;
 /**
  * A named consumer's filter, running instances and progress.
  *
+ * @param prefix the prefix, or several with commas between them
  * @param cursor the committed position
  * @param lag the lag of {@code cursor}
  */

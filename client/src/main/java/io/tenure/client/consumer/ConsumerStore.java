@@ -98,6 +98,15 @@ final class ConsumerStore {
             () -> new ConditionFailedException("consumer %s does not exist".formatted(name)));
   }
 
+  void checkCluster(ConsumerDefinition definition) {
+    if (!definition.getClusterId().equals(client.getClusterId())) {
+      throw new RefusedException(
+          TenureException.Code.WRONG_CLUSTER,
+          "consumer %s was restored from a backup, which has no feed history; delete it and start from a snapshot"
+              .formatted(name));
+    }
+  }
+
   void checkStopped() {
     List<String> labels =
         selectInstances(Futures.await(listLocks())).stream().map(LockInfo::holder).toList();
@@ -176,7 +185,7 @@ final class ConsumerStore {
             stored -> {
               if (stored.isEmpty() || stored.get().version() != definition.version()) {
                 throw new ConditionFailedException(
-                    "consumer %s was deleted, or lost in a forced recovery, after this instance opened"
+                    "consumer %s was deleted, reset, or lost in a forced recovery, after this instance opened"
                         .formatted(name));
               }
             });

@@ -9,7 +9,6 @@ import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureClient;
-import io.tenure.client.TenureException;
 import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
@@ -95,25 +94,26 @@ public final class Consumers {
       ConsumerStore store, ConsumerDefinition definition, ConsumerOptions options) {
     String name = store.name;
     FeedOptions feed = options.feed;
-    if (isFromAnotherCluster(definition)) {
-      throw new RefusedException(
-          TenureException.Code.WRONG_CLUSTER,
-          "consumer %s was restored from a backup, which has no feed history; delete it and start from a snapshot"
-              .formatted(name));
-    }
+    store.checkCluster(definition);
     List<Integer> partitions =
         feed.getPartitions().isEmpty()
             ? feed.getCursor()
                 .map(FeedCursor::partitions)
                 .orElseGet(() -> IntStream.range(0, client.getPartitionCount()).boxed().toList())
             : List.copyOf(new TreeSet<>(feed.getPartitions()));
-    checkFilter(name, "prefix", feed.getPrefix(), definition.prefix());
+    checkFilter(
+        name,
+        "prefix",
+        String.join("' or '", feed.getPrefixes()),
+        String.join("' or '", definition.listPrefixes()));
+    checkFilter(name, "prefix count", feed.getPrefixes().size(), definition.listPrefixes().size());
     checkFilter(name, "kinds", feed.getKinds(), definition.kinds());
     checkFilter(name, "partition count", partitions.size(), definition.start().partitions().size());
     checkFilter(name, "partitions", partitions, definition.start().partitions());
     CompletableFuture<Optional<FeedCursor>> target =
         feed.isUntilCaughtUp()
-            ? resolveStart(FeedOptions.fromLatest().prefix(feed.getPrefix()).partitions(partitions))
+            ? resolveStart(
+                    FeedOptions.fromLatest().prefixes(feed.getPrefixes()).partitions(partitions))
                 .thenApply(Optional::of)
             : CompletableFuture.completedFuture(Optional.empty());
     return target.thenApply(
@@ -281,7 +281,7 @@ public final class Consumers {
   }
 
   private boolean isFromAnotherCluster(ConsumerDefinition definition) {
-    return !PositionCursor.of(definition.start()).getClusterId().equals(client.getClusterId());
+    return !definition.getClusterId().equals(client.getClusterId());
   }
 
   private CompletableFuture<FeedCursor> resolveStart(FeedOptions options) {
@@ -342,7 +342,7 @@ public final class Consumers {
       statuses.add(
           new ConsumerStatus(
               consumer.store.name,
-              definition.prefix(),
+              String.join(",", definition.listPrefixes()),
               definition.kinds(),
               loadInstances(consumer.store, definition),
               consumer.cursor,

@@ -25,7 +25,7 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.MalformedDataException;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -310,8 +310,13 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     /** The filter applies to every later frame, so this is the stream's only authorization. */
     private void openStream(FeedOpen request) {
       Principal principal = Principal.getPeer(connection);
-      byte[] prefix = request.filter().prefix().getBytes(StandardCharsets.UTF_8);
-      if (principal.hasPermission(Permission.FEED, prefix)) {
+      byte[][] prefixes = request.filter().encodePrefixes();
+      byte[] prefix =
+          Arrays.stream(prefixes)
+              .filter(candidate -> !principal.hasPermission(Permission.FEED, candidate))
+              .findFirst()
+              .orElse(null);
+      if (prefix == null) {
         stream.setReader(request);
       } else {
         connection.send(

@@ -126,13 +126,13 @@ final class FrameEncoder {
   }
 
   private EncodedChanges encodeChanges(List<RecordRun> runs, FeedFilter filter) {
-    byte[] prefix = filter.encodePrefix();
+    byte[][] prefixes = filter.encodePrefixes();
     List<IndexRange> ranges = new ArrayList<>(runs.size());
     changes.truncate(0);
     for (RecordRun run : runs) {
       int changeCount = 0;
       for (LogRecord record : run.records) {
-        changeCount += EncodedChange.writeChanges(changes, record, filter, prefix);
+        changeCount += EncodedChange.writeChanges(changes, record, filter, prefixes);
       }
       ranges.add(run.toRange(changeCount));
     }

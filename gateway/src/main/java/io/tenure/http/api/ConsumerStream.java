@@ -50,6 +50,7 @@ final class ConsumerStream {
       }
     }
     if (consumer.isFinished()) {
+      consumer.close(); // The caller may reset or delete the consumer right after the event.
       events.sendEvent("end", Json.createObject(), "");
     }
   }

@@ -31,7 +31,14 @@ import java.util.stream.Stream;
 /** The routes of the feed and of watches. */
 public final class FeedApi {
   private static final String[] PARAMETER_NAMES = {
-    "from", "cursor", "prefix", "kinds", "partitions", "until_caught_up", "snapshot_if_expired"
+    "from",
+    "cursor",
+    "prefix",
+    "prefixes",
+    "kinds",
+    "partitions",
+    "until_caught_up",
+    "snapshot_if_expired"
   };
 
   /** A stuck reader buffers up to this much, and all of them together may take half of the heap. */
@@ -78,10 +85,13 @@ public final class FeedApi {
 
   private static void checkPermission(Exchange exchange, FeedOptions options) {
     // The nodes check this too, but their refusal can arrive after the status line was sent.
-    byte[] prefix = options.getPrefix().getBytes(StandardCharsets.UTF_8);
-    if (!exchange.getPrincipal().hasPermission(Permission.FEED, prefix)) {
-      throw new ApiException(
-          ApiError.NOT_AUTHORIZED, exchange.getPrincipal().describeDenial(Permission.FEED, prefix));
+    for (String text : options.getPrefixes()) {
+      byte[] prefix = text.getBytes(StandardCharsets.UTF_8);
+      if (!exchange.getPrincipal().hasPermission(Permission.FEED, prefix)) {
+        throw new ApiException(
+            ApiError.NOT_AUTHORIZED,
+            exchange.getPrincipal().describeDenial(Permission.FEED, prefix));
+      }
     }
   }
 
@@ -193,6 +203,12 @@ public final class FeedApi {
   private static FeedOptions parseOptions(Parameters parameters, String lastEventId) {
     FeedOptions options =
         parseStart(parameters, lastEventId).prefix(parameters.getText("prefix", ""));
+    if (parameters.hasField("prefixes")) {
+      if (parameters.hasField("prefix")) {
+        throw new IllegalArgumentException("the parameters prefix and prefixes exclude each other");
+      }
+      options = options.prefixes(parameters.getTexts("prefixes"));
+    }
     if (parameters.hasField("kinds")) {
       options =
           options.kinds(

@@ -70,6 +70,14 @@ public final class Parameters {
     };
   }
 
+  public List<String> getTexts(String name) {
+    JsonNode array = getField(name);
+    if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isTextual)) {
+      throw createTypeError(name, "an array of strings in a JSON body");
+    }
+    return array.valueStream().map(JsonNode::textValue).toList();
+  }
+
   /** Returns the objects of an array, or none for an absent field. */
   public List<Parameters> getObjects(String name) {
     if (hasField(name) && !getField(name).isArray()) {

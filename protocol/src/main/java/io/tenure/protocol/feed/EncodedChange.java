@@ -85,22 +85,31 @@ public class EncodedChange {
   /**
    * Writes the changes of {@code record} that pass {@code filter}, and returns their number.
    *
-   * @param prefix the filter's encoded prefix
+   * @param prefixes the filter's encoded prefixes
    */
   public static int writeChanges(
-      ByteWriter writer, LogRecord record, FeedFilter filter, byte[] prefix) {
+      ByteWriter writer, LogRecord record, FeedFilter filter, byte[]... prefixes) {
     int changeCount = 0;
     EffectReader effect = RecordBody.openEffects(record);
     for (int ordinal = 0; effect.readNext(); ordinal++) {
       if (filter.includesKind(effect.getKind())
-          && effect.hasKeyPrefix(prefix)
-          && (!filter.exact() || effect.getKeyLength() == prefix.length)
+          && hasAnyPrefix(effect, prefixes)
+          && (!filter.exact() || effect.getKeyLength() == prefixes[0].length)
           && !effect.hasInternalKey()) {
         writeEffect(writer, record, ordinal, effect);
         changeCount++;
       }
     }
     return changeCount;
+  }
+
+  private static boolean hasAnyPrefix(EffectReader effect, byte[][] prefixes) {
+    for (byte[] prefix : prefixes) {
+      if (effect.hasKeyPrefix(prefix)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Writes the current effect of {@code record}, without the fields that only nodes need. */

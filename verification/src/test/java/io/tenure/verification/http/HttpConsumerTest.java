@@ -105,7 +105,8 @@ class HttpConsumerTest {
     }
     List<String> keys = new ArrayList<>();
     try (BufferedReader events =
-        gateway.openEvents("POST", "/v1/feed", "{'from': 'snapshot', 'prefix': 'row/'}")) {
+        gateway.openEvents(
+            "POST", "/v1/feed", "{'from': 'snapshot', 'prefixes': ['row/', 'none/']}")) {
       JsonNode data;
       do {
         data = ApiClient.readEvent(events).data();
@@ -130,7 +131,6 @@ class HttpConsumerTest {
       }
       assertThat(event.type()).as("type of %s", event).isEqualTo("end");
     }
-    awaitStopped(name);
     return changes;
   }
 

@@ -10,9 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Writes format version 2 and reads versions 1 and 2. See {@code docs/formats/cursor.md}. */
+/** Writes format versions 2 and 3, and also reads version 1. See {@code docs/formats/cursor.md}. */
 final class CursorCodec {
   private static final int FORMAT_VERSION = 2;
+  private static final int SEVERAL_PREFIXES_VERSION = 3;
   private static final int ALL_KINDS = 0;
   private static final int KEEPS_VERSION_1_IDS = 1;
   private static final int EXACT_NAME = 2;
@@ -27,7 +28,8 @@ final class CursorCodec {
 
   static byte[] encodeCursor(PositionCursor cursor) {
     ByteWriter writer = new ByteWriter();
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(
+        cursor.getFilter().alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION);
     writer.writeUuid(cursor.getClusterId());
     writer.writeVarInt(cursor.getPartitionCount());
     FeedFilter filter = cursor.getFilter();
@@ -36,6 +38,7 @@ final class CursorCodec {
         filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
     writer.writeByte(
         (cursor.keepsVersion1Ids() ? KEEPS_VERSION_1_IDS : 0) | (filter.exact() ? EXACT_NAME : 0));
+    filter.encodeAlternatives(writer);
     int skippedCount = 0;
     long previousIndex = 0;
     for (Position position : cursor.copyPositions()) {
@@ -93,10 +96,10 @@ final class CursorCodec {
 
   private static PositionCursor decodeContent(ByteReader reader) {
     int version = reader.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > SEVERAL_PREFIXES_VERSION) {
       throw new IllegalArgumentException(
           "cursor has format version %d; this client supports 1 to %d"
-              .formatted(version, FORMAT_VERSION));
+              .formatted(version, SEVERAL_PREFIXES_VERSION));
     }
     UUID clusterId = reader.readUuid();
     int partitionCount = reader.readVarInt();
@@ -105,6 +108,9 @@ final class CursorCodec {
     FeedFilter filter = version == 1 ? FeedFilter.ALL : readFilter(reader);
     int flags = version == 1 ? KEEPS_VERSION_1_IDS : reader.readByte();
     filter = new FeedFilter(filter.prefix(), filter.kindMask(), (flags & EXACT_NAME) != 0);
+    if (version == SEVERAL_PREFIXES_VERSION) {
+      filter = filter.decodeAlternatives(reader);
+    }
     Position[] positions = new Position[partitionCount];
     long partition = -1;
     long index = 0;

@@ -15,7 +15,7 @@ final class Filters {
   private Filters() {}
 
   static FeedFilter toFilter(FeedOptions options) {
-    return new FeedFilter(options.getPrefix(), toKindMask(options.getKinds()));
+    return FeedFilter.ofPrefixes(options.getPrefixes(), toKindMask(options.getKinds()));
   }
 
   static FeedFilter toFilter(WatchOptions options) {
@@ -44,6 +44,10 @@ final class Filters {
                 .map(kind -> DecodedChange.toKind(kind).name().toLowerCase(Locale.ROOT))
                 .distinct()
                 .collect(Collectors.joining(",", "kinds ", ""));
-    return "%s '%s' and %s".formatted(filter.exact() ? "name" : "prefix", filter.prefix(), kinds);
+    return "%s '%s' and %s"
+        .formatted(
+            filter.exact() ? "name" : "prefix",
+            String.join("' or '", filter.listPrefixes()),
+            kinds);
   }
 }

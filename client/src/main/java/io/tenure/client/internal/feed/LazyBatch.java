@@ -4,6 +4,7 @@ import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,7 +56,9 @@ final class LazyBatch implements FeedBatch {
                   reader, advance.partition(), delivery.snapshot(), start.keepsVersion1Ids());
           if (delivery.snapshot()
               ? advance.from().needsRow(change)
-              : change.hasKnownKind() && advance.from().needsChange(change)) {
+              : change.hasKnownKind()
+                  && matchesAlternatives(change)
+                  && advance.from().needsChange(change)) {
             decoded.add(change);
           }
         }
@@ -64,6 +67,12 @@ final class LazyBatch implements FeedBatch {
     }
     changes = decoded;
     return decoded;
+  }
+
+  /** A node that does not know several prefixes sends the changes of all names. */
+  private boolean matchesAlternatives(Change change) {
+    FeedFilter filter = start.getFilter();
+    return filter.alternatives().isEmpty() || filter.hasPrefixOf(change.key());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.client.internal.feed;
 
+import io.tenure.protocol.feed.FeedFilter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -39,6 +40,10 @@ final class LazyCursor {
 
   boolean keepsVersion1Ids() {
     return base.keepsVersion1Ids();
+  }
+
+  FeedFilter getFilter() {
+    return base.getFilter();
   }
 
   PositionCursor toCursor() {

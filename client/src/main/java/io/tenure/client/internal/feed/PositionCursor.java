@@ -71,7 +71,7 @@ public final class PositionCursor implements FeedCursor {
     return keepsVersion1Ids;
   }
 
-  FeedFilter getFilter() {
+  public FeedFilter getFilter() {
     return filter;
   }
 
@@ -117,10 +117,10 @@ public final class PositionCursor implements FeedCursor {
    * Returns the covered partitions that can have changes for the filter. The others are never read.
    */
   List<Integer> listReadPartitions() {
-    int onlyPartition = filter.findPartition(partitionCount);
-    return onlyPartition < 0
+    List<Integer> tagged = filter.listTaggedPartitions(partitionCount);
+    return tagged.isEmpty()
         ? partitions()
-        : findPosition(onlyPartition) == null ? List.of() : List.of(onlyPartition);
+        : tagged.stream().filter(partition -> findPosition(partition) != null).toList();
   }
 
   /** Throws unless this is a cursor of the cluster of {@code client}. */

@@ -2,6 +2,7 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.Slots;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
@@ -24,7 +25,7 @@ final class SnapshotLoader {
   private final FollowerHost host;
   private final ClientEngine client;
   private final FeedFilter filter;
-  private final byte[] prefix;
+  private final byte[][] prefixes;
   private final Deque<PartitionFollower> waiting = new ArrayDeque<>(1);
   private int pendingPageCount;
 
@@ -32,7 +33,7 @@ final class SnapshotLoader {
     this.host = host;
     this.client = client;
     this.filter = filter;
-    this.prefix = filter.encodePrefix();
+    this.prefixes = filter.encodePrefixes();
   }
 
   /** Queues a request. Started partitions go first, which keeps few keys in the cursor. */
@@ -63,6 +64,7 @@ final class SnapshotLoader {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void fetchPage(PartitionFollower follower) {
     SnapshotBound bound = getBound(follower);
+    byte[] prefix = listRemainingPrefixes(follower).get(0);
     Operation scan;
     if (bound.locksComplete() || !filter.includesKind(EffectKind.LOCK_GRANT)) {
       scan =
@@ -81,20 +83,71 @@ final class SnapshotLoader {
         .thenAccept(result -> client.getLoop().execute(() -> handleResult(follower, result)));
   }
 
+  /**
+   * Returns the prefixes that may have further rows in the follower's partition, or else its last.
+   */
+  private List<byte[]> listRemainingPrefixes(PartitionFollower follower) {
+    int partitionCount = client.getRoutes().getPartitionCount();
+    List<byte[]> candidates =
+        Arrays.stream(prefixes)
+            .filter(
+                prefix ->
+                    !Slots.hasHashTag(prefix)
+                        || Slots.getPartition(prefix, partitionCount) == follower.partition)
+            .toList();
+    SnapshotBound bound = getBound(follower);
+    boolean skipsLocks = !bound.locksComplete() && !filter.includesKind(EffectKind.LOCK_GRANT);
+    int index = 0;
+    while (!skipsLocks
+        && index < candidates.size() - 1
+        && Arrays.compareUnsigned(bound.lastName(), computeUpperBound(candidates.get(index)))
+            >= 0) {
+      index++;
+    }
+    return candidates.subList(index, candidates.size());
+  }
+
+  /** Returns bytes that follow every name with {@code prefix}: no UTF-8 text has the byte 0xFF. */
+  private static byte[] computeUpperBound(byte[] prefix) {
+    byte[] upperBound = Arrays.copyOf(prefix, prefix.length + 1);
+    upperBound[prefix.length] = (byte) 0xFF;
+    return upperBound;
+  }
+
+  /** After the last page of a prefix, the snapshot continues with the next prefix. */
+  private void acceptPage(
+      PartitionFollower follower, SnapshotPage page, boolean locksComplete, boolean hasMore) {
+    List<byte[]> remaining = listRemainingPrefixes(follower);
+    follower.acceptPage(
+        hasMore || remaining.size() == 1
+            ? page
+            : new SnapshotPage(
+                page.readIndex(),
+                page.rows(),
+                page.rowCount(),
+                new SnapshotBound(locksComplete, computeUpperBound(remaining.get(0)))));
+  }
+
   private void handleResult(PartitionFollower follower, Result result) {
     if (result instanceof Result.KeyPage keys) {
-      follower.acceptPage(SnapshotPage.fromKeys(keys, filter));
+      acceptPage(
+          follower, SnapshotPage.fromKeys(keys, filter), /* locksComplete= */ true, keys.hasMore());
     } else if (result instanceof Result.Found found) {
       byte[] value =
           Arrays.copyOfRange(
               found.array(), found.valueOffset(), found.valueOffset() + found.valueLength());
       ScanRow row =
-          new ScanRow(prefix, value, found.version(), found.leaseId(), found.remainingTtlMillis());
+          new ScanRow(
+              prefixes[0], value, found.version(), found.leaseId(), found.remainingTtlMillis());
       handleResult(follower, new Result.KeyPage(List.of(row), false, found.readIndex()));
     } else if (result instanceof Result.NotFound absent) {
       handleResult(follower, new Result.KeyPage(List.of(), false, absent.readIndex()));
     } else if (result instanceof Result.LockPage locks) {
-      follower.acceptPage(SnapshotPage.fromLocks(locks, filter));
+      acceptPage(
+          follower,
+          SnapshotPage.fromLocks(locks, filter),
+          /* locksComplete= */ false,
+          locks.hasMore());
     } else if (Errors.isTransient(result)) {
       // The host's next tick fetches again.
       waiting.addLast(follower);
