@@ -25,3 +25,16 @@ the number of subscriptions. 1,500 such readers beside 20,000 puts/s got their n
 
 - **That a resumed watch never starts with a removal.** A cursor that was saved before the first batch is inside a snapshot, so it gets every removal since. The first version of `WatchMatchesLog` failed seed 28 for that.
 - **That `FeedResumeTest` knew this rule.** It required every change after a key's first, also when that was a removal ahead of the key's page. A change of timing produced the case.
+
+## Watchers with connections of their own
+
+The first benchmark put 12,000 watchers on four clients and met every target. That flattered it: the cost is in the sockets. Single runs on eight cores, p99 in ms, during `factory` at 8,800 operations/s:
+
+| Clients of the watchers | Get, no watcher | Get, own keys | Notification, own key | Get, shared key | Notification, shared key |
+| --- | --- | --- | --- | --- | --- |
+| 4, on one gateway | 8.2 to 15 | 14 | 1.4 | 8.1 | 22 |
+| 9,000, on one gateway | 3.1 to 3.3 | 216 | 20 | 39 | 4,882 |
+| 9,000, on three gateways, with half the probes | 4.1 to 4.9 | 21 | 5.2 | 55 | 189 |
+
+An idle watcher probed its gateway every 300 ms, which is 30,000 round trips per second for 9,000 clients. It now does so every 600 ms, the longest interval that still moves it within a second.
+The two changes of the last row were not measured apart. Relying on the 2 s positions alone would end the probes, but leave a watcher on a silent gateway for about 2.6 s; that was not built.

@@ -1,0 +1,62 @@
+# Gateways
+
+12,000 direct clients need 1.8 million connections to 150 nodes. With TLS they had not started after nearly three minutes.
+
+All figures here are single runs with TLS on one 8-core AMD EPYC virtual machine that ran nothing else. They were not alternated or repeated, so small differences mean nothing.
+
+## Design
+
+The rejected options were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What a gateway is | A switch of frames. The worker keeps its routes, request ids and leases | A proxy with its own client could repeat a write after a pause, or renew a dead worker's lock |
+| Deadlines | They stay on the node's clock | A conversion per hop is unsafe if the gateway freezes |
+| Access | The node verifies each caller's token or signed delegation | A gateway that vouches for callers can read everything |
+
+## Three ways
+
+`bench/gateways direct` and `bench/gateways gateway`: four cores for three nodes, one for the gateway, three for the generator. For the third column, `NodeLinks.getEndpointLink`
+was changed to send `Role.FORWARDING`, so that every call went through the first node. The gateway has a core that the other two ways lack.
+
+| | Direct | Gateway | Forwarding by a node |
+| --- | --- | --- | --- |
+| 300 clients, 8,800 operations/s: get p50 / p99, ms | 0.32 / 2.9 | 0.53 / 5.0 | 1.01 / 8.6 |
+| CPU per operation, nodes + gateway, µs | 240 | 275 + 58 | 312 |
+| 32 clients, 100,000 gets/s: p50 / p99, ms | 2.3 / 6.0 | 1.9 / 4.2 | 4.9 / 24 |
+| CPU per get, nodes + gateway, µs | 15.7 | 8.2 + 9.5 | 17.4 |
+| 3,000 new clients, first 10 s: get p50 / maximum, ms | 12 / 6,849 | 0.53 / 146 | 15 / 116 |
+| Connections of the first node | 3,040 | 6 | 3,007 |
+
+Direct is fastest for few clients. Forwarding by nodes starts as well as a gateway, because a client has one connection. But it leaves the sockets and handshakes on the loops that
+replicate, and a node may freeze together with a primary, so each read needs a confirmation. It stays as the fallback for a primary that a client cannot reach.
+
+At 8,800 operations/s from 300 sockets a gateway has nothing to batch: each operation takes two reads, two writes and up to two wake-ups. [Pacing](loop-pacing.md) at that rate would
+save wake-ups but add about 0.2 ms in each direction, more than the 0.3 ms allowed for the hop. It was not tried.
+
+## Merging gets
+
+Built in `3d529eaf` and reverted in `a05385e8`. No measurement of it was kept, so the decision rests on an estimate. The hottest key of `factory` has 10,300 gets/s. Each of 40 gateways
+sees 260 of them per second, which is 0.5 per round trip of 2 ms. A get is saved only when two arrive during one round trip: about a fifth of that key's gets at most, and under 1% of all
+operations. Every get would pay for a decoding and a table entry.
+
+The [relays](hot-keys.md) stay, for direct clients. A gateway drops their hints, because its shared connection already saves the packets.
+
+## The stall when a gateway fails
+
+300 clients and 60 feed readers on one gateway, and two idle gateways (`bench/gateway-faults 64`).
+
+| Change | Longest stall |
+| --- | --- |
+| None | 1.8 s after a silence, on another machine: all clients waited for handshakes |
+| A standby connection | 1,171 ms after a kill for renewals, and 322 ms for gets |
+| A server's own connections go [ahead of new handshakes](handshakes.md) | 523 ms after a kill, 589 ms after a pause |
+
+The wrong guess was the burst of channel openings. Only renewals were late, and they use a second node connection, which an idle gateway has not opened yet.
+
+A client opened its standby only at a tick with a call in flight, which a worker that merely renews a lease rarely has. A response now opens it too.
+
+## Tests that lost their fault
+
+Eight simulated tests dropped the frames between a client and its primary, and expected an unknown outcome or an expiry. With forwarding by nodes the client went around the fault and succeeded.
+They now block forwarding too. An HTTP test got `unavailable` instead of `outcome_unknown` when its write took a new connection. That was right: no channel to the paused primary opened, so nothing was sent.
