@@ -30,12 +30,13 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /**
- * Opens the committed files of format version 1. A failure means that this build cannot read users'
+ * Opens the committed files of each format version. A failure means that this build cannot read users'
  * data.
  */
 @Timeout(300)
 class PinnedFormatsTest {
   private static final Path FIXTURE = Path.of("src/test/fixtures/version-1");
+  private static final Path FIXTURE_2 = Path.of("src/test/fixtures/version-2");
 
   @TempDir Path directory;
 
@@ -83,6 +84,28 @@ class PinnedFormatsTest {
       assertThat(FIXTURE.resolve("cluster", name, "journal"))
           .isDirectoryContaining("glob:**/archive-*");
       assertThat(FIXTURE.resolve("cluster", name, "state")).isDirectoryContaining("glob:**.sst");
+      assertThat(directory.resolve("cluster", name, "damaged")).doesNotExist();
+    }
+  }
+
+  @Test
+  void opensValueLogAndCursorOfVersion2() throws Exception {
+    FixtureCluster.copyTree(FIXTURE_2.resolve("cluster"), directory.resolve("cluster"));
+    try (FixtureCluster cluster = startCluster();
+        TenureClient client = cluster.connectClient()) {
+      assertKeys(client);
+      FeedCursor cursor = FeedCursor.parse(Files.readString(FIXTURE_2.resolve("cursor.txt")));
+      assertThat(
+              readChanges(client, FeedOptions.from(cursor).prefix("key/")).stream()
+                  .collect(Collectors.toMap(Change::key, Change::valueAsString)))
+          .isEqualTo(createExpectedValues(CURSOR_KEY_COUNT));
+      long token = Long.parseLong(Files.readString(FIXTURE_2.resolve("token.txt")));
+      assertThat(client.getLockInfo(LOCK_NAME).orElseThrow().fencingToken()).isEqualTo(token);
+      client.releaseLock(LOCK_NAME, token);
+      assertThat(client.acquireLock(LOCK_NAME).fencingToken()).isGreaterThan(token);
+    }
+    for (String name : FixtureCluster.NODE_NAMES) {
+      assertThat(FIXTURE_2.resolve("cluster", name, "state/values")).isNotEmptyDirectory();
       assertThat(directory.resolve("cluster", name, "damaged")).doesNotExist();
     }
   }
