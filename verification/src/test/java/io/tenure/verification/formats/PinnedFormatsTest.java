@@ -30,8 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /**
- * Opens the committed files of each format version. A failure means that this build cannot read users'
- * data.
+ * Opens the committed files of each format version. A failure means that this build cannot read
+ * users' data.
  */
 @Timeout(300)
 class PinnedFormatsTest {
