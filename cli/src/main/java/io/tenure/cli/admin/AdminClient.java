@@ -49,6 +49,8 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ALTERNATIVE_NODES = 3;
 
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
   private final NettyEventLoop loop;
   private final Network network;
   private final Duration timeout;
@@ -104,6 +106,24 @@ public final class AdminClient implements AutoCloseable {
           ErrorCode.valueOf(reply.getError().getCode()), reply.getError().getMessage());
     }
     return reply;
+  }
+
+  /**
+   * Sends a request that changes nothing, and repeats it within the timeout while the leader is
+   * unavailable.
+   */
+  public AdminReply sendQuery(AdminRequest.Builder request) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return sendRequest(request);
+      } catch (TenureException e) {
+        if (e.getCode() != TenureException.Code.UNAVAILABLE || System.nanoTime() > deadlineNanos) {
+          throw e;
+        }
+      }
+      Thread.sleep(RETRY_INTERVAL);
+    }
   }
 
   /** Fetches the map and the leader's status, and probes the nodes that no leader has a link to. */

@@ -59,7 +59,7 @@ final class PartitionRecoverCommand extends AdminCommand {
   @Override
   int runCommand(AdminClient client, PrintWriter out) throws InterruptedException {
     RecoveryCandidates reply =
-        client.sendRequest(AdminRequest.newBuilder().setListCandidates(partition)).getCandidates();
+        client.sendQuery(AdminRequest.newBuilder().setListCandidates(partition)).getCandidates();
     if (nodeName == null) {
       printCandidates(out, reply.getCandidatesList());
       return ExitCodes.SUCCESS;
