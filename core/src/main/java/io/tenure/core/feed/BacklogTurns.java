@@ -11,8 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of the readers that are far behind is served next, and when. See
- * journal/feed-catch-up.md.
+ * Decides which of the readers that are far behind is served next, and when.
  *
  * <p>The reader that is furthest behind goes first, so it reaches the others, and they share its
  * reads from there. With equal turns, enough scattered readers each get less than the log's growth.

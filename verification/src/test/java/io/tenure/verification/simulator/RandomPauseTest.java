@@ -59,7 +59,7 @@ class RandomPauseTest {
     return !cluster.getMap().getNode(nodeId).up();
   }
 
-  /** Prints the figures of journal/health.md. */
+  /** Compares fixed and adaptive timeouts. */
   public static void main(String[] arguments) {
     for (int[] pauses : new int[][] {{3, 100, 100}, {1, 300, 900}, {3, 300, 900}, {3, 500, 1900}}) {
       for (boolean adaptive : List.of(false, true)) {
