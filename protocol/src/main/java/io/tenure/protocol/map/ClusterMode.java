@@ -21,7 +21,7 @@ public record ClusterMode(int featureLevel, long restoreId) {
   public static final ClusterMode SERVING = new ClusterMode(0, 0);
 
   /** From this level on, a stored result can hold the values of increments. */
-  public static final int INCREMENT_LEVEL = 1;
+  public static final int INCREMENT_LEVEL = 2;
 
   public boolean isRestoring() {
     return restoreId != 0;

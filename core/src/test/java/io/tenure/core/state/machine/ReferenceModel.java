@@ -64,6 +64,8 @@ final class ReferenceModel {
 
   static String describeResult(Result result) {
     return switch (result) {
+      case Result.Written written ->
+          new Result.Written(written.index(), written.deletedCount(), written.revoked()).toString();
       case Result.Failure failure -> failure.code().name();
       case Result.Conflict conflict ->
           conflict.code()

@@ -7,6 +7,7 @@ import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,9 @@ public final class WriteResultsMatchLog extends Invariant {
     return ByteBuffer.wrap(value).putLong(++lastValueId).array();
   }
 
-  /** Returns the id of a value from {@link #createValue}. */
+  /** Returns the id of a value from {@link #createValue}. A counter's digits are its id. */
   static long getValueId(byte[] value) {
-    return ByteBuffer.wrap(value).getLong();
+    return ByteBuffer.wrap(Arrays.copyOf(value, Long.BYTES)).getLong();
   }
 
   /** Checks the outcome of {@code call}, which writes {@code value} and returns its version. */

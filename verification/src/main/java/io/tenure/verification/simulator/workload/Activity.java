@@ -4,6 +4,8 @@ package io.tenure.verification.simulator.workload;
 public enum Activity {
   /** Read-modify-write under a lock in another partition. */
   FENCED_UPDATES,
+  /** Claims from a job queue, and increments of a counter. */
+  CLAIMS_AND_COUNTERS,
   /** Deep pipelines of writes. */
   PIPELINES,
   /** Named consumers and snapshot readers that apply more than they have saved. */

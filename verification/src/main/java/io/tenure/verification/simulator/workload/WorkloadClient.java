@@ -140,6 +140,9 @@ final class WorkloadClient {
     if (context.isEnabled(Activity.FENCED_UPDATES)) {
       writers.add(new FencedUpdateActor(context, host));
     }
+    if (context.isEnabled(Activity.CLAIMS_AND_COUNTERS)) {
+      writers.add(new ClaimActor(context, host));
+    }
     if (context.isEnabled(Activity.PIPELINES)) {
       writers.add(new PipelineActor(context, host));
     }

@@ -5,7 +5,9 @@ import io.tenure.history.HistoryRecorder;
 import io.tenure.history.MemoryHistory;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.invariant.ClaimsMatchLog;
 import io.tenure.verification.simulator.invariant.CommittedModel;
+import io.tenure.verification.simulator.invariant.CountersAreExact;
 import io.tenure.verification.simulator.invariant.HoldersAreToldFirst;
 import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
@@ -27,6 +29,8 @@ final class WorkloadContext {
   final HoldersAreToldFirst losses;
   final WritesCommitInOrder order;
   final UpdatesAreNotLost updates;
+  final ClaimsMatchLog claims;
+  final CountersAreExact counters;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
   final HistoryRecorder recorder;
   final OutageRecorder outages;
@@ -60,13 +64,20 @@ final class WorkloadContext {
     losses = cluster.getMonitor().addObserver(new HoldersAreToldFirst(cluster));
     order = cluster.getMonitor().addObserver(new WritesCommitInOrder(cluster));
     updates = cluster.getMonitor().addObserver(new UpdatesAreNotLost(cluster, model));
+    claims = cluster.getMonitor().addObserver(new ClaimsMatchLog(cluster, model));
+    counters = cluster.getMonitor().addObserver(new CountersAreExact(cluster));
     guarded = new KeyNamespace(cluster, choices, "guarded/", 1, 1);
     plain = new KeyNamespace(cluster, choices, "plain/", spec.keyCount(), spec.lockCount());
     mixed = new KeyNamespace(cluster, choices, "mixed/", spec.keyCount(), spec.lockCount());
     outages = cluster.getMonitor().addObserver(new OutageRecorder(cluster, history));
     cluster.getMonitor().addObserver(new PrimaryLagRecorder(cluster, history));
-    // A history cannot describe one write that several clients attempt.
-    recorder = new HistoryRecorder(history, key -> !key.startsWith(IdempotentWriteActor.PREFIX));
+    // A history cannot describe claims, increments, or one write that several clients attempt.
+    recorder =
+        new HistoryRecorder(
+            history,
+            key ->
+                !key.startsWith(IdempotentWriteActor.PREFIX)
+                    && !key.startsWith(ClaimsMatchLog.HASH_TAG));
   }
 
   boolean isEnabled(Activity activity) {

@@ -31,6 +31,24 @@ class RandomSeedVariantsTest {
                         + " Key(key)).isPresent() &&"),
             "PipelinesMatchModel"),
         arguments(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
+        arguments(
+            createVariant("A retried claim takes another key")
+                .replaceSource(
+                    "core.state.serving.ClaimEvaluator",
+                    "repeatClaim(call, grant);",
+                    "return true;"),
+            "ClaimsMatchLog"),
+        arguments(
+            createVariant("A released key is not claimed again")
+                .replaceSource("core.state.serving.ClaimQueues", "PUT, LOCK_RELEASE,", "PUT,"),
+            "ClaimsMatchLog"),
+        arguments(
+            createVariant("An increment misses an uncommitted one")
+                .replaceSource(
+                    "core.state.serving.WriteEvaluator",
+                    "Row row = state.getLatestRow(",
+                    "Row row = state.committed.rows.getCommittedRow("),
+            "CountersAreExact"),
         arguments(findVariant("A token releases any hold"), "HoldsAreExclusive"),
         arguments(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
         arguments(
