@@ -353,11 +353,9 @@ final class CallDispatcher {
     BitSet watchedPartitions = new BitSet(0);
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
       NodeLink link = call.link;
-      if (call.relayed && link != null) {
-        continue;
-      }
       if (call.primaryEpoch != routes.getPrimaryEpoch(call.partition)
           || (link != null
+              && !call.relayed
               && !link.getAddress()
                   .equals(routes.findAddress(routes.getPrimary(call.partition))))) {
         dispatchCall(call, nowNanos);

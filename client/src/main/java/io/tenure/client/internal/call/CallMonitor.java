@@ -152,10 +152,10 @@ final class CallMonitor {
   private boolean checkCall(Call call, BitSet watchedPartitions, long nowNanos) {
     NodeLink link = call.link;
     boolean longStall = hasWaited(call, DelayEstimator.MAX_TIMEOUT_NANOS, nowNanos);
+    watchIfStalled(call, watchedPartitions, nowNanos);
     if (link != null && call.relayed) {
       return link.isSuspected() || longStall;
     }
-    watchIfStalled(call, watchedPartitions, nowNanos);
     if (call.state == Call.State.PARKED) {
       return call.priority == Call.Priority.URGENT
           || call.backoff == null

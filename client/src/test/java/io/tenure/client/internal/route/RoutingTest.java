@@ -141,6 +141,28 @@ class RoutingTest {
   }
 
   @Test
+  void sendsARelayedGetToTheNewPrimaryAtOnce() {
+    cluster.script =
+        attempt -> {
+          attempt.connection().send(new RelayHint(key.getBytes(UTF_8), /* nodeId= */ 4));
+          return new Result.NotFound(1);
+        };
+    TenureClient client =
+        cluster.await(
+            cluster.connectAsync(ScriptedCluster.createOptions().callTimeout(ofSeconds(30))));
+    cluster.await(client.getAsync(key));
+    cluster.nodes.get(0).process.pause();
+    var get = client.getAsync(key);
+    simulation.runFor(ofMillis(500));
+    cluster.promoteNode(0, 1);
+    long promotionNanos = simulation.getNanos();
+    cluster.await(get);
+
+    assertThat(cluster.nodes.get(4).unansweredRelayedGetCount).isEqualTo(1);
+    assertThat(cluster.getTimeSince(promotionNanos)).isLessThan(ofMillis(10));
+  }
+
+  @Test
   void waitsForTheFirstPlacement() {
     ScriptedCluster unplaced = new ScriptedCluster(4);
     unplaced.script = attempt -> new Result.Written(7, 0);
