@@ -1,4 +1,4 @@
-"""Copies each machine's result files to the first worker. Histories are too large to gather by hand from a hundred machines."""
+"""Copies each machine's result files to the collector. Histories are too large to gather by hand from a hundred machines."""
 import contextlib
 import shutil
 import socket
@@ -35,6 +35,7 @@ class Collector:
 
     def wait_for_archives(self) -> None:
         self.thread.join(TIMEOUT_SECONDS)
+        self.listener.close()
         if self.expected_count > 0:
             print(f"the results of {self.expected_count} machines are missing after {TIMEOUT_SECONDS} s")
 
@@ -44,7 +45,7 @@ def send_results(machine: Machine, directory: Path) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         try:
-            with socket.create_connection((machine.inventory.workers[0], COLLECTION_PORT), TIMEOUT_SECONDS) as connection, open(archive, "rb") as file:
+            with socket.create_connection((machine.inventory.get_collector(), COLLECTION_PORT), TIMEOUT_SECONDS) as connection, open(archive, "rb") as file:
                 connection.sendfile(file)
             return
         except OSError:

@@ -23,6 +23,8 @@ class Inventory:
     clients: int
     readers: list[str] = field(default_factory=list)
     spares: list[str] = field(default_factory=list)
+    collector: str = ""
+    set_clocks: bool = False
     nodes_per_host: int = 2
     host_memory: str = ""
     settings: dict[str, str] = field(default_factory=dict)
@@ -46,7 +48,10 @@ class Inventory:
         return self.workers + self.readers
 
     def list_machines(self) -> list[str]:
-        return self.list_hosts() + self.list_generators()
+        return self.list_hosts() + self.list_generators() + ([self.collector] if self.collector else [])
+
+    def get_collector(self) -> str:
+        return self.collector or self.workers[0]
 
     def list_managers(self) -> list[str]:
         return self.servers[:MAX_MANAGER_COUNT]

@@ -39,7 +39,7 @@ class Machine:
         self.host_directory = self.directory / "host"
         self.cluster_file = self.directory / "cluster.yaml"
         self.sync_delay_file = self.directory / "delay-syncs"
-        self.is_collector = address == self.inventory.workers[0]
+        self.is_collector = address == self.inventory.get_collector()
         self.tls_context = ssl.create_default_context(cafile=bundle.security_directory / "ca.pem")
         self.tls_context.load_cert_chain(bundle.security_directory / "admin.pem")
         self.directory.mkdir(parents=True, exist_ok=True)

@@ -85,7 +85,7 @@ def write_timeline(file: Path, rows: list[Row], samples: list[Sample], events: d
 def write_report(bundle: Bundle, scenario: Scenario, origin_time: int, collected: Path, output_directory: Path) -> int:
     """Returns the exit code of the first check that did not pass."""
     output_directory.mkdir(parents=True)
-    merged = collected.parent / "merged"
+    merged = collected.with_suffix(".merged")
     merge = subprocess.run([bundle.launcher, "bench", "merge", collected, f"--output={merged}"], stdout=subprocess.PIPE, text=True)
     if not (merged / "timeline.csv").exists():
         for log in collected.glob("*/bench.log"):
@@ -105,6 +105,8 @@ def write_report(bundle: Bundle, scenario: Scenario, origin_time: int, collected
     for role, addresses in (("server", inventory.servers), ("worker machine", inventory.workers), ("reader machine", inventory.readers)):
         lines.append(format_cores(role, [sample for address in addresses for sample in samples_by_address.get(address, []) if 0 < sample["time"] - origin_time <= scenario.calm_seconds]))
     lines.append(format_node_times([sample for sample in samples if 0 < sample["time"] - origin_time <= scenario.calm_seconds]))
+    offsets = [float(file.read_text()) for file in collected.glob("*/clock-offset.txt")]
+    lines.append(f"Largest difference between two clocks at the end: {1000 * (max(offsets) - min(offsets)):.0f}; the checks assume at most 50")
     write_timeline(output_directory / "timeline.csv", rows, samples, dict(starts[2:-1]))
     (output_directory / "report.md").write_text("\n".join([*lines, "", "```", merge.stdout, "```", ""]))
     print("\n".join(lines), merge.stdout, sep="\n", flush=True)

@@ -2,12 +2,12 @@
 import contextlib
 import json
 import os
-import shutil
 import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+from .clocks import measure_offset_seconds, serve_time, set_clock
 from .collection import Collector, send_results
 from .inventory import GATEWAY_PORT
 from .machine import Machine, sleep_until
@@ -25,10 +25,8 @@ FLOOR_LOAD_SECONDS = 27
 
 @contextlib.contextmanager
 def collect_results(machine: Machine, start_time: int) -> Iterator[Path]:
-    """Yields this machine's result directory. Afterwards the first worker has those of all machines beside its own."""
-    runs = machine.directory / "runs"
-    shutil.rmtree(runs, ignore_errors=True)
-    directory = runs / str(start_time) / machine.address
+    """Yields this machine's result directory. Afterwards the collector has those of all machines beside its own."""
+    directory = machine.directory / "runs" / str(start_time) / machine.address
     directory.mkdir(parents=True)
     collector = Collector(machine, directory.parent) if machine.is_collector else None
     yield directory
@@ -42,7 +40,9 @@ def run_scenario(machine: Machine, scenario: Scenario, scale: float, direct: boo
     is_preload = scenario.name == "preload"
     warmup_seconds = 0 if is_preload else COLD_START_SECONDS
     origin_time = start_time + warmup_seconds
-    with collect_results(machine, start_time) as directory:
+    with serve_time(machine), collect_results(machine, start_time) as directory:
+        if machine.inventory.set_clocks and not machine.is_collector:
+            set_clock(machine)
         sampler = Sampler(machine)
         sampler.start()
         faults = threading.Thread(target=inject_faults, args=(machine, scenario, origin_time))
@@ -53,6 +53,7 @@ def run_scenario(machine: Machine, scenario: Scenario, scale: float, direct: boo
             run_bench(machine, direct or is_preload, directory, *load, f"--start-at={start_time}", f"--warmup={warmup_seconds}s", f"--duration={scenario.get_duration_seconds()}s")
         faults.join()
         sleep_until(origin_time + scenario.get_duration_seconds())
+        (directory / "clock-offset.txt").write_text(str(measure_offset_seconds(machine)))
         (directory / "samples.json").write_text(json.dumps(list(sampler.samples)))
     if not machine.is_collector:
         return 0

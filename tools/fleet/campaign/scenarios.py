@@ -86,7 +86,7 @@ def kill_gateway(machine: Machine, start_time: float) -> None:
 
 
 def pause_gateway(machine: Machine, start_time: float) -> None:
-    if machine.is_collector:
+    if machine.address == machine.inventory.workers[0]:
         pause_process(machine, "gateway", start_time, 5)
 
 
