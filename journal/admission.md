@@ -26,9 +26,11 @@ The alternatives were compared by reasoning, and not built.
 
 | Case | Symptom | Cause and change | Afterwards |
 | --- | --- | --- | --- |
-| `small-heap` | Nodes with 256 MiB ran out of memory, in two of two runs | The guess was the row loader, whose four threads could each hold 64 values of 1 MiB. A heap dump showed 16 MiB in lists of loaded values, and 64 MiB in the archiver's copy of a journal segment. Loads now end after 512 KiB, and a segment takes a sixteenth of the heap. The two were measured together | No exit |
+| `small-heap` | Nodes with 256 MiB ran out of memory, in two of two runs | The guess was the row loader, whose four threads could each hold 64 values of 1 MiB. A heap dump showed 16 MiB in lists of loaded values, and 64 MiB in the archiver's copy of a journal segment. Loads now end after 512 KiB, and a segment takes a sixteenth of the heap. The two were measured together | No exit in four runs |
 | `large-puts` | 436 calls of the calm client failed | Any write fits into an empty window, so no limit slowed 1 MiB puts until the backlog closed the window for all. They are now paced | No failure, but the calm client's longest call took 2 s. The next row's change may explain this by itself; the pacing's gain is shown only in the simulator |
-| `random-pauses` | 20,201 calls failed; in 0.1.0, none | A stall shrinks the window, and the client refused new calls after 1 s behind it. Stalls no longer count | 3,920 failed, and put p50 rose from 0.3 to 5 s |
+| `random-pauses` | 20,201 calls failed; in 0.1.0, none | A stall shrinks the window, and the client refused new calls after 1 s behind it. Stalls no longer count | 3,920 and 0 failed in two runs. Put p50 rose from 0.3 s to 5.1 and 0.9 s |
+
+Also tried on `random-pauses`: keeping a caller's window while nothing commits. Two runs had 0 and 7,531 failures and a put p50 of 0.6 s, so it was dropped.
 
 ## Open
 
