@@ -37,7 +37,7 @@ class RandomSeedVariantsTest {
                     "core.state.serving.ClaimEvaluator",
                     "repeatClaim(call, grant);",
                     "return true;"),
-            "ClaimsMatchLog"),
+            "RequestsTakeEffectOnce"),
         arguments(
             createVariant("A released key is not claimed again")
                 .replaceSource("core.state.serving.ClaimQueues", "PUT, LOCK_RELEASE,", "PUT,"),
