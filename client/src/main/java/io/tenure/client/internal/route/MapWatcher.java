@@ -104,7 +104,7 @@ public final class MapWatcher {
                       && links.getSearchTokens().tryAcquire(nowNanos))
               ? selectFallback(nowNanos)
               : fallbackLink;
-    } else if (link != fallbackLink
+    } else if (!link.equals(fallbackLink)
         || nowNanos - fallbackChangeNanos >= DelayEstimator.MAX_TIMEOUT_NANOS) {
       setFallback(link, nowNanos);
     }
