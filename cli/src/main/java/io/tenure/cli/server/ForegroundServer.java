@@ -10,6 +10,7 @@ import io.tenure.server.process.ServerProcess;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,7 +36,8 @@ final class ForegroundServer {
   static int runUntilTerminated(ServerProcess server, Supplier<Optional<HttpServer>> httpStarter) {
     AtomicReference<Optional<HttpServer>> http = new AtomicReference<>(Optional.empty());
     Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> stopOnSignal(server, http.get()), "shutdown"));
+        .addShutdownHook(
+            new Thread(() -> stopOnSignal(server, Objects.requireNonNull(http.get())), "shutdown"));
     if (System.getenv(LocalProcess.EXIT_WITH_PARENT) != null) {
       Thread.ofPlatform().name("parent-monitor").daemon().start(ForegroundServer::haltOnParentExit);
     }

@@ -58,7 +58,8 @@ public final class FairQueue {
 
   private boolean runStep() {
     for (long stepBytes = 0; stepBytes < STEP_BYTES; stepBytes++) {
-      ArrayDeque<Flow> flows = sparseFlows.isEmpty() ? backloggedFlows : sparseFlows;
+      boolean backlogged = sparseFlows.isEmpty();
+      ArrayDeque<Flow> flows = backlogged ? backloggedFlows : sparseFlows;
       Flow flow = flows.peek();
       if (flow == null) {
         return false;
@@ -66,7 +67,7 @@ public final class FairQueue {
       if (flow.deficitBytes <= 0) {
         flows.remove();
         backloggedFlows.add(flow);
-        if (flows == backloggedFlows) {
+        if (backlogged) {
           grantQuantum(flow);
         }
         continue;

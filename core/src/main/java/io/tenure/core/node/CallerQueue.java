@@ -102,7 +102,8 @@ final class CallerQueue {
       refuseRequest(call.getRequest(), QUEUE_REFUSAL);
       return;
     }
-    if (!(urgent && urgentCallCount < MAX_RESERVE_CALLS
+    boolean usesReserve = urgent && urgentCallCount < MAX_RESERVE_CALLS;
+    if (!(usesReserve
         ? memory.canChargeReserve(call.memoryBytes)
         : memory.canCharge(call.memoryBytes))) {
       decreaseWindow();

@@ -92,7 +92,8 @@ final class ResponseBuffer {
       drainedNanos = nowNanos;
     } else if (pool.isUnderPressure()
         && nowNanos - drainedNanos
-            > Math.max(CallFlow.MAX_BURST_NANOS, MAX_DRAIN_NANOS * pool.getShareFactor())) {
+            > Math.max(
+                (double) CallFlow.MAX_BURST_NANOS, MAX_DRAIN_NANOS * pool.getShareFactor())) {
       onStalled.run();
     }
     if (chargedBytes > 0) {

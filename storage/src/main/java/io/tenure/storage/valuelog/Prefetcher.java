@@ -60,8 +60,9 @@ final class Prefetcher {
     nextIndex = 0;
     rowCount = 0;
     locations = new long[0];
-    for (RowGroup group : queuedGroups) {
-      queuedGroups.remove(group);
+    for (var groups = queuedGroups.iterator(); groups.hasNext(); ) {
+      RowGroup group = groups.next();
+      groups.remove();
       group.visitEntries((_, _, location) -> addLocation(location));
       if (rowCount > 0) {
         Arrays.sort(locations, 0, rowCount);

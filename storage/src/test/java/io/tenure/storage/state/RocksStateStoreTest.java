@@ -200,7 +200,7 @@ final class RocksStateStoreTest {
         }
       }
       // Stepping over all deletions would take 12,000 entries per scan on average.
-      assertThat((store.countSkippedEntries() - startCount) / (2 * roundCount))
+      assertThat((store.countSkippedEntries() - startCount) / (2L * roundCount))
           .isBetween(20L, 300L);
     }
   }

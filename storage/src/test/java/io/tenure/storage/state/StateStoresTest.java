@@ -123,6 +123,7 @@ final class StateStoresTest {
     return batchIndex;
   }
 
+  @SuppressWarnings("ReferenceEquality") // WOULD_BLOCK is a sentinel.
   private static void checkRandomRead(
       StateStore store, AtomicInteger writtenIndex, boolean mayBlock) throws IOException {
     int partition = ThreadLocalRandom.current().nextInt(PARTITION_COUNT);

@@ -227,6 +227,7 @@ final class ValueLogModelTest {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // WOULD_BLOCK is a sentinel.
   private void checkReads(List<byte[]> keys) throws IOException {
     List<byte[]> values = node.store.getValues(keys);
     for (int i = 0; i < keys.size(); i++) {

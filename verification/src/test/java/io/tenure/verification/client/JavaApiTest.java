@@ -228,7 +228,7 @@ class JavaApiTest {
     List<ClaimedKey> claims =
         calls.stream()
             .map(call -> call.join().orElseThrow())
-            .sorted(Comparator.comparing(claim -> claim.lock().fencingToken()))
+            .sorted(Comparator.comparingLong(claim -> claim.lock().fencingToken()))
             .toList();
 
     assertThat(claims.stream().map(claim -> claim.entry().key()).toList())

@@ -127,7 +127,6 @@ class FeedResumeTest {
     assertThat(cluster.simulation.getTraceHash()).isEqualTo(traceHash);
   }
 
-  /** Returns the indexes of the records that change the key of {@code first}, from its index on. */
   /**
    * Returns every change of the key from the first delivered one on. Before its snapshot row, only
    * removals come (R15).

@@ -164,7 +164,7 @@ class FlowControlTest {
 
     Connection renewalConnection = cluster.awaitAttempt(Operation.RenewLease.class, 0).connection();
 
-    assertThat(renewalConnection != cluster.awaitAttempt(Mutation.Put.class, 0).connection())
+    assertThat(!renewalConnection.equals(cluster.awaitAttempt(Mutation.Put.class, 0).connection()))
         .isEqualTo(valueBytes > 1);
   }
 

@@ -75,7 +75,7 @@ public final class ScanQueue {
   private final EventLoop loop;
   private final DiskBucket disk;
   private final ArrayDeque<Worker> idleScanners = new ArrayDeque<>();
-  private final Map<Caller, Lane> lanesByCaller = new IdentityHashMap<>();
+  private final IdentityHashMap<Caller, Lane> lanesByCaller = new IdentityHashMap<>();
   private final ArrayDeque<Lane> readyLanes = new ArrayDeque<>();
   private final LoopScheduler.Job job;
 

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,7 +28,7 @@ public sealed class LeaseIndex permits LeaseTable {
   private final EntryMap<Attachment> attachments;
 
   /** For each contended lock, its waiters by the index of their acquisitions. */
-  private final Map<Key, TreeMap<Long, Claim>> waitersByName = new HashMap<>();
+  private final Map<Key, NavigableMap<Long, Claim>> waitersByName = new HashMap<>();
 
   LeaseIndex(long hashSeed) {
     leases = new EntryMap<>(hashSeed);
@@ -92,12 +93,12 @@ public sealed class LeaseIndex permits LeaseTable {
   }
 
   public @Nullable Claim findFirstWaiter(byte[] name) {
-    TreeMap<Long, Claim> waiters = findWaiters(name);
+    NavigableMap<Long, Claim> waiters = findWaiters(name);
     return waiters == null ? null : waiters.firstEntry().getValue();
   }
 
   public int getWaiterCount(byte[] name) {
-    TreeMap<Long, Claim> waiters = findWaiters(name);
+    NavigableMap<Long, Claim> waiters = findWaiters(name);
     return waiters == null ? 0 : waiters.size();
   }
 
@@ -236,14 +237,14 @@ public sealed class LeaseIndex permits LeaseTable {
       lockNames.removeElement(claim.name);
       return;
     }
-    TreeMap<Long, Claim> waiters = Objects.requireNonNull(findWaiters(claim.name));
+    NavigableMap<Long, Claim> waiters = Objects.requireNonNull(findWaiters(claim.name));
     waiters.remove(claim.index);
     if (waiters.isEmpty()) {
       waitersByName.remove(new Key(claim.name));
     }
   }
 
-  private @Nullable TreeMap<Long, Claim> findWaiters(byte[] name) {
+  private @Nullable NavigableMap<Long, Claim> findWaiters(byte[] name) {
     return waitersByName.isEmpty() ? null : waitersByName.get(new Key(name));
   }
 }

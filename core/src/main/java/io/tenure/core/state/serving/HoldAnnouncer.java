@@ -137,7 +137,7 @@ final class HoldAnnouncer {
             && claim.index <= log.getBaseIndex()
         ? createUnknownOutcome(
             "lock %s was granted to lease %d before its partition restarted, so its token is not repeated; end that lease unless an earlier attempt returned the grant"
-                .formatted(claim.name, claim.lease.id))
+                .formatted(Keys.formatKey(claim.name), claim.lease.id))
         : null;
   }
 

@@ -34,12 +34,13 @@ final class LeaseReader {
   void answerCheck(ClientCall call, Operation.CheckToken check) {
     Claim grant = state.leases.findGrant(check.name(), check.token());
     // A committed grant's check waits for no other lock's records (R18).
-    boolean committed =
+    long observedIndex =
         grant != null
-            && grant.index <= state.committed.header.appliedIndex
-            && grant.lease.committedDeadlineMicros > state.getTimeMicros();
-    responder.sendObservedResult(
-        call, committed ? grant.index : state.getLeaseIndex(), checkToken(check, grant));
+                && grant.index <= state.committed.header.appliedIndex
+                && grant.lease.committedDeadlineMicros > state.getTimeMicros()
+            ? grant.index
+            : state.getLeaseIndex();
+    responder.sendObservedResult(call, observedIndex, checkToken(check, grant));
   }
 
   void answerShowLock(ClientCall call, byte[] name) {

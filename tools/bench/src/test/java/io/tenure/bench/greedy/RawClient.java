@@ -33,6 +33,7 @@ final class RawClient {
 
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  @SuppressWarnings("ArrayRecordComponent")
   private record Route(byte[] key, int partition, long primaryEpoch) {}
 
   private final GreedyClients options;
