@@ -28,7 +28,10 @@ final class ClaimActor extends Actor {
           client.putAsync(
               key, context.createValue(), PutOptions.defaults().ttl(context.drawLeasePeriod()));
       case 3 -> client.deleteAsync(key);
-      case 4 -> CompletableFuture.allOf(incrementCounter(), incrementCounter());
+      case 4 -> {
+        var firstIncrement = incrementCounter();
+        yield CompletableFuture.allOf(firstIncrement, incrementCounter());
+      }
       default -> claimJob();
     };
   }

@@ -17,10 +17,7 @@ final class FencedWriteVariants {
                 "A get overtakes a queued fenced write", "FenceQueueTest.losesNoUpdateOfNextHolder")
             .replaceSource(CONFLICTS, "isUsed(get.key())", "false"),
         new BrokenVariant("A scan overtakes a queued fenced write", "FenceQueueTest.delaysScan")
-            .replaceSource(
-                CONFLICTS,
-                "Keys.hasPrefix(name.bytes, 0, name.bytes.length, scan.prefix())",
-                "false"),
+            .replaceSource(CONFLICTS, "isPrefixUsed(scan.prefix())", "false"),
         new BrokenVariant(
                 "A plain put overtakes a queued fenced write", "FenceQueueTest.delaysPlainPut")
             .replaceSource(CONFLICTS, "isUsed(put.key())", "false"),
