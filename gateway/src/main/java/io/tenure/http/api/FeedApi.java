@@ -66,7 +66,10 @@ public final class FeedApi {
             "GET",
             "/v1/feed",
             exchange -> streamFeed(exchange, exchange.getQuery()),
-            PARAMETER_NAMES),
+            // A query cannot hold an array.
+            Stream.of(PARAMETER_NAMES)
+                .filter(name -> !name.equals("prefixes"))
+                .toArray(String[]::new)),
         Route.create(
             "POST",
             "/v1/feed",
