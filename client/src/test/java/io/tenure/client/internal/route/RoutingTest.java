@@ -124,15 +124,7 @@ class RoutingTest {
 
   @Test
   void bypassesARelayThatAnswersOnlyProbes() {
-    cluster.script =
-        attempt -> {
-          attempt.connection().send(new RelayHint(key.getBytes(UTF_8), /* nodeId= */ 4));
-          return new Result.NotFound(1);
-        };
-    TenureClient client =
-        cluster.await(
-            cluster.connectAsync(ScriptedCluster.createOptions().callTimeout(ofSeconds(30))));
-    cluster.await(client.getAsync(key));
+    TenureClient client = connectWithRelayHint();
     long startNanos = simulation.getNanos();
     cluster.await(client.getAsync(key));
 
@@ -142,15 +134,7 @@ class RoutingTest {
 
   @Test
   void sendsARelayedGetToTheNewPrimaryAtOnce() {
-    cluster.script =
-        attempt -> {
-          attempt.connection().send(new RelayHint(key.getBytes(UTF_8), /* nodeId= */ 4));
-          return new Result.NotFound(1);
-        };
-    TenureClient client =
-        cluster.await(
-            cluster.connectAsync(ScriptedCluster.createOptions().callTimeout(ofSeconds(30))));
-    cluster.await(client.getAsync(key));
+    TenureClient client = connectWithRelayHint();
     cluster.nodes.get(0).process.pause();
     var get = client.getAsync(key);
     simulation.runFor(ofMillis(500));
@@ -217,5 +201,18 @@ class RoutingTest {
     }
     assertThat(cluster.awaitFailure(cluster.connectAsync(ClientOptions.endpoints("node-0:1"))))
         .hasMessageContaining("node-0:1: no response");
+  }
+
+  private TenureClient connectWithRelayHint() {
+    cluster.script =
+        attempt -> {
+          attempt.connection().send(new RelayHint(key.getBytes(UTF_8), /* nodeId= */ 4));
+          return new Result.NotFound(1);
+        };
+    TenureClient client =
+        cluster.await(
+            cluster.connectAsync(ScriptedCluster.createOptions().callTimeout(ofSeconds(30))));
+    cluster.await(client.getAsync(key));
+    return client;
   }
 }
