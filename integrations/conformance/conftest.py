@@ -1,0 +1,93 @@
+"""Fixtures that run each test once per language. `.ci/check-clients` builds the Go programs."""
+
+import json
+import subprocess
+import sys
+import uuid
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+import tenure
+from cluster import run_cluster
+from fault_proxy import FaultProxy
+
+ADAPTER_COMMANDS = {
+    "python": [sys.executable, Path(__file__).with_name("python_adapter.py")],
+    "go": ["tenure-go-adapter"],
+}
+
+
+class AdapterProcess:
+    """Values are hexadecimal. The adapter keeps its latest client, lock and stream."""
+
+    def __init__(self, process):
+        self.process = process
+
+    def call(self, operation, key=None, **parameters):
+        print(json.dumps({"operation": operation, "key": key} | parameters), file=self.process.stdin, flush=True)
+        response = json.loads(self.process.stdout.readline())
+        if "error" in response:
+            raise tenure.TenureError(response["error"], response["message"], response.get("current_version"))
+        return response["result"]
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def observer(cluster):
+    """A second client, whose connections have no faults."""
+    with cluster.create_client(cluster.node_urls) as client:
+        yield client
+
+
+@pytest.fixture
+def proxy(cluster):
+    with FaultProxy(cluster.node_urls[1]) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def key():
+    return f"{{{uuid.uuid4().hex}}}/"
+
+
+@pytest.fixture
+def start_process():
+    with ExitStack() as stack:
+
+        def start_process(command, **options):
+            process = stack.enter_context(subprocess.Popen(command, **options))
+            stack.callback(process.kill)
+            return process
+
+        yield start_process
+
+
+@pytest.fixture(params=ADAPTER_COMMANDS)
+def connect_client(request, cluster, proxy, start_process):
+    def connect_client(**overrides):
+        command = ADAPTER_COMMANDS[request.param]
+        client = AdapterProcess(start_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"))
+        defaults = {
+            "endpoints": [proxy.url, cluster.node_urls[2]],
+            "token": cluster.token,
+            "authority": cluster.ca_file.read_text(),
+            "timeout": 30,
+        }
+        client.call("connect", **defaults | overrides)
+        # This completes the TLS handshake, so that a later fault affects a request that has been sent.
+        client.call("get", "absent")
+        return client
+
+    return connect_client
+
+
+@pytest.fixture
+def client(connect_client):
+    """The client under test, with the proxy as its first endpoint and another node as its second."""
+    return connect_client()

@@ -1,0 +1,88 @@
+"""Runs the conformance suite's commands, one JSON object per line, on the Python client."""
+
+import json
+import ssl
+import sys
+import threading
+
+import tenure
+
+
+def encode_entry(entry):
+    return entry and {"key": entry.key, "value": entry.value.hex(), "version": entry.version}
+
+
+class Adapter:
+    def run_command(self, command):
+        key, value = command.get("key"), bytes.fromhex(command.get("value", ""))
+        version, cursor = command.get("version"), command.get("cursor")
+        fence = self.lock if command.get("fenced") else None
+        lock_options = {name: command[name] for name in ("ttl", "wait") if name in command}
+        feed_options = {
+            "start": command.get("start", "latest"),
+            "prefix": key,
+            "until_caught_up": command.get("finite", False),
+        }
+        match command["operation"]:
+            case "connect":
+                context = ssl.create_default_context(cadata=command["authority"] or None)
+                self.client = tenure.Client(
+                    command["endpoints"], access_token=command["token"], ssl_context=context, timeout=command["timeout"]
+                )
+            case "close":
+                self.client.close()
+            case "get":
+                return encode_entry(self.client.get(key))
+            case "put":
+                return self.client.put(key, value, if_version=version, ttl=command.get("ttl"), fence=fence)
+            case "delete":
+                return self.client.delete(key, if_version=version, fence=fence)
+            case "increment":
+                return self.client.increment(key, fence=fence)
+            case "scan":
+                return [entry.key for entry in self.client.scan(key)]
+            case "acquire":
+                self.lost = threading.Event()
+                self.lock = self.client.acquire_lock(key, on_lost=self.lost.set, **lock_options)
+                return self.lock.token
+            case "claim":
+                self.lost = threading.Event()
+                if job := self.client.claim_next(key, on_lost=self.lost.set, **lock_options):
+                    self.lock = job.lock
+                return encode_entry(job)
+            case "finish":
+                transaction = self.client.begin_transaction().if_version(self.lock.name, version).if_held(self.lock)
+                transaction.delete(self.lock.name).put(key + "result", value).increment(key + "count")
+                return transaction.release(self.lock).commit().counters
+            case "release":
+                self.lock.release()
+            case "is_held":
+                return self.lock.is_held()
+            case "get_time_left":
+                return self.lock.get_time_left()
+            case "wait_for_loss":
+                return self.lost.wait(command["wait"])
+            case "watch":
+                self.batches = self.client.watch(key=key, cursor=cursor)
+            case "read_feed":
+                self.batches = self.client.read_feed(cursor=cursor, **feed_options)
+            case "consume_feed":
+                self.batches = self.client.consume_feed(command["consumer"], **feed_options)
+            case "read_batch":
+                batch = next(self.batches, None)
+                return batch and {"values": [change.value.hex() for change in batch.changes], "cursor": batch.cursor}
+            case operation:
+                sys.exit(f"unknown operation {operation!r}")
+        return None
+
+
+if __name__ == "__main__":
+    adapter = Adapter()
+    for line in sys.stdin:
+        try:
+            response = {"result": adapter.run_command(json.loads(line))}
+        except tenure.TenureError as error:
+            response = {"error": error.code, "message": error.message, "current_version": error.current_version}
+        except ValueError as error:
+            response = {"error": "invalid_configuration", "message": str(error)}
+        print(json.dumps(response), flush=True)

@@ -1,0 +1,3 @@
+module tenure.invalid/tenure.git/integrations/go
+
+go 1.24

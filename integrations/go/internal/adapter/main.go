@@ -1,0 +1,157 @@
+// Command adapter runs the conformance suite's commands, one JSON object per line, on the Go client.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"iter"
+	"log"
+	"os"
+	"time"
+
+	tenure "tenure.invalid/tenure.git/integrations/go"
+)
+
+type command struct {
+	Operation, Key, Value, Cursor, Start, Consumer, Token, Authority string
+	Endpoints                                                        []string
+	Timeout, TTL, Wait                                               float64
+	Version                                                          *int64
+	Fenced, Finite                                                   bool
+}
+
+type object = map[string]any
+
+type adapter struct {
+	client    *tenure.Client
+	lock      *tenure.Lock
+	readBatch func() (tenure.Batch, error, bool)
+}
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+func encodeEntry(entry tenure.Entry) object {
+	return object{"key": entry.Key, "value": hex.EncodeToString(entry.Value), "version": entry.Version}
+}
+
+func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
+	value, err := hex.DecodeString(c.Value)
+	if err != nil {
+		return nil, err
+	}
+	var options []tenure.WriteOption
+	if c.Version != nil {
+		options = append(options, tenure.IfVersion(*c.Version))
+	}
+	if c.Fenced {
+		options = append(options, tenure.FencedBy(a.lock))
+	}
+	if c.TTL != 0 {
+		options = append(options, tenure.WithTTL(toDuration(c.TTL)))
+	}
+	lockOptions := tenure.LockOptions{TTL: toDuration(c.TTL), Wait: toDuration(c.Wait)}
+	feedOptions := tenure.FeedOptions{Start: c.Start, Cursor: c.Cursor, Prefix: c.Key, UntilCaughtUp: c.Finite}
+	switch c.Operation {
+	case "connect":
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM([]byte(c.Authority))
+		a.client, err = tenure.NewClient(tenure.Config{
+			Endpoints: c.Endpoints, AccessToken: c.Token, TLS: &tls.Config{RootCAs: roots}, Timeout: toDuration(c.Timeout),
+		})
+	case "close":
+		a.client.Close()
+	case "get":
+		entry, err := a.client.Get(ctx, c.Key)
+		if entry == nil {
+			return nil, err
+		}
+		return encodeEntry(*entry), nil
+	case "put":
+		return a.client.Put(ctx, c.Key, value, options...)
+	case "delete":
+		return a.client.Delete(ctx, c.Key, options...)
+	case "increment":
+		return a.client.Increment(ctx, c.Key, 1, options...)
+	case "scan":
+		keys := []string{}
+		for entry, err := range a.client.Scan(ctx, c.Key) {
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, entry.Key)
+		}
+		return keys, nil
+	case "acquire":
+		if a.lock, err = a.client.AcquireLock(ctx, c.Key, lockOptions); err == nil {
+			return a.lock.Token, nil
+		}
+	case "claim":
+		job, err := a.client.ClaimNext(ctx, c.Key, lockOptions)
+		if job == nil {
+			return nil, err
+		}
+		a.lock = job.Lock
+		return encodeEntry(job.Entry), nil
+	case "finish":
+		commit, err := a.client.BeginTransaction().IfVersion(a.lock.Name, *c.Version).IfHeld(a.lock).Delete(a.lock.Name).
+			Put(c.Key+"result", value).Increment(c.Key+"count", 1).Release(a.lock).Commit(a.lock.Context())
+		return commit.Counters, err
+	case "release":
+		err = a.lock.Release(a.lock.Context())
+	case "is_held":
+		return a.lock.IsHeld(), nil
+	case "get_time_left":
+		return a.lock.TimeLeft().Seconds(), nil
+	case "wait_for_loss":
+		select {
+		case <-a.lock.Context().Done():
+		case <-time.After(toDuration(c.Wait)):
+		}
+		cause := context.Cause(a.lock.Context())
+		return cause != nil && cause != tenure.ErrReleased, nil
+	case "watch":
+		a.readBatch, _ = iter.Pull2(a.client.Watch(ctx, tenure.WatchOptions{Key: c.Key, Cursor: c.Cursor}))
+	case "read_feed":
+		a.readBatch, _ = iter.Pull2(a.client.ReadFeed(ctx, feedOptions))
+	case "consume_feed":
+		a.readBatch, _ = iter.Pull2(a.client.ConsumeFeed(ctx, c.Consumer, feedOptions))
+	case "read_batch":
+		batch, err, ok := a.readBatch()
+		if !ok {
+			return nil, nil
+		}
+		values := []string{}
+		for _, change := range batch.Changes {
+			values = append(values, hex.EncodeToString(change.Value))
+		}
+		return object{"values": values, "cursor": batch.Cursor}, err
+	default:
+		log.Fatalf("unknown operation %q", c.Operation)
+	}
+	return nil, err
+}
+
+func main() {
+	var a adapter
+	decoder, encoder := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for decoder.More() {
+		var c command
+		if err := decoder.Decode(&c); err != nil {
+			log.Fatal(err)
+		}
+		result, err := a.runCommand(context.Background(), c)
+		var response any = object{"result": result}
+		if err != nil {
+			failure := &tenure.Error{Code: "invalid_configuration", Message: err.Error()}
+			errors.As(err, &failure)
+			response = failure
+		}
+		if err := encoder.Encode(response); err != nil {
+			log.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package tenure
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// Entry is a key with its value and version.
+type Entry struct {
+	Key     string
+	Value   []byte
+	Version int64
+}
+
+type encodedEntry struct {
+	Key     string
+	Text    string `json:"value"`
+	Binary  []byte `json:"value_base64"`
+	Version int64
+}
+
+func (e encodedEntry) decodeEntry() Entry {
+	return Entry{e.Key, append(e.Binary, e.Text...), e.Version}
+}
+
+// WriteOption adds a condition or a TTL to a write.
+type WriteOption func(fields) error
+
+// IfVersion makes a put or delete require version. An absent key has version 0.
+func IfVersion(version int64) WriteOption {
+	return func(f fields) error {
+		f["if_version"] = version
+		return nil
+	}
+}
+
+// WithTTL makes the key of a put expire after ttl.
+func WithTTL(ttl time.Duration) WriteOption {
+	return func(f fields) error {
+		f["ttl_ms"] = ttl.Milliseconds()
+		return nil
+	}
+}
+
+// FencedBy makes a write fail with "stale_token" unless lock is held.
+func FencedBy(lock *Lock) WriteOption {
+	return func(f fields) error {
+		f["lock"], f["token"] = lock.Name, lock.Token
+		return lock.checkHeld()
+	}
+}
+
+func applyOptions(parameters fields, options []WriteOption) error {
+	for _, option := range options {
+		if err := option(parameters); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Get returns nil if key is absent.
+func (c *Client) Get(ctx context.Context, key string) (*Entry, error) {
+	var response encodedEntry
+	err := c.call(ctx, request{method: "GET", target: buildPath("keys", key), repeatable: true}, &response)
+	if HasCode(err, "not_found") {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	entry := response.decodeEntry()
+	return &entry, nil
+}
+
+// Put returns the new version of key.
+func (c *Client) Put(ctx context.Context, key string, value []byte, options ...WriteOption) (int64, error) {
+	var response struct{ Version int64 }
+	err := c.writeKey(ctx, "PUT", key, value, options, &response)
+	return response.Version, err
+}
+
+// Delete reports whether key existed.
+func (c *Client) Delete(ctx context.Context, key string, options ...WriteOption) (bool, error) {
+	var response struct{ Existed bool }
+	err := c.writeKey(ctx, "DELETE", key, nil, options, &response)
+	return response.Existed, err
+}
+
+func (c *Client) writeKey(ctx context.Context, method, key string, value []byte, options []WriteOption, result any) error {
+	query := fields{}
+	if err := applyOptions(query, options); err != nil {
+		return err
+	}
+	return c.call(ctx, request{method: method, target: buildPath("keys", key) + query.encodeQuery(), body: value}, result)
+}
+
+// Increment returns the counter's new value.
+func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...WriteOption) (int64, error) {
+	body := fields{"delta": delta}
+	if err := applyOptions(body, options); err != nil {
+		return 0, err
+	}
+	var response struct{ Value int64 }
+	err := c.call(ctx, request{method: "POST", target: buildPath("counters", key), body: body.encodeJSON()}, &response)
+	return response.Value, err
+}
+
+// Scan yields the keys with prefix in order, and ends after an error. The listing is not a snapshot.
+func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		query := fields{"prefix": prefix, "limit": 1000}
+		for {
+			var page struct {
+				Keys           []encodedEntry
+				NextStartAfter string `json:"next_start_after"`
+			}
+			if err := c.call(ctx, request{method: "GET", target: "/v1/keys" + query.encodeQuery(), repeatable: true}, &page); err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, entry := range page.Keys {
+				if !yield(entry.decodeEntry(), nil) {
+					return
+				}
+			}
+			if page.NextStartAfter == "" {
+				return
+			}
+			query["start_after"] = page.NextStartAfter
+		}
+	}
+}

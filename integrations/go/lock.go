@@ -1,0 +1,208 @@
+package tenure
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// ErrReleased is the cause of a [Lock.Context] that ended by the holder's own release.
+var ErrReleased = errors.New("the lock was released")
+
+// LockOptions configures an acquisition or a claim.
+type LockOptions struct {
+	TTL    time.Duration // The lease period: 10 s by default.
+	Wait   time.Duration // How long to wait for the lock or a job.
+	Holder string        // A label for operators.
+}
+
+// Lock is a grant that is renewed in the background until it is released or lost.
+type Lock struct {
+	Name  string
+	Token int64
+	Lease string
+
+	client   *Client
+	ttl      time.Duration
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	released atomic.Bool
+	mutex    sync.Mutex
+	deadline time.Time
+}
+
+// Job is a claimed key, and the lock of the same name.
+type Job struct {
+	Entry
+	Lock *Lock
+}
+
+type grant struct {
+	encodedEntry
+	Lock, Lease    string
+	Token          int64
+	ValidForMillis int64 `json:"valid_for_ms"`
+}
+
+func (g grant) computeDeadline(firstSendTime time.Time) time.Time {
+	return firstSendTime.Add(time.Duration(g.ValidForMillis) * time.Millisecond)
+}
+
+// AcquireLock fails with "lock_held" after options.Wait. ctx limits only the acquisition.
+func (c *Client) AcquireLock(ctx context.Context, name string, options LockOptions) (*Lock, error) {
+	job, err := c.requestGrant(ctx, buildPath("locks", name), fields{}, options)
+	if err != nil {
+		return nil, err
+	}
+	return job.Lock, nil
+}
+
+// ClaimNext locks the first unlocked key with the hash-tagged prefix, or returns nil after options.Wait.
+func (c *Client) ClaimNext(ctx context.Context, prefix string, options LockOptions) (*Job, error) {
+	if err := checkUTF8(prefix); err != nil {
+		return nil, err
+	}
+	job, err := c.requestGrant(ctx, "/v1/claims", fields{"prefix": prefix}, options)
+	if HasCode(err, "not_found") {
+		return nil, nil
+	}
+	return job, err
+}
+
+func (c *Client) requestGrant(ctx context.Context, path string, body fields, options LockOptions) (*Job, error) {
+	if options.Wait < 0 {
+		return nil, wrapError("invalid_argument", fmt.Errorf("options.Wait must be at least 0, but is %v", options.Wait))
+	}
+	ttl := cmp.Or(options.TTL, 10*time.Second)
+	body["ttl_ms"] = ttl.Milliseconds()
+	body.setIfNotEmpty("holder", options.Holder)
+	waitDeadline := time.Now().Add(options.Wait)
+	for {
+		firstSendTime := time.Now()
+		// Half of the retry window remains for the retries of each request.
+		wait := min(max(0, waitDeadline.Sub(firstSendTime)), retryWindow/2)
+		body["wait_ms"] = wait.Milliseconds()
+		var response grant
+		err := c.call(ctx, request{method: "POST", target: path, body: body.encodeJSON(), wait: wait}, &response)
+		if err == nil {
+			lock := &Lock{Name: response.Lock, Token: response.Token, Lease: response.Lease, client: c, ttl: ttl}
+			if err = lock.startRenewal(ctx, response, firstSendTime); err == nil {
+				return &Job{response.decodeEntry(), lock}, nil
+			}
+		}
+		// A grant that was never returned has no holder, and expires with its lease.
+		retryable := HasCode(err, "lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown")
+		if !retryable || ctx.Err() != nil || !time.Now().Before(waitDeadline) {
+			return nil, err
+		}
+	}
+}
+
+// Context is canceled at the holder's deadline, which precedes any other grant, or earlier
+// if a renewal is refused, the lock is released or the client is closed.
+func (l *Lock) Context() context.Context { return l.lifetime }
+
+// TimeLeft returns the time until the holder's deadline, or 0 after a loss or release.
+func (l *Lock) TimeLeft() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lifetime.Err() != nil {
+		return 0
+	}
+	return max(0, time.Until(l.deadline))
+}
+
+// IsHeld reads the clock, so it is correct immediately after a pause. Once false, it stays false.
+func (l *Lock) IsHeld() bool { return l.TimeLeft() > 0 }
+
+// Release stops the renewal and releases the grant, even if ctx is canceled; its deadline applies.
+// It does nothing after a loss or release.
+func (l *Lock) Release(ctx context.Context) error {
+	l.cancel(ErrReleased)
+	if l.released.Load() || context.Cause(l.lifetime) != ErrReleased {
+		return nil
+	}
+	ctx, cancel := detachContext(ctx)
+	defer cancel()
+	target := buildPath("locks", l.Name) + fields{"token": l.Token}.encodeQuery()
+	if err := l.client.call(ctx, request{method: "DELETE", target: target}, &struct{}{}); err != nil && !HasCode(err, "stale_token") {
+		return err
+	}
+	l.released.Store(true)
+	return nil
+}
+
+// detachContext keeps only the deadline of ctx, which may derive from the [Lock.Context] that a release cancels.
+func detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		return context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	}
+	return context.WithCancel(context.WithoutCancel(ctx))
+}
+
+func (l *Lock) newLossError() error {
+	return &Error{Code: "stale_token", Message: fmt.Sprintf("lock %q with token %d is no longer held", l.Name, l.Token)}
+}
+
+func (l *Lock) checkHeld() error {
+	if !l.IsHeld() {
+		return l.newLossError()
+	}
+	return nil
+}
+
+func (l *Lock) startRenewal(ctx context.Context, response grant, firstSendTime time.Time) (err error) {
+	if response.ValidForMillis == 0 {
+		return l.newLossError()
+	}
+	l.deadline = response.computeDeadline(firstSendTime)
+	// A wait or a retry can consume the period before the holder has started.
+	for time.Until(l.deadline) < l.ttl/2 {
+		if l.deadline, err = l.renewLease(ctx); err != nil {
+			return err
+		}
+	}
+	l.lifetime, l.cancel = context.WithCancelCause(l.client.lifetime)
+	go l.renewUntilStopped()
+	go l.enforceDeadline()
+	return nil
+}
+
+func (l *Lock) renewLease(ctx context.Context) (time.Time, error) {
+	firstSendTime := time.Now()
+	var response grant
+	err := l.client.call(ctx, request{
+		method:         "POST",
+		target:         buildPath("leases", l.Lease) + "/renew",
+		body:           []byte("{}"),
+		repeatable:     true,
+		attemptTimeout: min(l.ttl/5, defaultAttemptTimeout),
+	}, &response)
+	return response.computeDeadline(firstSendTime), err
+}
+
+func (l *Lock) renewUntilStopped() {
+	// A deadline is 0.88 periods after its request, so this renews about every quarter period.
+	for sleepFor(l.lifetime, max(l.TimeLeft()-l.ttl*63/100, l.ttl/50)) && l.IsHeld() {
+		deadline, err := l.renewLease(l.lifetime)
+		if HasCode(err, "lease_not_found") {
+			l.cancel(l.newLossError())
+		}
+		l.mutex.Lock()
+		if err == nil && time.Now().Before(l.deadline) && deadline.After(l.deadline) {
+			l.deadline = deadline
+		}
+		l.mutex.Unlock()
+	}
+}
+
+func (l *Lock) enforceDeadline() {
+	for l.IsHeld() {
+		sleepFor(l.lifetime, l.TimeLeft())
+	}
+	l.cancel(l.newLossError())
+}

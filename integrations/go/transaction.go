@@ -1,0 +1,106 @@
+package tenure
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+)
+
+// Transaction collects operations in one partition, which Commit applies atomically if all conditions hold.
+type Transaction struct {
+	client                 *Client
+	conditions, operations []fields
+	fences, releasedLocks  []*Lock
+	err                    error
+}
+
+// Commit is a transaction's version, and the new value of each incremented key.
+type Commit struct {
+	Version  int64
+	Counters map[string]int64
+}
+
+// BeginTransaction returns a builder, which sends nothing before its Commit.
+func (c *Client) BeginTransaction() *Transaction {
+	return &Transaction{client: c, conditions: []fields{}, operations: []fields{}}
+}
+
+// checkUTF8 rejects a name that encoding/json would silently change into another.
+func checkUTF8(name string) error {
+	if !utf8.ValidString(name) {
+		return wrapError("invalid_argument", fmt.Errorf("key or prefix %q is not valid UTF-8", name))
+	}
+	return nil
+}
+
+func (t *Transaction) addOperation(key string, operation fields, options ...WriteOption) *Transaction {
+	t.err = cmp.Or(t.err, checkUTF8(key), applyOptions(operation, options))
+	t.operations = append(t.operations, operation)
+	return t
+}
+
+// IfVersion requires key to have version. An absent key has version 0.
+func (t *Transaction) IfVersion(key string, version int64) *Transaction {
+	t.err = cmp.Or(t.err, checkUTF8(key))
+	t.conditions = append(t.conditions, fields{"key": key, "version": version})
+	return t
+}
+
+// IfHeld requires the token of lock to be current.
+func (t *Transaction) IfHeld(lock *Lock) *Transaction {
+	t.fences = append(t.fences, lock)
+	t.conditions = append(t.conditions, fields{"lock": lock.Name, "token": lock.Token})
+	return t
+}
+
+// Put stores value. The only valid option is [WithTTL].
+func (t *Transaction) Put(key string, value []byte, options ...WriteOption) *Transaction {
+	return t.addOperation(key, fields{"put": key, "value_base64": base64.StdEncoding.EncodeToString(value)}, options...)
+}
+
+// Delete removes key if it exists.
+func (t *Transaction) Delete(key string) *Transaction {
+	return t.addOperation(key, fields{"delete": key})
+}
+
+// Increment adds delta to the counter key.
+func (t *Transaction) Increment(key string, delta int64) *Transaction {
+	return t.addOperation(key, fields{"increment": key, "delta": delta})
+}
+
+// Release requires lock to be held, and releases it. Commit stops its renewal, whatever the result.
+func (t *Transaction) Release(lock *Lock) *Transaction {
+	t.releasedLocks = append(t.releasedLocks, lock)
+	return t.addOperation(lock.Name, fields{"release": lock.Name, "token": lock.Token})
+}
+
+// Commit sends the transaction. If it releases a lock, then once it has started only the deadline of ctx applies.
+func (t *Transaction) Commit(ctx context.Context) (Commit, error) {
+	err := cmp.Or(t.err, context.Cause(ctx))
+	for _, lock := range slices.Concat(t.fences, t.releasedLocks) {
+		err = cmp.Or(err, lock.checkHeld())
+	}
+	if err != nil {
+		return Commit{}, err
+	}
+	if len(t.releasedLocks) > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = detachContext(ctx)
+		defer cancel()
+	}
+	for _, lock := range t.releasedLocks {
+		lock.cancel(ErrReleased)
+	}
+	body := fields{"conditions": t.conditions, "operations": t.operations}
+	var commit Commit
+	if err := t.client.call(ctx, request{method: "POST", target: "/v1/transactions", body: body.encodeJSON()}, &commit); err != nil {
+		return Commit{}, err
+	}
+	for _, lock := range t.releasedLocks {
+		lock.released.Store(true)
+	}
+	return commit, nil
+}

@@ -1,0 +1,203 @@
+package tenure
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Servers deduplicate the attempts that are sent within retryWindow of the first.
+	retryWindow           = 60 * time.Second
+	defaultAttemptTimeout = 5 * time.Second
+)
+
+// Error is a failed call. Code is the HTTP API's "error"; only "outcome_unknown" may have had an effect.
+type Error struct {
+	Code           string `json:"error"`
+	Message        string `json:"message"`
+	CurrentVersion int64  `json:"current_version"`
+	cause          error
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }
+
+func (e *Error) Unwrap() error { return e.cause }
+
+// HasCode reports whether err is an [Error] with one of codes.
+func HasCode(err error, codes ...string) bool {
+	var failure *Error
+	return errors.As(err, &failure) && slices.Contains(codes, failure.Code)
+}
+
+func wrapError(code string, cause error) error {
+	return &Error{Code: code, Message: cause.Error(), cause: cause}
+}
+
+func isRetryable(err error) bool {
+	return HasCode(err, "unavailable", "overloaded", "outcome_unknown", "internal")
+}
+
+// decodeError treats any other content, such as a proxy's error page, as an ambiguous failure.
+func decodeError(content []byte) error {
+	failure := new(Error)
+	if json.Unmarshal(content, failure) != nil || failure.Code == "" {
+		return wrapError("internal", fmt.Errorf("unexpected error response %.200q", content))
+	}
+	return failure
+}
+
+// fields holds a request's parameters: strings, integers, booleans and slices of fields.
+type fields map[string]any
+
+func (f fields) setIfNotEmpty(name, value string) {
+	if value != "" {
+		f[name] = value
+	}
+}
+
+func (f fields) encodeJSON() []byte {
+	content, _ := json.Marshal(f) // It cannot fail for the types in fields.
+	return content
+}
+
+func (f fields) encodeQuery() string {
+	if len(f) == 0 {
+		return ""
+	}
+	query := url.Values{}
+	for name, value := range f {
+		query.Set(name, fmt.Sprint(value))
+	}
+	return "?" + strings.ReplaceAll(query.Encode(), "+", "%20")
+}
+
+func buildPath(collection, name string) string {
+	return "/v1/" + collection + "/" + url.PathEscape(name)
+}
+
+type request struct {
+	method, target       string
+	body                 []byte
+	repeatable           bool // It needs no idempotency key.
+	wait, attemptTimeout time.Duration
+	idempotencyKey       string
+}
+
+// call retries r on successive endpoints, and decodes its response into result.
+func (c *Client) call(ctx context.Context, r request, result any) error {
+	if !r.repeatable {
+		r.idempotencyKey = rand.Text()
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout+r.wait, retryWindow))
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	ambiguous := false
+	for failureCount := 1; ; failureCount++ {
+		index := c.endpointIndex.Load()
+		var connectionCount atomic.Int32
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }}
+		err := c.attemptCall(httptrace.WithClientTrace(ctx, trace), index, r, result)
+		// A server records these results, so they also describe the earlier attempts.
+		if err == nil || HasCode(err, "not_found", "lease_not_found", "condition_failed", "lock_held", "stale_token") {
+			return err
+		}
+		// net/http itself repeats a request on another connection if a reused one fails.
+		unansweredCount := connectionCount.Load()
+		if errors.As(err, new(*Error)) {
+			unansweredCount--
+		} else {
+			err = wrapError("unavailable", err)
+		}
+		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
+		// After a pause, the clock shows the deadline before the context's timer fires.
+		if isRetryable(err) && c.failOver(ctx, index, failureCount) && time.Now().Before(deadline) {
+			continue
+		}
+		if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
+			err = fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+		if ambiguous && !r.repeatable {
+			return wrapError("outcome_unknown", err)
+		}
+		return err
+	}
+}
+
+func (c *Client) attemptCall(ctx context.Context, index int64, r request, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.attemptTimeout, defaultAttemptTimeout)+r.wait)
+	defer cancel()
+	body, err := c.sendRequest(ctx, index, r)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	content, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(content, result)
+}
+
+// sendRequest returns the body of a response with status 200, and the error of any other.
+func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.ReadCloser, error) {
+	if err := context.Cause(c.lifetime); err != nil {
+		return nil, err
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, c.endpoints[index]+r.target, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, wrapError("invalid_argument", err)
+	}
+	httpRequest.Header = c.header.Clone()
+	if r.idempotencyKey != "" {
+		httpRequest.Header.Set("Idempotency-Key", r.idempotencyKey)
+	}
+	response, err := c.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.endpoints[index], err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return nil, decodeError(content)
+}
+
+// failOver selects the next endpoint, backs off each time that all have failed, and reports whether ctx is still active.
+func (c *Client) failOver(ctx context.Context, failedIndex int64, failureCount int) bool {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return false
+	}
+	c.endpointIndex.CompareAndSwap(failedIndex, (failedIndex+1)%int64(len(c.endpoints)))
+	if failureCount%len(c.endpoints) == 0 {
+		delay := time.Duration(min(failureCount, 10)) * 25 * time.Millisecond
+		return sleepFor(ctx, delay+mathrand.N(delay))
+	}
+	return ctx.Err() == nil
+}
+
+// sleepFor reports whether ctx is still active after duration.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,231 @@
+"""The client's calls."""
+
+import ssl
+import threading
+import time
+import weakref
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Self
+
+from ._lock import Lock
+from ._model import (
+    Batch,
+    Entry,
+    Json,
+    TenureError,
+    decode_batch,
+    decode_entry,
+    decode_value,
+    encode_value,
+    to_milliseconds,
+)
+from ._transaction import Transaction
+from ._transport import RETRY_WINDOW, Transport, add_query, build_path
+
+
+@dataclass(frozen=True)
+class Job(Entry):
+    """A claimed key, and the lock of the same name."""
+
+    lock: Lock
+
+
+class Client:
+    """A thread-safe client. It uses the first of `endpoints` until that fails, and then the next.
+
+    `endpoints` are URLs, as a sequence or separated by commas. A call is retried for `timeout` seconds.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        access_token: str | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        timeout: float = 30,
+    ) -> None:
+        urls = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._transport = Transport(urls, access_token, ssl_context, timeout)
+        self._mutex = threading.Lock()
+        self._locks: weakref.WeakSet[Lock] = weakref.WeakSet()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections. Locks that are still held are lost, and expire with their leases."""
+        self._transport.close()
+        with self._mutex:
+            for lock in self._locks:
+                lock._stop_renewal(lost=True)
+
+    def get(self, key: str) -> Entry | None:
+        """Returns None if `key` is absent."""
+        try:
+            return decode_entry(self._transport.call("GET", build_path("keys", key), repeatable=True))
+        except TenureError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def put(
+        self,
+        key: str,
+        value: bytes | str,
+        *,
+        if_version: int | None = None,
+        ttl: float | None = None,
+        fence: Lock | None = None,
+    ) -> int:
+        """Returns the new version. An `if_version` of 0 requires an absent key."""
+        query = {"if_version": if_version, "ttl_ms": to_milliseconds(ttl)} | encode_fence(fence)
+        target = add_query(build_path("keys", key), query)
+        return int(self._transport.call("PUT", target, encode_value(value))["version"])
+
+    def delete(self, key: str, *, if_version: int | None = None, fence: Lock | None = None) -> bool:
+        """Returns whether `key` existed."""
+        target = add_query(build_path("keys", key), {"if_version": if_version} | encode_fence(fence))
+        return bool(self._transport.call("DELETE", target)["existed"])
+
+    def increment(self, key: str, delta: int = 1, *, fence: Lock | None = None) -> int:
+        """Returns the counter's new value."""
+        body = {"delta": delta} | encode_fence(fence)
+        return int(self._transport.call("POST", build_path("counters", key), body)["value"])
+
+    def scan(self, prefix: str) -> Iterator[Entry]:
+        """Yields the keys with `prefix` in order. The listing is not a snapshot."""
+        query: Json = {"prefix": prefix, "limit": 1000}
+        while True:
+            page = self._transport.call("GET", add_query("/v1/keys", query), repeatable=True)
+            yield from map(decode_entry, page["keys"])
+            if "next_start_after" not in page:
+                return
+            query["start_after"] = page["next_start_after"]
+
+    def begin_transaction(self) -> Transaction:
+        """Returns a builder, which sends nothing before its `commit`."""
+        return Transaction(self._transport)
+
+    def acquire_lock(
+        self,
+        name: str,
+        *,
+        ttl: float = 10,
+        wait: float = 0,
+        holder: str | None = None,
+        on_lost: Callable[[], object] | None = None,
+    ) -> Lock:
+        """Raises `lock_held` after `wait`. `on_lost` runs on a background thread when `Lock.lost` is set."""
+        return self._request_grant(build_path("locks", name), {"holder": holder}, ttl, wait, on_lost)[0]
+
+    def claim_next(
+        self,
+        prefix: str,
+        *,
+        ttl: float = 10,
+        wait: float = 0,
+        holder: str | None = None,
+        on_lost: Callable[[], object] | None = None,
+    ) -> Job | None:
+        """Locks the first unlocked key with the hash-tagged `prefix`, or returns None after `wait`."""
+        try:
+            lock, grant = self._request_grant("/v1/claims", {"prefix": prefix, "holder": holder}, ttl, wait, on_lost)
+        except TenureError as error:
+            if error.code == "not_found":
+                return None
+            raise
+        return Job(grant["key"], decode_value(grant), grant["version"], lock)
+
+    def watch(
+        self, *, key: str | None = None, lock: str | None = None, prefix: str | None = None, cursor: str | None = None
+    ) -> Generator[Batch, None, None]:
+        """Yields the state of one `key`, `lock` or hash-tagged `prefix`, and then each change."""
+        return self._read_batches("GET", "/v1/watch", {"key": key, "lock": lock, "prefix": prefix, "cursor": cursor})
+
+    def read_feed(
+        self,
+        *,
+        start: str = "latest",
+        cursor: str | None = None,
+        prefix: str | None = None,
+        kinds: Sequence[str] = (),
+        until_caught_up: bool = False,
+    ) -> Generator[Batch, None, None]:
+        """Yields each change after `cursor`, or else from `start`: latest, earliest, snapshot or an ISO 8601 time."""
+        return self._read_batches(
+            "POST", "/v1/feed", encode_feed_options(start, prefix, kinds, until_caught_up) | {"cursor": cursor}
+        )
+
+    def consume_feed(
+        self,
+        name: str,
+        *,
+        start: str = "latest",
+        prefix: str | None = None,
+        kinds: Sequence[str] = (),
+        until_caught_up: bool = False,
+    ) -> Generator[Batch, None, None]:
+        """Runs an instance of the consumer `name`. Requesting the next batch acknowledges the previous one."""
+        path = build_path("consumers", name)
+        parameters = encode_feed_options(start, prefix, kinds, until_caught_up)
+        while True:
+            with closing(self._transport.stream("POST", f"{path}/feed", parameters)) as events:
+                for fields, cursor in events:
+                    yield decode_batch(fields, cursor)
+                    try:
+                        body = {"receipt": fields["receipt"]}
+                        self._transport.call("POST", f"{path}/acknowledge", body, repeatable=True)
+                    except TenureError as error:
+                        if error.code != "lease_not_found":
+                            raise
+                        break
+                else:
+                    return
+
+    def _read_batches(self, method: str, path: str, parameters: Json) -> Generator[Batch, None, None]:
+        with closing(self._transport.stream(method, path, parameters)) as events:
+            for fields, cursor in events:
+                yield decode_batch(fields, cursor)
+
+    def _request_grant(
+        self, path: str, parameters: Json, ttl: float, wait: float, on_lost: Callable[[], object] | None
+    ) -> tuple[Lock, Json]:
+        if not wait >= 0:
+            raise ValueError(f"wait must be at least 0, but is {wait}")
+        wait_deadline = time.monotonic() + wait
+        while True:
+            first_send_time = time.monotonic()
+            # Half of the retry window remains for the retries of each request.
+            request_wait = min(max(0, wait_deadline - first_send_time), RETRY_WINDOW / 2)
+            body = parameters | {"ttl_ms": to_milliseconds(ttl), "wait_ms": to_milliseconds(request_wait)}
+            try:
+                grant = self._transport.call("POST", path, body, wait=request_wait)
+                lock = Lock(self._transport, grant, first_send_time, ttl, on_lost)
+            except TenureError as error:
+                # A grant that was never returned has no holder, and expires with its lease.
+                retryable = error.code in (
+                    "lock_held",
+                    "not_found",
+                    "stale_token",
+                    "lease_not_found",
+                    "outcome_unknown",
+                )
+                if not retryable or time.monotonic() >= wait_deadline:
+                    raise
+            else:
+                with self._mutex:
+                    self._locks.add(lock)
+                return lock, grant
+
+
+def encode_fence(lock: Lock | None) -> Json:
+    return lock._build_fence() if lock else {}
+
+
+def encode_feed_options(start: str, prefix: str | None, kinds: Sequence[str], until_caught_up: bool) -> Json:
+    return {"from": start, "prefix": prefix, "kinds": ",".join(kinds) or None, "until_caught_up": until_caught_up}

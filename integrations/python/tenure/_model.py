@@ -1,0 +1,101 @@
+"""Results, errors and their JSON encoding."""
+
+import base64
+import math
+from dataclasses import dataclass
+from typing import Any
+
+Json = dict[str, Any]
+
+
+class TenureError(Exception):
+    """A failed call. `code` is the HTTP API's `error`; only `outcome_unknown` may have had an effect."""
+
+    def __init__(self, code: str, message: str, current_version: int | None = None) -> None:
+        super().__init__(code, message, current_version)
+        self.code = code
+        self.message = message
+        self.current_version = current_version
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+@dataclass(frozen=True)
+class Entry:
+    """A key with its value and version."""
+
+    key: str
+    value: bytes
+    version: int
+
+
+@dataclass(frozen=True)
+class Commit:
+    """A transaction's version, and the new value of each incremented key."""
+
+    version: int
+    counters: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Change:
+    """A committed change, or a row of the current state if `snapshot` is true."""
+
+    id: str
+    partition: int
+    index: int
+    kind: str
+    key: str
+    value: bytes
+    token: int | None = None
+    lease: str | None = None
+    ttl_ms: int | None = None
+    time: str | None = None
+    principal: str | None = None
+    expiry: bool = False
+    snapshot: bool = False
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Changes, possibly none, and the cursor after them. A named consumer's cursor is empty."""
+
+    changes: list[Change]
+    cursor: str
+    snapshot_complete: bool
+
+
+def to_milliseconds(seconds: float | None) -> int | None:
+    return None if seconds is None else math.ceil(seconds * 1000)
+
+
+def omit_none(fields: Json) -> Json:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def encode_value(value: bytes | str) -> bytes:
+    return value.encode() if isinstance(value, str) else bytes(memoryview(value))
+
+
+def decode_value(fields: Json) -> bytes:
+    if "value_base64" in fields:
+        return base64.b64decode(fields["value_base64"])
+    return encode_value(fields.get("value", ""))
+
+
+def decode_entry(fields: Json) -> Entry:
+    return Entry(fields["key"], decode_value(fields), fields["version"])
+
+
+def decode_error(fields: Json) -> TenureError:
+    return TenureError(fields["error"], fields["message"], fields.get("current_version"))
+
+
+def decode_batch(fields: Json, cursor: str) -> Batch:
+    changes = []
+    for change in fields["changes"]:
+        known_fields = {name: change[name] for name in Change.__annotations__ if name in change}
+        known_fields["value"] = decode_value(change)
+        changes.append(Change(**known_fields))
+    return Batch(changes, cursor, fields.get("snapshot_complete", False))

@@ -1,0 +1,231 @@
+"""Connection pooling, idempotent retries, endpoint failover and event streams."""
+
+import json
+import random
+import secrets
+import ssl
+import threading
+import time
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from urllib.parse import quote, urlencode, urlsplit
+
+from ._model import Json, TenureError, decode_error, omit_none
+
+# Servers deduplicate the attempts that are sent within this time of the first.
+RETRY_WINDOW = 60.0
+ATTEMPT_TIMEOUT = 5.0
+STREAM_IDLE_TIMEOUT = 15.0
+MAX_IDLE_CONNECTIONS = 32
+AMBIGUOUS_CODES = {"outcome_unknown", "internal"}
+RETRYABLE_CODES = AMBIGUOUS_CODES | {"unavailable", "overloaded"}
+# A server records these results, so they also describe a call's earlier attempts.
+RECORDED_CODES = {"not_found", "lease_not_found", "condition_failed", "lock_held", "stale_token"}
+
+
+def build_path(collection: str, name: str) -> str:
+    return f"/v1/{collection}/{quote(name, safe='')}"
+
+
+def add_query(path: str, parameters: Json) -> str:
+    query = urlencode(omit_none(parameters), quote_via=quote)
+    return f"{path}?{query}" if query else path
+
+
+def read_json(response: HTTPResponse) -> Json:
+    """Returns the body of a response with status 200, and raises the error of any other."""
+    content = response.read()
+    try:
+        fields: Json = json.loads(content)
+        if response.status != 200:
+            raise decode_error(fields)
+    except (ValueError, KeyError, TypeError):
+        raise HTTPException(f"unexpected response with status {response.status}: {content[:200]!r}") from None
+    return fields
+
+
+def read_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
+    """Yields the fields of each complete server-sent event. A comment yields no fields."""
+    fields: dict[str, str] = {}
+    while (line := response.readline()).endswith(b"\n"):
+        name, separator, value = line.decode().rstrip("\r\n").partition(":")
+        if name:
+            fields[name] = value.removeprefix(" ")
+        elif separator:
+            yield {}
+        else:
+            yield fields
+            fields = {}
+    raise HTTPException("the server closed the stream")
+
+
+class Transport:
+    def __init__(
+        self, endpoints: Sequence[str], access_token: str | None, ssl_context: ssl.SSLContext | None, timeout: float
+    ) -> None:
+        if not 0 < timeout <= RETRY_WINDOW:
+            raise ValueError(f"timeout must be above 0 and at most {RETRY_WINDOW} seconds, but is {timeout}")
+        if not endpoints:
+            raise ValueError("endpoints is empty")
+        self._urls = [urlsplit(endpoint.strip()) for endpoint in endpoints]
+        for url in self._urls:
+            if url.scheme not in ("http", "https") or not url.hostname or url.port == 0 or url.path.strip("/"):
+                raise ValueError(f"endpoint {url.geturl()!r} must have the form http[s]://HOST:PORT")
+            if url.scheme == "http" and (access_token or ssl_context):
+                raise ValueError(f"endpoint {url.geturl()!r} must use https with access_token or ssl_context")
+        self._headers = {"Content-Type": "application/json", "Tenure-Release-Secret": secrets.token_hex(16)}
+        if access_token:
+            self._headers["Authorization"] = f"Bearer {access_token.strip()}"
+        self._ssl_context = ssl_context
+        self._timeout = timeout
+        self._mutex = threading.Lock()
+        self._endpoint_index = 0
+        self._idle_connections: list[HTTPConnection] = []
+        self._closed = threading.Event()
+
+    def close(self) -> None:
+        with self._mutex:
+            self._closed.set()
+            self._close_idle_connections()
+
+    def call(
+        self,
+        method: str,
+        target: str,
+        body: Json | bytes | None = None,
+        *,
+        repeatable: bool = False,
+        wait: float = 0,
+        timeout: float | None = None,
+        attempt_timeout: float = ATTEMPT_TIMEOUT,
+    ) -> Json:
+        """Retries a request until `timeout` plus `wait`, under one idempotency key unless it is `repeatable`."""
+        headers = self._headers if repeatable else self._headers | {"Idempotency-Key": secrets.token_hex(16)}
+        deadline = time.monotonic() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
+        ambiguous = False
+        failure_count = 0
+        error = TenureError("unavailable", "the timeout expired before the first attempt")
+        while (time_left := deadline - time.monotonic()) > 0:
+            index, connection = self._take_connection()
+            connected = False
+            try:
+                self._connect(connection, min(time_left, attempt_timeout))
+                time_left = deadline - time.monotonic()
+                if time_left <= 0:
+                    raise TimeoutError("the timeout expired while connecting")
+                connected = True
+                connection.sock.settimeout(min(time_left, attempt_timeout + wait))
+                with self._send_request(connection, method, target, body, headers) as response:
+                    fields = read_json(response)
+            except (OSError, HTTPException) as cause:
+                error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}")
+                ambiguous |= connected
+            except TenureError as cause:
+                error = cause
+                ambiguous |= error.code in AMBIGUOUS_CODES
+            except BaseException:
+                connection.close()
+                raise
+            else:
+                self._return_connection(index, connection)
+                return fields
+            if error.code in RECORDED_CODES:
+                self._return_connection(index, connection)
+                raise error
+            connection.close()
+            if error.code not in RETRYABLE_CODES:
+                break
+            failure_count += 1
+            self._fail_over(index, failure_count)
+        if ambiguous and not repeatable:
+            raise TenureError("outcome_unknown", f"the request may have taken effect; last error: {error}")
+        raise error
+
+    def stream(self, method: str, path: str, parameters: Json) -> Generator[tuple[Json, str], None, None]:
+        """Yields each batch with its cursor, and resumes from that cursor after a failure."""
+        failure_count = 0
+        deadline = 0.0
+        while True:
+            index, connection = self._take_connection()
+            target, body = (add_query(path, parameters), None) if method == "GET" else (path, parameters)
+            try:
+                with closing(connection):
+                    self._connect(connection, ATTEMPT_TIMEOUT)
+                    connection.sock.settimeout(STREAM_IDLE_TIMEOUT)
+                    with self._send_request(connection, method, target, body, self._headers) as response:
+                        if response.status != 200:
+                            read_json(response)
+                        for event in read_events(response):
+                            self._check_open()
+                            match event.get("event"):
+                                case "end":
+                                    return
+                                case "failure":
+                                    raise decode_error(json.loads(event["data"]))
+                                case "changes":
+                                    if cursor := event.get("id", ""):
+                                        parameters = parameters | {"cursor": cursor}
+                                    yield json.loads(event["data"]), cursor
+                            failure_count = 0
+            except (OSError, HTTPException) as cause:
+                error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}")
+            except TenureError as cause:
+                error = cause
+            if failure_count == 0:
+                deadline = time.monotonic() + self._timeout
+            # These two codes end one instance of a named consumer. The next request starts another.
+            resumable = error.code in RETRYABLE_CODES | {"stale_token", "lease_not_found"}
+            if not resumable or time.monotonic() >= deadline:
+                raise error
+            failure_count += 1
+            self._fail_over(index, failure_count)
+
+    def _check_open(self) -> None:
+        if self._closed.is_set():
+            raise TenureError("closed", "the client is closed")
+
+    def _take_connection(self) -> tuple[int, HTTPConnection]:
+        with self._mutex:
+            index = self._endpoint_index
+            if self._idle_connections:
+                return index, self._idle_connections.pop()
+        url = self._urls[index]
+        if url.scheme == "https":
+            return index, HTTPSConnection(url.netloc, context=self._ssl_context)
+        return index, HTTPConnection(url.netloc)
+
+    def _connect(self, connection: HTTPConnection, timeout: float) -> None:
+        self._check_open()
+        if connection.sock is None:
+            connection.timeout = timeout
+            connection.connect()
+
+    @staticmethod
+    def _send_request(
+        connection: HTTPConnection, method: str, target: str, body: Json | bytes | None, headers: dict[str, str]
+    ) -> HTTPResponse:
+        content = json.dumps(omit_none(body)).encode() if isinstance(body, dict) else body
+        connection.request(method, target, content, headers)
+        return connection.getresponse()
+
+    def _return_connection(self, index: int, connection: HTTPConnection) -> None:
+        with self._mutex:
+            reusable = index == self._endpoint_index and not self._closed.is_set()
+            if reusable and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
+                self._idle_connections.append(connection)
+            else:
+                connection.close()
+
+    def _fail_over(self, failed_index: int, failure_count: int) -> None:
+        """Selects the next endpoint, and backs off each time that all have failed."""
+        with self._mutex:
+            if self._endpoint_index == failed_index:
+                self._endpoint_index = (failed_index + 1) % len(self._urls)
+                self._close_idle_connections()
+        if failure_count % len(self._urls) == 0:
+            self._closed.wait(random.uniform(0.5, 1) * min(0.05 * failure_count, 0.5))
+
+    def _close_idle_connections(self) -> None:
+        while self._idle_connections:
+            self._idle_connections.pop().close()
