@@ -6,6 +6,7 @@ import sys
 import uuid
 from contextlib import ExitStack
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 import tenure
@@ -33,8 +34,8 @@ class AdapterProcess:
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+def cluster():
+    with TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
         yield cluster
 
 
