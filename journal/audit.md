@@ -158,3 +158,25 @@ A further model-run audit read the partition clock, expiry in turns, request ids
 | `EvictionTest`, `PlacementPlannerTest`, `ManagerServiceTest` | They follow the new health policy, and are not all as strict: a write behind a stuck sync may take 770 ms instead of 570, and a draining node is shown to keep its primaries for 1 s instead of 30 |
 | `AmplificationTest` | It bounds memory directly, but accepts any failure where it required `OVERLOADED` |
 | Deleted with their classes: the tests of `RecoveryBudget`, `RequestPacer`, `CommitBacklog`, `CallScheduler`, `ParkedCalls` and `Timeouts` | No replacement was found for the test that a renewal overtakes the parked calls after a failover |
+
+## Reading claims, counters, consumers and starts at a time
+
+A model-run audit read claims, increments, acquiring transactions, deletes by prefix, record metadata, application cursors, reset and skip, several prefixes, relayed gets and the learner's join.
+It reproduced no lost data, no second holder and no repeated write. It reproduced one reader that missed changes, and two findings remain open.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| **With application cursors and `untilCaughtUp`, an instance finished without delivering its changes.** The cluster's cursors decided that, and were ahead of a restored output until the first read | `RestoredOutputTest` | The application's cursors are committed before the comparison. A shard that no instance has resumed yet is still judged by the cluster's cursor |
+| After a failover, a parked renewal followed one turn of parked writes, 25 of 500 | `CallQueueTest` | The renewals' queue is activated first |
+| **Open.** The join waits only for the drop of an ordered replacement. If the primary is frozen after that one, a commit lowers the learner's time again, and an acknowledgement can report it before it is durable. A join and a crash within that sync could then end a lease early | Reading only | None. Refusing every acknowledgement with an unsynced drop may keep a learner with a fast clock from joining under load |
+| **Open.** A start at a time trusts `estimateRetention` for deleted history. After `retention` or `retention_bytes` is raised, or damaged history is dropped, it can start at the earliest change instead of failing with `CURSOR_EXPIRED` | Reading only | None. It needs the time of the last deleted record |
+
+Two wrong guesses: a rebalance does not replay from an older application cursor, because opening a reader stores that cursor, and an acquiring transaction is never sent as a second call, because it cannot wait.
+
+| Changed check | Verdict |
+| --- | --- |
+| `blockForwarding` and the held `CHANNEL_OPEN` in the lock and clock scenarios; `ConsumerRulesTest`; `ReferenceModel`; `WriteResultsMatchLog` | As strict |
+| `HttpFailoverTest`, `MonitoringTest`, the parked writes of `CallQueueTest` | Stricter |
+| `EvictionTest` | 570 ms again |
+| `AmplificationTest` | It requires refusals, all `UNAVAILABLE`. A read without memory now waits in its caller's queue, so the stalled partition refuses it, and not the memory budget |
+| `PlacementPlannerTest` | The 30 s were a lower bound from the backoff that the penalty replaced. The primaries now leave in 8 s, and the test requires 11 s |

@@ -152,9 +152,7 @@ final class ConsumerSession {
    * Opens at the committed cursors. One of format version 1 may have a start to resolve and save.
    */
   private CompletableFuture<FeedReader> openReader() {
-    FeedCursor start =
-        FeedCursor.merge(ownedShards.values().stream().map(OwnedShard::committedCursor).toList());
-    FeedOptions options = definition.createFeedOptions(start);
+    FeedOptions options = definition.createFeedOptions(mergeCommittedCursors());
     return client
         .openFeedAsync(snapshotIfExpired ? options.snapshotIfExpired() : options)
         .thenCompose(
@@ -162,6 +160,11 @@ final class ConsumerSession {
               reader = opened;
               return saveCursor(opened.cursor()).thenApply(saved -> opened);
             });
+  }
+
+  private FeedCursor mergeCommittedCursors() {
+    return FeedCursor.merge(
+        ownedShards.values().stream().map(OwnedShard::committedCursor).toList());
   }
 
   private void replaceBatch(@Nullable PendingBatch next) {
@@ -187,7 +190,10 @@ final class ConsumerSession {
 
   CompletableFuture<?> commitCursors() {
     if (batch == null) {
-      return completedFuture(true);
+      // The application's cursors may be older than the stored ones, which decide untilCaughtUp.
+      return resumedTokens.isEmpty() || !hasShards()
+          ? completedFuture(true)
+          : saveCursor(mergeCommittedCursors());
     }
     int acknowledgedCount = batch.getAcknowledgedCount();
     return saveCursor(batch.getCursorAfter(acknowledgedCount))

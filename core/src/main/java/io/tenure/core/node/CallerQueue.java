@@ -134,6 +134,10 @@ final class CallerQueue {
     getFlow(call).activate();
   }
 
+  void activateHoldCalls() {
+    holdCalls.activate();
+  }
+
   /** Routes the first call of {@code flow} and returns its cost, unless it must wait. */
   int serveCall(CallFlow flow, PendingCall call) {
     servedCall = call;

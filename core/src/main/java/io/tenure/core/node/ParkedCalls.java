@@ -33,6 +33,10 @@ final class ParkedCalls {
   void resumeCalls(int partition) {
     ArrayDeque<PendingCall> calls = callsByPartition.remove(partition);
     if (calls != null) {
+      // Queues take turns in the order of their activation, so renewals precede the backlog.
+      calls.stream()
+          .filter(call -> call.kind == CallKind.HOLD)
+          .forEach(call -> call.owner.activateHoldCalls());
       calls.reversed().forEach(call -> call.owner.requeueCall(call));
     }
   }

@@ -10,6 +10,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
 import io.tenure.core.Counters;
 import io.tenure.core.admission.MemoryPool;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Role;
@@ -135,9 +136,13 @@ class AmplificationTest {
       List<byte[]> responses = connection.getBodies(FrameTypes.RESPONSE);
       assertThat(buffers.getUsedBytes())
           .isBetween((long) Limits.MAX_VALUE_BYTES, buffers.getCapacityBytes());
+      // A read without memory waits in its queue, and is refused once the partition has stalled.
       assertThat(responses)
+          .isNotEmpty()
           .allMatch(
-              body -> Response.decode(new ByteReader(body)).result() instanceof Result.Failure);
+              body ->
+                  Response.decode(new ByteReader(body)).result() instanceof Result.Failure failure
+                      && failure.code() == ErrorCode.UNAVAILABLE);
       secondaries.forEach(SimulatedNode::resume);
       cluster.runUntil(() -> responses.size() == pageCount);
       cluster.runFor(Duration.ofSeconds(1));

@@ -219,6 +219,31 @@ class CallQueueTest {
   }
 
   @Test
+  void resumesParkedRenewalAheadOfEarlierParkedWrites() {
+    Lock lock = cluster.awaitResult(calm.acquireLockAsync("lock", LockOptions.ttl(ofSeconds(60))));
+    long nextEpoch = cluster.getConfig(0).epoch() + 1;
+    Map<SimulatedNode, RawConnection> connections = new HashMap<>();
+    for (SimulatedNode node : cluster.getSecondaries(0)) {
+      RawConnection connection =
+          new RawConnection(cluster, node.getAddress(), Role.CLIENT, Member.NONE);
+      connection.sendFrames(createRequests(node, nextEpoch, 500, SMALL_PUT));
+      connection.sendFrames(
+          createRequests(node, nextEpoch, 1, new Operation.RenewLease(lock.leaseId())));
+      assertThat(connection.getBodies(FrameTypes.RESPONSE)).isEmpty();
+      connections.put(node, connection);
+    }
+    primary.kill();
+    cluster.runUntil(() -> cluster.getConfig(0).epoch() == nextEpoch);
+    List<byte[]> bodies = connections.get(cluster.getPrimary(0)).getBodies(FrameTypes.RESPONSE);
+    cluster.runUntil(() -> bodies.size() == 501);
+
+    List<Result> results =
+        bodies.stream().map(body -> Response.decode(new ByteReader(body)).result()).toList();
+    assertThat(results.getFirst()).isInstanceOf(Result.LeaseGranted.class);
+    assertThat(results.subList(1, 501)).hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
   void refusesTheRequestOfADiscardedFrame() {
     RawConnection connection = connectToPrimary();
     Request request = createRequests(1, SMALL_PUT).getFirst();

@@ -223,7 +223,10 @@ final class PlacementPlannerTest {
     fixture.observeChange(fixture.cluster.setLifecycle(0, NodeLifecycle.DRAINING));
     fixture.runFor(Duration.ofSeconds(1));
     assertThat(fixture.state.getPrimaryCount(0)).isPositive();
-    fixture.runFor(Duration.ofSeconds(60));
+    // A drain waits for primaryBalanceDelay, and not for the peers' penalties to decay.
+    fixture.runFor(Duration.ofSeconds(10));
+    assertThat(fixture.state.getPrimaryCount(0)).isZero();
+    fixture.runFor(Duration.ofSeconds(50));
     assertThat(countAssigned(fixture, 0)).isZero();
   }
 

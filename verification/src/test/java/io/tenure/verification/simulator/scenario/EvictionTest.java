@@ -90,7 +90,7 @@ class EvictionTest {
     CompletableFuture<Long> write = client.putAsync("key", "value");
     cluster.runFor(Duration.ofMillis(320));
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
-    cluster.runFor(Duration.ofMillis(450));
+    cluster.runFor(Duration.ofMillis(250));
 
     assertThat(write).isCompleted();
   }

@@ -1,0 +1,99 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.FeedConsumer;
+import io.tenure.verification.simulator.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Idle shards whose application cursors are older than the cursors that the cluster stores. */
+class RestoredOutputTest {
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, spec -> spec.partitionCount = 4);
+  private final TenureClient client = cluster.connectClient().getApi();
+
+  /** Omits the partition of the consumer's own keys, which every commit advances. */
+  private final List<Integer> partitions =
+      IntStream.range(0, 4)
+          .filter(partition -> partition != client.getPartition("{mirror}"))
+          .boxed()
+          .toList();
+
+  private final FeedOptions fromEarliest = FeedOptions.fromEarliest().partitions(partitions);
+  private final List<String> keys =
+      IntStream.range(0, 20)
+          .mapToObj(index -> "order/" + index)
+          .filter(key -> partitions.contains(client.getPartition(key)))
+          .toList();
+  private final Map<Integer, FeedCursor> storedCursors = new HashMap<>();
+  private final List<String> storedKeys = new ArrayList<>();
+
+  @BeforeEach
+  void copyKeysAndRestoreEmptyOutput() {
+    keys.forEach(key -> cluster.awaitResult(client.putAsync(key, "new")));
+    FeedConsumer consumer = openInstance(fromEarliest);
+    copyBatches(consumer);
+    cluster.awaitResult(consumer.closeAsync().thenApply(_ -> true));
+    assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+    storedKeys.clear();
+    storedCursors.clear();
+  }
+
+  @Test
+  void repeatsNoChangeAfterRebalance() {
+    FeedConsumer first = openInstance(fromEarliest);
+    copyBatches(first);
+    FeedConsumer second = openInstance(fromEarliest);
+    copyBatches(first, second);
+
+    assertThat(second.getPartitions()).hasSize(1);
+    assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void finishesOnlyOnceApplicationCursorsHaveCaughtUp() {
+    FeedConsumer consumer = openInstance(fromEarliest.untilCaughtUp());
+    copyBatch(consumer);
+    cluster.runFor(Duration.ofSeconds(1)); // The next poll coordinates before it reads.
+    copyBatches(consumer);
+
+    assertThat(consumer.isFinished()).isTrue();
+    assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  private FeedConsumer openInstance(FeedOptions feed) {
+    ConsumerOptions options =
+        ConsumerOptions.of(feed)
+            .applicationCursors(shard -> Optional.ofNullable(storedCursors.get(shard.index())));
+    return cluster.awaitResult(new Consumers(client).openInstanceAsync("mirror", options));
+  }
+
+  private void copyBatches(FeedConsumer... consumers) {
+    for (int round = 0; round < 12; round++) {
+      List.of(consumers).forEach(this::copyBatch);
+    }
+  }
+
+  private void copyBatch(FeedConsumer consumer) {
+    List<Change> changes = cluster.awaitResult(consumer.pollAsync(Duration.ofMillis(300)));
+    changes.forEach(change -> storedKeys.add(change.key()));
+    consumer
+        .getCursorsToStore()
+        .forEach((shard, cursor) -> storedCursors.put(shard.index(), cursor));
+    consumer.acknowledge();
+  }
+}
