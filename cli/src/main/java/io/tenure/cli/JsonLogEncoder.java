@@ -6,6 +6,7 @@ import ch.qos.logback.core.encoder.EncoderBase;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HexFormat;
+import org.slf4j.event.KeyValuePair;
 
 /**
  * Writes each event as one JSON object in one line of printable ASCII, so that no key or name can
@@ -24,6 +25,15 @@ final class JsonLogEncoder extends EncoderBase<ILoggingEvent> {
         line,
         "logger",
         event.getLoggerName().substring(event.getLoggerName().lastIndexOf('.') + 1));
+    if (event.getKeyValuePairs() != null) {
+      for (KeyValuePair field : event.getKeyValuePairs()) {
+        if (field.value instanceof Long number) {
+          line.append(",\"").append(field.key).append("\":").append(number);
+        } else {
+          appendField(line, field.key, String.valueOf(field.value));
+        }
+      }
+    }
     appendField(line, "message", String.valueOf(event.getFormattedMessage()));
     appendField(line, "thread", event.getThreadName());
     if (event.getThrowableProxy() != null) {

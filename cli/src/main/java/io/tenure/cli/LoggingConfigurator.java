@@ -46,7 +46,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     // Control characters are replaced, so that a key or name cannot forge a log line.
     encoder.setPattern(
         "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}:"
-            + " %replace(%msg){'\\p{Cntrl}','?'}%n");
+            + " %replace(%replace(%kvp){'.+','$0 '}%msg){'[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]','?'}%n");
     return encoder;
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.cli;
 import io.tenure.cli.admin.ConsumerCommand;
 import io.tenure.cli.admin.PartitionCommand;
 import io.tenure.cli.admin.StatusCommand;
+import io.tenure.cli.admin.TopCommand;
 import io.tenure.cli.backup.BackupCommand;
 import io.tenure.cli.backup.RestoreCommand;
 import io.tenure.cli.bench.BenchCommand;
@@ -85,6 +86,7 @@ public final class TenureCommand {
           CheckCommand.class,
           InitCommand.class,
           StatusCommand.class,
+          TopCommand.class,
           PartitionCommand.class,
           HostCommand.class,
           NodeCommand.class,

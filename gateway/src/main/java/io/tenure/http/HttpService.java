@@ -8,6 +8,7 @@ import io.tenure.http.api.KeyApi;
 import io.tenure.http.api.LeaseApi;
 import io.tenure.http.api.ListingApi;
 import io.tenure.http.api.LockApi;
+import io.tenure.http.api.TopApi;
 import io.tenure.http.monitor.ConsumerMonitor;
 import io.tenure.http.monitor.GatewayMonitor;
 import io.tenure.http.monitor.ManagerMonitor;
@@ -115,6 +116,7 @@ public final class HttpService {
             new ListingApi(clients).listRoutes(),
             new FeedApi(clients).listRoutes(),
             new ConsumerApi(clients).listRoutes(),
+            new TopApi(clients).listRoutes(),
             List.of(createResourceRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))
         .flatMap(List::stream)
         .toList();

@@ -457,6 +457,34 @@ paths:
                 required: [health, nodes, problems, failovers, served_by, retention, partition_details]
                 properties: {health: {enum: [healthy, degraded, unavailable]}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/top:
+    get:
+      operationId: getTop
+      summary: List the busiest keys, partitions and callers of the last 10 to 20 s. Needs admin permission.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+      responses:
+        '200':
+          description: The output of `tenure top --json`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [requests_per_second, nodes, unanswered_nodes, keys, partitions, callers]
+                properties:
+                  requests_per_second: {type: number}
+                  nodes: {type: integer}
+                  unanswered_nodes: {type: array, items: {type: string}}
+                  keys:
+                    type: array
+                    items: {type: object, required: [kind, key, partition, requests_per_second]}
+                  partitions:
+                    type: array
+                    items: {type: object, required: [partition, node, requests_per_second]}
+                  callers:
+                    type: array
+                    items: {type: object, required: [principal, host, requests_per_second]}
+        default: {$ref: '#/components/responses/Error'}
   /healthz:
     get:
       operationId: checkHealth
@@ -672,14 +700,28 @@ components:
     Lock:
       type: object
       additionalProperties: false
-      required: [lock, token, lease, holder, time_left_ms, waiters]
+      required: [lock, token, lease, holder, principal, address, time_left_ms, waiters]
       properties:
         lock: {type: string}
         token: {type: integer, format: int64}
         lease: {$ref: '#/components/schemas/LeaseId'}
         holder: {type: string}
+        principal: {type: string, description: The owner of the lease. Empty without security.}
+        address: {type: string, description: Where the lease was requested.}
         time_left_ms: {type: integer}
         waiters: {type: integer}
+        queue:
+          description: The first 100 waiters in their order. Absent in a listing.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [lease, holder, principal, address]
+            properties:
+              lease: {$ref: '#/components/schemas/LeaseId'}
+              holder: {type: string}
+              principal: {type: string}
+              address: {type: string}
     LockPage:
       type: object
       additionalProperties: false

@@ -74,6 +74,11 @@ public interface Connection {
   /** Directs all later events to {@code handler}. */
   void setHandler(ConnectionHandler handler);
 
+  /** Returns an accepted connection's peer in the format of {@link PeerAddresses}, or "". */
+  default String getPeerAddress() {
+    return "";
+  }
+
   /** Returns the certificate that the TLS handshake verified, or null if there is none yet. */
   default @Nullable X509Certificate getPeerCertificate() {
     return null;

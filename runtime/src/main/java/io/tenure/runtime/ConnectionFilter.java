@@ -66,6 +66,11 @@ public abstract class ConnectionFilter implements Connection, ConnectionHandler 
   }
 
   @Override
+  public String getPeerAddress() {
+    return connection.getPeerAddress();
+  }
+
+  @Override
   public @Nullable X509Certificate getPeerCertificate() {
     return connection.getPeerCertificate();
   }

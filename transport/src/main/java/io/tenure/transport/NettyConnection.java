@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.netty.util.NetUtil;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.CloseReason;
@@ -19,6 +20,7 @@ import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.net.InetSocketAddress;
 import java.nio.ByteOrder;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
@@ -171,6 +173,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (connected) {
       restoreReading();
     }
+  }
+
+  @Override
+  public String getPeerAddress() {
+    return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
   }
 
   @Override

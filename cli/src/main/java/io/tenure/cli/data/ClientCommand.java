@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -66,10 +67,18 @@ abstract class ClientCommand implements Callable<Integer> {
     json.forEachEntry(
         (name, value) -> {
           Iterable<JsonNode> elements = value.isArray() ? value : List.of(value);
-          elements.forEach(
-              element -> lines.add(name + ": " + PlainText.escapeText(element.asText())));
+          elements.forEach(element -> lines.add(name + ": " + formatElement(element)));
         });
     printResult(String.join("\n", lines), json);
+  }
+
+  private static String formatElement(JsonNode element) {
+    return element.isObject()
+        ? element
+            .propertyStream()
+            .map(field -> field.getKey() + "=" + formatElement(field.getValue()))
+            .collect(Collectors.joining("\t"))
+        : PlainText.escapeText(element.asText());
   }
 
   /** Returns the bytes of {@code argument}, or of standard input if it is {@code -}. */

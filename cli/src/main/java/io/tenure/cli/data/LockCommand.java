@@ -8,6 +8,7 @@ import io.tenure.cli.common.PlainText;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.TenureClient;
+import io.tenure.http.api.LockJson;
 import java.io.IOException;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -96,7 +97,10 @@ public final class LockCommand {
     }
   }
 
-  @Command(name = "show", description = "Print a lock's holder, token, time left and waiter count.")
+  @Command(
+      name = "show",
+      description =
+          "Print a lock's holder with its principal and address, token, time left and waiters.")
   static final class Show extends ClientCommand {
     @Parameters(paramLabel = "NAME")
     String name;
@@ -104,7 +108,7 @@ public final class LockCommand {
     @Override
     int runCommand(TenureClient client) throws IOException {
       printFields(
-          describeLock(
+          LockJson.toJsonWithQueue(
               client
                   .getLockInfo(name)
                   .orElseThrow(
@@ -125,14 +129,16 @@ public final class LockCommand {
     int runCommand(TenureClient client) throws IOException {
       for (LockInfo lock : client.listLocks(prefix)) {
         printResult(
-            "%s\tholder=%s\ttoken=%d\ttime_left_ms=%d\twaiters=%d"
+            "%s\tholder=%s\ttoken=%d\ttime_left_ms=%d\twaiters=%d\tprincipal=%s\taddress=%s"
                 .formatted(
                     PlainText.escapeText(lock.name()),
                     PlainText.escapeText(lock.holder()),
                     lock.fencingToken(),
                     lock.timeLeft().toMillis(),
-                    lock.waiterCount()),
-            describeLock(lock));
+                    lock.waiterCount(),
+                    PlainText.escapeText(lock.principal()),
+                    PlainText.escapeText(lock.address())),
+            LockJson.toJson(lock));
       }
       return ExitCodes.SUCCESS;
     }
@@ -158,13 +164,5 @@ public final class LockCommand {
 
   private static ObjectNode describeGrant(String name, long token) {
     return JsonLines.createObject().put("lock", name).put("token", token);
-  }
-
-  private static ObjectNode describeLock(LockInfo lock) {
-    return describeGrant(lock.name(), lock.fencingToken())
-        .put("lease", Long.toString(lock.leaseId()))
-        .put("holder", lock.holder())
-        .put("time_left_ms", lock.timeLeft().toMillis())
-        .put("waiters", lock.waiterCount());
   }
 }

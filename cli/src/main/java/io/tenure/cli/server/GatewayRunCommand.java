@@ -60,6 +60,7 @@ final class GatewayRunCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--endpoints has the gateway's own address %s; expected nodes".formatted(listenAddress));
     }
+    LogQueue.installQueues();
     SecurityConfig security = securityOptions.toConfig();
     Optional<HttpConfig> http = httpOptions.toConfig(listenAddress, security);
     GatewayProcess process =

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.Appender;
+import io.tenure.protocol.access.AuditLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.LoggerFactory;
@@ -23,9 +24,11 @@ final class LogQueue extends AsyncAppender {
 
   private LogQueue() {}
 
-  /** Puts a queue in front of each appender of the root logger. */
+  /** Puts a queue in front of each appender of the root logger, and starts the audit log. */
   static void installQueues() {
-    installQueues((LoggerContext) LoggerFactory.getILoggerFactory());
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    installQueues(context);
+    var _ = AuditLimiter.installLimiter(context);
   }
 
   static void installQueues(LoggerContext context) {
@@ -50,7 +53,9 @@ final class LogQueue extends AsyncAppender {
 
   /** Waits up to {@link #FLUSH_TIMEOUT_MILLIS} for the queued events, and ends logging. */
   static void flushQueues() {
-    ((LoggerContext) LoggerFactory.getILoggerFactory())
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    context.getLogger(AuditLog.LOGGER_NAME).detachAndStopAllAppenders();
+    context
         .getLogger(Logger.ROOT_LOGGER_NAME)
         .iteratorForAppenders()
         .forEachRemaining(

@@ -12,7 +12,6 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.support.TlsCredentials;
-import io.tenure.http.HttpConfig;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Delegation;
@@ -22,7 +21,6 @@ import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.Member;
-import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -31,13 +29,9 @@ import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;
 import io.tenure.transport.PemFile;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,8 +39,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,7 +89,7 @@ class GatewayAccessTest {
   @Test
   void runsEachHttpRequestWithItsOwnToken() throws Exception {
     String bankToken = cluster.createPrincipal("bank", role -> role.read = List.of("bank/"));
-    try (HttpClient http = createHttpClient()) {
+    try (HttpClient http = cluster.createHttpClient()) {
       for (int round = 0; round < 2; round++) {
         assertThat(getStatus(http, "/v1/keys/bank/balance", bankToken)).isEqualTo(200);
         assertThat(getStatus(http, "/v1/keys/bank/balance", shopToken)).isEqualTo(403);
@@ -222,25 +214,8 @@ class GatewayAccessTest {
             Instant.now().plus(validity)));
   }
 
-  private static HttpClient createHttpClient() throws Exception {
-    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-    store.load(null, null);
-    store.setCertificateEntry("authority", readCertificate(cluster.security.getCaFile()));
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    return HttpClient.newBuilder().sslContext(context).build();
-  }
-
   private static int getStatus(HttpClient http, String target, String token) throws Exception {
-    Address address =
-        HttpConfig.getDefaultAddress(cluster.processes.getGateways().getFirst().getAddress());
-    return http.send(
-            HttpRequest.newBuilder(URI.create("https://" + address + target))
-                .header("Authorization", "Bearer " + token)
-                .build(),
-            HttpResponse.BodyHandlers.discarding())
+    return SecureCluster.sendGet(http, cluster.processes.getGateways().getFirst(), target, token)
         .statusCode();
   }
 

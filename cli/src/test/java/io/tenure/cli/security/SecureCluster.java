@@ -12,6 +12,7 @@ import io.tenure.client.Credentials;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.http.HttpConfig;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
@@ -26,7 +27,15 @@ import io.tenure.runtime.Message;
 import io.tenure.server.security.AccessFile;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +43,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** A secure cluster of real processes for one test class. */
@@ -101,6 +112,30 @@ final class SecureCluster implements AutoCloseable {
   TenureClient connect(Credentials credentials) {
     return TenureClient.connect(
         ClientOptions.endpoints(processes.getEndpoints()).credentials(credentials));
+  }
+
+  HttpClient createHttpClient() throws Exception {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    try (InputStream input = Files.newInputStream(security.getCaFile())) {
+      store.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(input));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return HttpClient.newBuilder().sslContext(context).build();
+  }
+
+  static HttpResponse<String> sendGet(
+      HttpClient http, LocalProcess server, String target, String token) throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(
+                URI.create("https://" + HttpConfig.getDefaultAddress(server.getAddress()) + target))
+            .header("Authorization", "Bearer " + token)
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   /** Returns {@code welcome}, or the refusal's code or the close reason with its message. */

@@ -6,6 +6,7 @@ import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Slots;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.feed.ConsumerRegister;
@@ -31,7 +32,9 @@ public final class ConsumerRegistrar {
     if (!principal.hasPermission(Permission.WRITE, prefix)) {
       connection.send(
           new Refusal(
-              ErrorCode.NOT_AUTHORIZED, principal.describeDenial(Permission.WRITE, prefix)));
+              ErrorCode.NOT_AUTHORIZED,
+              AuditLog.recordDenial(
+                  connection, principal.describeDenial(Permission.WRITE, prefix))));
       return;
     }
     adminForwarder.accept(

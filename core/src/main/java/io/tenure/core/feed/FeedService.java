@@ -8,6 +8,7 @@ import io.tenure.core.store.LogStore;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.feed.ConsumerRegister;
@@ -321,7 +322,9 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       } else {
         connection.send(
             new Refusal(
-                ErrorCode.NOT_AUTHORIZED, principal.describeDenial(Permission.FEED, prefix)));
+                ErrorCode.NOT_AUTHORIZED,
+                AuditLog.recordDenial(
+                    connection, principal.describeDenial(Permission.FEED, prefix))));
         connection.close();
         removeStream(stream);
       }

@@ -3,6 +3,7 @@ package io.tenure.core.feed;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Permission;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.feed.FeedFilter;
@@ -105,7 +106,7 @@ public final class WatchSession {
       return new WatchRefusal(
           request.streamId(),
           ErrorCode.NOT_AUTHORIZED,
-          principal.describeDenial(Permission.READ, name));
+          AuditLog.recordDenial(connection, principal.describeDenial(Permission.READ, name)));
     }
     if (service.logs.getMap().getMode().isRestoring()) {
       return new WatchRefusal(

@@ -21,6 +21,7 @@ enum CallKind {
           Operation.Scan _,
           Operation.ShowLease _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           READ;
       case Mutation _,

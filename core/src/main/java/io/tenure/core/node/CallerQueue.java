@@ -8,13 +8,17 @@ import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import io.tenure.protocol.request.TrafficReport;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
+import io.tenure.runtime.PeerAddresses;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,8 @@ final class CallerQueue {
   final CallQueues queues;
   final Caller caller;
   final Principal principal;
+  final String address;
+  final TrafficReport.Subject trafficSubject;
   final long restoreId;
   final Connection connection;
   private final MemoryAccount memory;
@@ -77,6 +83,10 @@ final class CallerQueue {
     this.queues = queues;
     this.caller = caller;
     this.principal = principal;
+    this.address = connection.getPeerAddress();
+    this.trafficSubject =
+        new TrafficReport.Subject(
+            TrafficReport.Kind.CALLER, principal.getName(), PeerAddresses.getHost(address));
     this.restoreId = restoreId;
     this.connection = connection;
     this.memory = caller.buffers();
@@ -221,6 +231,10 @@ final class CallerQueue {
   }
 
   void sendResponse(Request request, Result result) {
+    if (result instanceof Result.Failure failure && failure.code() == ErrorCode.NOT_AUTHORIZED) {
+      AuditLog.recordEvent(
+          AuditLog.Event.PERMISSION_DENIED, principal.getName(), address, failure.message());
+    }
     connection.send(
         new Response(request.sequence(), request.attempt(), result, queues.loop.getNanos()));
     output.chargeOutput();
@@ -315,13 +329,24 @@ final class CallerQueue {
     } else if (result instanceof Result.KeyPages pages) {
       byteCount = pages.pages().stream().mapToInt(CallerQueue::estimateBytes).sum();
     } else if (result instanceof Result.LockPage page) {
-      byteCount = page.locks().stream().mapToInt(lock -> lock.name().length).sum();
+      byteCount = page.locks().stream().mapToInt(CallerQueue::estimateLockBytes).sum();
     } else if (result instanceof Result.LeaseStatus lease) {
       byteCount =
           lease.keys().stream().mapToInt(key -> key.length).sum()
               + lease.lockNames().stream().mapToInt(name -> name.length).sum();
     }
     return byteCount;
+  }
+
+  private static int estimateLockBytes(LockStatus lock) {
+    return lock.name().length
+        + lock.waiters().stream()
+            .mapToInt(
+                waiter ->
+                    waiter.holder().length()
+                        + waiter.principal().length()
+                        + waiter.address().length())
+            .sum();
   }
 
   private static Result createRefusal(String limitName, String reason) {

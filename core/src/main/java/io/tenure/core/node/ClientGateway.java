@@ -20,6 +20,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TrafficReport;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import java.util.List;
@@ -46,6 +47,7 @@ final class ClientGateway implements Acceptor.Service {
   private final CallQueues queues;
   private final RouteWatches routeWatches;
   private final HotKeyDetector hotKeys;
+  private final TrafficSampler traffic;
   private final PrimaryReader primaryReader;
   private final GetRelay relay;
   private final GrantChecks grantChecks;
@@ -70,6 +72,7 @@ final class ClientGateway implements Acceptor.Service {
     this.parkedCalls = new ParkedCalls(this::refuseCall);
     this.routeWatches = new RouteWatches(context.admission().scheduler(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
+    this.traffic = new TrafficSampler(map.getPartitionCount(), context.loop().getNanos());
     this.primaryReader = new PrimaryReader(context, self, replicas);
     this.relay = new GetRelay(context, self, map, primaryReader);
     this.grantChecks = new GrantChecks(context, map, primaryReader);
@@ -109,6 +112,11 @@ final class ClientGateway implements Acceptor.Service {
     return hotKeys;
   }
 
+  TrafficReport createTrafficReport() {
+    return traffic.createReport(
+        map.getNode(self.nodeId()).name(), map.getVersion(), context.loop().getNanos());
+  }
+
   void admitCall(PendingCall call) {
     context.counters().increment(Counters.Event.REQUESTS);
     Request request = call.getRequest();
@@ -119,6 +127,7 @@ final class ClientGateway implements Acceptor.Service {
     Result refusal = findRefusal(call);
     if (refusal == null) {
       requestCounts[request.partition()]++;
+      traffic.countRequest(request.partition(), request.operation(), call.owner.trafficSubject);
       call.owner.admitCall(call);
     } else {
       call.owner.sendResponse(request, refusal);
@@ -196,6 +205,7 @@ final class ClientGateway implements Acceptor.Service {
 
   void handleTick(long nowNanos) {
     tickCount++;
+    traffic.handleTick(nowNanos);
     queues.handleTick(nowNanos);
     primaryReader.handleTick(nowNanos);
     grantChecks.handleTick(nowNanos);

@@ -2,10 +2,13 @@ package io.tenure.core.node;
 
 import io.tenure.core.feed.WatchSession;
 import io.tenure.core.manager.ManagerLink;
-import io.tenure.core.manager.proto.AdminError;
+import io.tenure.core.manager.cluster.AdminAudit;
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.OperationAuthorizer;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.map.MapRequest;
@@ -134,13 +137,16 @@ final class ClientSession implements ConnectionHandler {
 
   private void handleRequest(Request request, int frameBytes, boolean relayed) {
     String denial = authorizer.findDenial(request.operation());
-    if (denial == null) {
+    if (denial != null) {
+      queue.sendResponse(request, new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial));
+    } else if (request.operation() instanceof Operation.ShowTraffic) {
+      AuditLog.recordEvent(AuditLog.Event.ADMIN_READ, connection, "top");
+      queue.sendResponse(request, new Result.Traffic(gateway.createTrafficReport()));
+    } else {
       if (!relayed) {
         sendHintIfHot(request);
       }
       gateway.admitCall(new PendingCall(queue, scopeRequestId(request), frameBytes, relayed));
-    } else {
-      queue.sendResponse(request, new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial));
     }
   }
 
@@ -170,21 +176,37 @@ final class ClientSession implements ConnectionHandler {
     return watches;
   }
 
-  private void handleAdminRequest(AdminMessage request) {
+  private void handleAdminRequest(AdminMessage message) {
     Consumer<byte[]> sendReply =
-        reply -> connection.send(new AdminMessage(request.sequence(), reply));
-    if (principal.isAdmin()) {
-      manager.forwardAdminRequest(request.payload(), sendReply);
-    } else {
+        reply -> connection.send(new AdminMessage(message.sequence(), reply));
+    AdminRequest request;
+    try {
+      request =
+          ManagerMessages.parseAdminRequest(message.payload()).toBuilder()
+              .setCallerPrincipal(principal.getName())
+              .setCallerAddress(queue.address)
+              .build();
+    } catch (IllegalArgumentException exception) {
       sendReply.accept(
-          AdminReply.newBuilder()
-              .setError(
-                  AdminError.newBuilder()
-                      .setCode(ErrorCode.NOT_AUTHORIZED.name())
-                      .setMessage(principal.describeAdminDenial()))
-              .build()
+          ManagerMessages.createErrorReply(
+                  ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage()))
               .toByteArray());
+      return;
     }
+    if (!principal.isAdmin()) {
+      String denial = principal.describeAdminDenial();
+      AuditLog.recordDenial(connection, AdminAudit.describeRequest(request) + ": " + denial);
+      sendReply.accept(
+          ManagerMessages.createErrorReply(ErrorCode.NOT_AUTHORIZED, denial).toByteArray());
+      return;
+    }
+    manager.forwardAdminRequest(
+        request.toByteArray(),
+        reply -> {
+          AdminAudit.recordOutcome(
+              request, ManagerMessages.parseMessage(AdminReply.parser(), reply));
+          sendReply.accept(reply);
+        });
   }
 
   @Override

@@ -96,6 +96,11 @@ final class PendingCall implements ClientCall {
   }
 
   @Override
+  public String getAddress() {
+    return owner.address;
+  }
+
+  @Override
   public boolean isAdmin() {
     return owner.principal.isAdmin();
   }

@@ -18,6 +18,11 @@ public interface ClientCall {
     return "";
   }
 
+  /** Returns the caller's address, in the format of {@link io.tenure.runtime.PeerAddresses}. */
+  default String getAddress() {
+    return "";
+  }
+
   /**
    * Returns whether the caller may show and block the leases of other principals, as everyone may
    * without authentication.

@@ -2,6 +2,7 @@ package io.tenure.gateway.forward;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.access.DelegationRequest;
@@ -114,6 +115,8 @@ abstract class CallerConnection implements ConnectionHandler {
     try {
       forwarder.getCredentials().addDelegation(connection, delegation);
     } catch (AuthenticationException exception) {
+      AuditLog.recordEvent(
+          AuditLog.Event.CREDENTIAL_REFUSED, connection, String.valueOf(exception.getMessage()));
       refuse(ErrorCode.NOT_AUTHORIZED, String.valueOf(exception.getMessage()));
       return;
     }

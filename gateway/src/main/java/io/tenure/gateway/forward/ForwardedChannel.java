@@ -45,7 +45,9 @@ final class ForwardedChannel implements ConnectionHandler {
     this.forwarder = session.forwarder;
     this.downstream = downstream;
     this.node = node;
-    this.upstream = node.openChannel(session.getCredential(), new NodeHandler());
+    this.upstream =
+        node.openChannel(
+            session.getCredential(), session.connection.getPeerAddress(), new NodeHandler());
   }
 
   long getUpstreamBytes() {

@@ -26,7 +26,7 @@ public final class LocalCallers {
   }
 
   /** Returns the channels of a new caller. Thread-safe; the result is used on the event loop. */
-  public ChannelProvider createCaller(Authenticate frame) {
+  public ChannelProvider createCaller(Authenticate frame, String callerAddress) {
     return new ChannelProvider() {
       private @Nullable CallerCredential credential;
 
@@ -38,7 +38,7 @@ public final class LocalCallers {
         }
         NodeConnection node = nodes.getConnection(nodeId, address, urgent);
         ConnectionFilter channel =
-            new ConnectionFilter(node.openChannel(credential, handler)) {
+            new ConnectionFilter(node.openChannel(credential, callerAddress, handler)) {
               @Override
               public void send(Message message) {
                 node.probeIfDue();

@@ -75,7 +75,7 @@ final class MapFollower {
 
     Connection connection =
         node != null
-            ? node.openChannel(CallerCredential.OWN, poll)
+            ? node.openChannel(CallerCredential.OWN, "", poll)
             : nodes.getNetwork().connect(endpoints.get(endpointIndex++ % endpoints.size()), poll);
     poll.connection = connection;
     connection.send(nodes.createHello(Role.CLIENT));

@@ -89,8 +89,13 @@ final class NodeConnection implements ConnectionHandler {
     return multiplexer == null ? 0 : multiplexer.getChannelCount();
   }
 
-  /** Opens a channel that runs with {@code credential}. Any failure arrives as its close. */
-  Connection openChannel(CallerCredential credential, ConnectionHandler handler) {
+  /**
+   * Opens a channel that runs with {@code credential}. Any failure arrives as its close.
+   *
+   * @param callerAddress empty unless the channel serves one caller
+   */
+  Connection openChannel(
+      CallerCredential credential, String callerAddress, ConnectionHandler handler) {
     if (connection == null) {
       if (loop.getNanos() < reconnectNanos) {
         return new FailedConnection(loop, handler, failureReason, failureDetail);
@@ -104,7 +109,7 @@ final class NodeConnection implements ConnectionHandler {
     }
     probeIfDue();
     return Objects.requireNonNull(multiplexer)
-        .openChannel(nodeId, credential.getIndex(), /* urgent= */ false, handler);
+        .openChannel(nodeId, credential.getIndex(), /* urgent= */ false, callerAddress, handler);
   }
 
   /** Replaces the credential with that index if the node has it. An empty one frees the index. */

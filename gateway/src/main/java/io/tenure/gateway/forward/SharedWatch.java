@@ -58,7 +58,7 @@ final class SharedWatch implements ConnectionHandler {
     this.target = target;
     this.firstRecord = subscription.lastRecord();
     this.replayIndex = subscription.afterIndex();
-    this.channel = target.node().openChannel(target.credential(), this);
+    this.channel = target.node().openChannel(target.credential(), "", this);
     channel.send(forwarder.getNodes().createHello(Role.CLIENT));
     channel.send(new WatchOpen(STREAM_ID, target.filter(), subscription));
   }

@@ -196,7 +196,8 @@ final class WorkerSession extends CallerConnection {
         refuse(ErrorCode.UNAVAILABLE, "the gateway reaches no node");
         return;
       }
-      adminChannel = node.openChannel(getCredential(), new AdminHandler());
+      adminChannel =
+          node.openChannel(getCredential(), connection.getPeerAddress(), new AdminHandler());
       adminChannel.send(forwarder.getNodes().createHello(Role.CLIENT));
     }
     if (!adminChannel.isWritable()) {

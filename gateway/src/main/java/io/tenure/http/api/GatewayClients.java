@@ -57,7 +57,7 @@ public final class GatewayClients {
                 Clients.createCallerView(
                     shared.client,
                     TlsCredentials.createNetwork(shared.loop, createCredentials(credential)),
-                    shared.callers.createCaller(credential)));
+                    shared.callers.createCaller(credential, exchange.getPeerAddress())));
   }
 
   OperationClient getOperationClient(Exchange exchange) {

@@ -134,7 +134,7 @@ public final class ListingApi {
     List<LockInfo> locks =
         clients.getOperationClient(request.exchange).listLocks(request.prefix, request.toOptions());
     page.putArray("locks")
-        .addAll(locks.stream().limit(request.limit).map(LockApi::toJson).toList());
+        .addAll(locks.stream().limit(request.limit).map(LockJson::toJson).toList());
     return locks.size() > request.limit
         ? page.put("next_start_after", locks.get(request.limit - 1).name())
         : page;

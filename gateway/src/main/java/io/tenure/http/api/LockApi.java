@@ -1,7 +1,5 @@
 package io.tenure.http.api;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tenure.client.LockInfo;
 import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.http.server.ApiError;
@@ -39,13 +37,6 @@ public final class LockApi {
 
   static long getToken(Parameters parameters) {
     return parameters.getLong("token", 0, Long.MAX_VALUE);
-  }
-
-  static ObjectNode toJson(LockInfo lock) {
-    return ResultJson.createGrant(lock.name(), lock.fencingToken(), lock.leaseId())
-        .put("holder", lock.holder())
-        .put("time_left_ms", lock.timeLeft().toMillis())
-        .put("waiters", lock.waiterCount());
   }
 
   static Mutation.Acquire createAcquire(
@@ -92,7 +83,7 @@ public final class LockApi {
     if (locks.isEmpty()) {
       throw new ApiException(ApiError.NOT_FOUND, "lock %s is free".formatted(Keys.formatKey(name)));
     }
-    exchange.sendJson(toJson(Results.toLockInfo(locks.getFirst())));
+    exchange.sendJson(LockJson.toJsonWithQueue(Results.toLockInfo(locks.getFirst())));
   }
 
   private void releaseLock(Exchange exchange) {

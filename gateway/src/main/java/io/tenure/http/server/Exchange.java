@@ -61,6 +61,10 @@ public final class Exchange {
     return principal;
   }
 
+  public String getPeerAddress() {
+    return connection.getPeerAddress();
+  }
+
   public HttpCaller getCaller() {
     return caller;
   }
@@ -171,6 +175,7 @@ public final class Exchange {
       route.handler().accept(this);
     } catch (RuntimeException | Error exception) {
       ApiException failure = ApiException.from(exception);
+      connection.auditRefusal(failure, principal.getName(), route.method() + " " + route.path());
       if (status == 0) {
         status = failure.getError().getStatus();
         connection.sendResponse(Responses.createError(failure));

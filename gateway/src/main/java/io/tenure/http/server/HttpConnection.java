@@ -17,11 +17,15 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.NetUtil;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Principal;
 import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpServer server;
   private final Channel channel;
   private final ArrivalBound arrivalBound;
+  private final String peerAddress;
 
   /** When the socket was last seen empty before the first byte of an incomplete request. */
   private @Nullable Long requestStartNanos;
@@ -67,6 +72,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean keepAlive;
   private @Nullable Exchange exchange;
   private @Nullable HttpCredential credential;
+
+  /** That of the current request, once it is authenticated. */
+  private String principalName = "";
+
   private HttpCaller caller = new HttpCaller(null);
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
@@ -74,6 +83,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.arrivalBound = arrivalBound;
     this.server = server;
     this.channel = channel;
+    this.peerAddress = NetUtil.toSocketAddressString((InetSocketAddress) channel.remoteAddress());
     setTimeout(server.findSecurity() == null ? IDLE_TIMEOUT : AUTHENTICATION_TIMEOUT);
   }
 
@@ -128,6 +138,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       state = State.DRAINING;
       keepAlive = false;
       ApiException refusal = ApiException.from(exception);
+      if (message instanceof HttpRequest request) {
+        // The query is left out, because a caller may have put a credential there.
+        auditRefusal(
+            refusal,
+            principalName,
+            "%.20s %.200s".formatted(request.method(), request.uri().split("\\?", 2)[0]));
+      }
       sendResponse(Responses.createError(refusal));
       Thread.startVirtualThread(
           () -> server.getListener().onResponse("", "", refusal.getError().getStatus(), 0));
@@ -146,6 +163,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause.getCause() instanceof SSLHandshakeException failure) {
+      AuditLog.recordRefusedCredential(
+          peerAddress, "TLS handshake of HTTP: " + failure.getMessage());
+    }
     LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
     channel.close();
   }
@@ -163,6 +184,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         var _ = credential.principal().get();
       }
     } catch (ApiException exception) {
+      auditRefusal(exception, principalName, "closed the connection");
       channel.close();
     }
   }
@@ -199,11 +221,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     setTimeout(NO_TIMEOUT);
   }
 
+  /** Records {@code refusal} if it concerns a credential or a permission. Thread-safe. */
+  void auditRefusal(ApiException refusal, String principal, String action) {
+    boolean unauthenticated = refusal.getError() == ApiError.NOT_AUTHENTICATED;
+    if (unauthenticated || refusal.getError() == ApiError.NOT_AUTHORIZED) {
+      AuditLog.recordEvent(
+          unauthenticated ? AuditLog.Event.CREDENTIAL_REFUSED : AuditLog.Event.PERMISSION_DENIED,
+          principal,
+          peerAddress,
+          action + ": " + refusal.getMessage());
+    }
+  }
+
+  String getPeerAddress() {
+    return peerAddress;
+  }
+
   long getNanos() {
     return server.getNanos();
   }
 
   private void readHeaders(HttpRequest request) {
+    principalName = "";
     server.getGuard().checkRequest(request);
     RequestTarget target = RequestTarget.parse(request.uri());
     Route route = server.findRoute(request.method().name(), target.path());
@@ -217,6 +256,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           Authenticator.readCredential(
               server.findSecurity(), channel, request.headers().get("Authorization"));
       principal = credential.principal().get();
+      principalName = principal.getName();
       if (!caller.hasCredential(credential.forwarded())) {
         caller.release();
         caller = new HttpCaller(credential.forwarded());
@@ -234,6 +274,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       throw new ApiException(
           ApiError.NOT_AUTHORIZED,
           "principal '%s' has no metrics permission".formatted(principal.getName()));
+    }
+    if (route.access() == Route.Access.ADMIN) {
+      AuditLog.recordEvent(
+          AuditLog.Event.ADMIN_READ,
+          principalName,
+          peerAddress,
+          route.method() + " " + route.path());
     }
     checkBodyHeaders(request);
     server.checkHandlerCount();

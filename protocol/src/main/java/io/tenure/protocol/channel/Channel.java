@@ -29,6 +29,7 @@ public final class Channel implements VirtualConnection {
 
   private final Multiplexer multiplexer;
   private final Principal principal;
+  private final String peerAddress;
 
   /** Null once no further event may be delivered. */
   private @Nullable ConnectionHandler handler;
@@ -41,16 +42,27 @@ public final class Channel implements VirtualConnection {
   private int maxInboundFrameBytes = MAX_FRAME_BYTES;
   private boolean open = true;
 
-  Channel(Multiplexer multiplexer, long id, int credentialIndex, Principal principal) {
+  Channel(
+      Multiplexer multiplexer,
+      long id,
+      int credentialIndex,
+      Principal principal,
+      String peerAddress) {
     this.credentialIndex = credentialIndex;
     this.multiplexer = multiplexer;
     this.id = id;
     this.principal = principal;
+    this.peerAddress = peerAddress;
   }
 
   @Override
   public Principal getPrincipal() {
     return principal;
+  }
+
+  @Override
+  public String getPeerAddress() {
+    return peerAddress;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tenure.protocol.channel;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.handshake.Acceptor;
@@ -130,6 +131,7 @@ public final class ChannelService implements Acceptor.Service {
               Objects.requireNonNullElse(principal, Principal.ANONYMOUS),
               Multiplexer.MAX_CHANNELS);
       if (principal == null) {
+        AuditLog.recordRefusedCredential(channel.getPeerAddress(), refusal);
         channel.send(new Refusal(ErrorCode.NOT_AUTHORIZED, refusal));
         channel.close();
       } else {

@@ -8,6 +8,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.PeerAddresses;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -54,13 +55,24 @@ public final class Multiplexer {
    */
   public Channel openChannel(
       int targetNodeId, int credentialIndex, boolean urgent, ConnectionHandler handler) {
+    return openChannel(targetNodeId, credentialIndex, urgent, "", handler);
+  }
+
+  /** Opens a channel for the caller at {@code callerAddress}. */
+  public Channel openChannel(
+      int targetNodeId,
+      int credentialIndex,
+      boolean urgent,
+      String callerAddress,
+      ConnectionHandler handler) {
     int index = usedIndexes.nextClearBit(0);
     Channel channel =
         new Channel(
             this,
             ++lastSerialNumber << INDEX_BITS | index,
             credentialIndex,
-            Principal.UNRESTRICTED);
+            Principal.UNRESTRICTED,
+            "");
     channel.setHandler(handler);
     if (closed || index >= MAX_CHANNELS) {
       String detail =
@@ -71,7 +83,8 @@ public final class Multiplexer {
       loop.execute(() -> channel.handleClose(CloseReason.UNREACHABLE, detail));
     } else {
       addChannel(index, channel);
-      connection.send(new ChannelOpen(channel.id, targetNodeId, credentialIndex, urgent));
+      connection.send(
+          new ChannelOpen(channel.id, targetNodeId, credentialIndex, urgent, callerAddress));
     }
     return channel;
   }
@@ -88,7 +101,13 @@ public final class Multiplexer {
           "channel index %d is in use or exceeds the limit of %d channels per connection"
               .formatted(index, maxChannelCount));
     }
-    Channel channel = new Channel(this, open.channelId(), open.credentialIndex(), principal);
+    Channel channel =
+        new Channel(
+            this,
+            open.channelId(),
+            open.credentialIndex(),
+            principal,
+            PeerAddresses.formatForwarded(open.callerAddress(), connection.getPeerAddress()));
     addChannel(index, channel);
     return channel;
   }

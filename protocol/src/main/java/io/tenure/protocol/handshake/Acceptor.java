@@ -3,6 +3,7 @@ package io.tenure.protocol.handshake;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
@@ -132,11 +133,15 @@ public final class Acceptor {
     if (!principal.canConnectAs(hello.role())) {
       return new Refusal(
           ErrorCode.NOT_AUTHORIZED,
-          "the credential of principal '%s' cannot open a %s connection%s"
-              .formatted(
-                  principal.getName(),
-                  hello.role(),
-                  hello.role() == Role.BOOTSTRAP ? "; that needs an admin's certificate" : ""));
+          AuditLog.recordDenial(
+              connection,
+              "the credential of principal '%s' cannot open a %s connection%s"
+                  .formatted(
+                      principal.getName(),
+                      hello.role(),
+                      hello.role() == Role.BOOTSTRAP
+                          ? "; that needs an admin's certificate"
+                          : "")));
     }
     if (!clusterId.equals(Hello.ANY_CLUSTER)
         && !hello.clusterId().equals(Hello.ANY_CLUSTER)

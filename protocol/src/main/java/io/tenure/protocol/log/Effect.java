@@ -74,6 +74,7 @@ public sealed interface Effect {
    *     holds nor waits for a lock
    * @param owner the principal that created the lease
    * @param secretHash the hash of the release secret (R20) in a grant or revocation, otherwise 0
+   * @param address that of the lease's creator in a grant or revocation, otherwise empty
    */
   record LeaseChange(
       EffectKind kind,
@@ -82,7 +83,8 @@ public sealed interface Effect {
       long periodMillis,
       boolean endsWithLocks,
       String owner,
-      long secretHash)
+      long secretHash,
+      String address)
       implements Effect {
     private static final byte[] NO_KEY = {};
 
@@ -94,12 +96,15 @@ public sealed interface Effect {
     @Override
     public void encode(ByteWriter writer) {
       encodeHeader(this, deadlineMicros, writer);
-      ByteWriter payload = new ByteWriter(32);
+      ByteWriter payload = new ByteWriter(64);
       payload.writeVarLong(periodMillis);
       payload.writeBoolean(endsWithLocks);
       payload.writeString(owner);
-      if (secretHash != 0) {
+      if (secretHash != 0 || !address.isEmpty()) {
         payload.writeLong(secretHash);
+      }
+      if (!address.isEmpty()) {
+        payload.writeString(address);
       }
       writer.writeVarInt(payload.getSize());
       writer.writeRaw(payload.getArray(), 0, payload.getSize());

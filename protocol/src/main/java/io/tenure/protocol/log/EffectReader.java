@@ -121,7 +121,8 @@ public final class EffectReader {
               payload.readVarLong(),
               payload.readBoolean(),
               payload.readString(),
-              payload.getRemaining() == 0 ? 0 : payload.readLong());
+              payload.getRemaining() == 0 ? 0 : payload.readLong(),
+              payload.getRemaining() == 0 ? "" : payload.readString());
       case LOCK_GRANT, LOCK_RELEASE, LOCK_EXPIRE, WAITER_ADD, WAITER_REMOVE ->
           toLockChange(payload);
     };

@@ -29,7 +29,8 @@ public sealed interface Operation
         Operation.CancelWait,
         Operation.CheckToken,
         Operation.ShowLock,
-        Operation.ListLocks {
+        Operation.ListLocks,
+        Operation.ShowTraffic {
   void encode(ByteWriter writer);
 
   /** Returns whether this operation can produce a record, so that R10 applies to its attempts. */
@@ -40,7 +41,8 @@ public sealed interface Operation
         || this instanceof AwaitGrant
         || this instanceof CheckToken
         || this instanceof ShowLock
-        || this instanceof ListLocks);
+        || this instanceof ListLocks
+        || this instanceof ShowTraffic);
   }
 
   /** Returns whether this operation keeps or ends a hold. */
@@ -94,6 +96,7 @@ public sealed interface Operation
       case ShowLock.TYPE -> new ShowLock(reader.readBytes());
       case ListLocks.TYPE ->
           new ListLocks(reader.readBytes(), reader.readBytes(), reader.readVarInt());
+      case ShowTraffic.TYPE -> new ShowTraffic();
       default -> Mutation.decodeFields(type, reader);
     };
   }
@@ -367,6 +370,19 @@ public sealed interface Operation
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeBytes(name);
+    }
+  }
+
+  /**
+   * Gets the {@link Result.Traffic} of the node that receives it, whatever the partition. It needs
+   * admin permission, and passes no queue, so that an overloaded node answers.
+   */
+  record ShowTraffic() implements Operation {
+    static final int TYPE = 19;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
     }
   }
 

@@ -87,8 +87,7 @@ public final class OperationValidator {
       scan.otherPartitions()
           .forEach(
               start -> Limits.checkRange("partition", start.partition(), 0, partitionCount - 1));
-    } else {
-      Operation.ListLocks list = (Operation.ListLocks) operation;
+    } else if (operation instanceof Operation.ListLocks list) {
       checkPage(list.prefix(), list.startAfter(), list.limit());
     }
   }

@@ -64,6 +64,7 @@ public sealed interface Result {
               reader.readStructures(LockStatus::decode),
               reader.readBoolean(),
               reader.readVarLong());
+      case Traffic.TYPE -> new Traffic(TrafficReport.decode(reader));
       case NotEvaluated.TYPE -> new NotEvaluated(reader.readEnum(NotEvaluated.REASONS));
       default -> throw new MalformedDataException("unknown result type " + type);
     };
@@ -406,6 +407,17 @@ public sealed interface Result {
       writer.writeVarLong(leaseId);
       writer.writeVarLong(claimId);
       writer.writeVarLong(remainingMillis);
+    }
+  }
+
+  /** The answer to {@link Operation.ShowTraffic}. */
+  record Traffic(TrafficReport report) implements Result {
+    static final int TYPE = 15;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      report.encode(writer);
     }
   }
 

@@ -56,6 +56,7 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import io.tenure.protocol.request.TrafficReport;
 import io.tenure.protocol.request.WriteOrder;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -160,7 +161,9 @@ class WireFormatTest {
   }
 
   private void addChannelFrames() {
-    addFrame(new ChannelOpen(300, 1, 2, true), ChannelOpen::decode);
+    addFrame(new ChannelOpen(300, 1, 2, true, ""), ChannelOpen::decode);
+    addFrame(
+        "ChannelOpen.WithAddress", new ChannelOpen(300, 1, 2, true, "a:1"), ChannelOpen::decode);
     addFrame(new ChannelClose(300, CloseReason.RESET, "detail"), ChannelClose::decode);
     addFrame(
         new Envelope(300, new MapRequest(1)),
@@ -199,7 +202,8 @@ class WireFormatTest {
             new Operation.CancelWait(KEY, 2, true, 3, SECRET),
             new Operation.CheckToken(KEY, 1),
             new Operation.ShowLock(KEY),
-            new Operation.ListLocks(KEY, VALUE, 300))) {
+            new Operation.ListLocks(KEY, VALUE, 300),
+            new Operation.ShowTraffic())) {
       addFrame(
           "Request." + operation.getClass().getSimpleName(),
           new Request(
@@ -234,12 +238,28 @@ class WireFormatTest {
             new Result.LockGranted(1, 2, 300),
             new Result.Queued(1, 2, 300),
             new Result.NotEvaluated(Result.NotEvaluated.Reason.ORIGIN_TOO_OLD),
-            new Result.LockPage(List.of(LOCK), false, 5))) {
+            new Result.LockPage(List.of(LOCK), false, 5),
+            new Result.Traffic(
+                new TrafficReport(
+                    "node",
+                    1,
+                    2,
+                    300,
+                    List.of(
+                        new TrafficReport.Count(
+                            new TrafficReport.Subject(TrafficReport.Kind.CALLER, "owner", "a"),
+                            4)))))) {
       addFrame(
           "Response." + result.getClass().getSimpleName(),
           new Response(6, 1, result, 300),
           Response::decode);
     }
+    LockStatus shownLock =
+        LOCK.withCallers("owner", "a:1", List.of(new LockStatus.Waiter("next", 3, "other", "b:2")));
+    addFrame(
+        "Response.LockPage.WithCallers",
+        new Response(6, 1, new Result.LockPage(List.of(shownLock), false, 5), 300),
+        Response::decode);
   }
 
   private void addFeedFrames() {

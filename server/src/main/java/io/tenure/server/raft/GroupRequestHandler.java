@@ -1,6 +1,7 @@
 package io.tenure.server.raft;
 
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
@@ -26,12 +27,17 @@ final class GroupRequestHandler implements ConnectionHandler {
     try {
       switch (request.getKindCase()) {
         case PREPARE -> prepareBootstrap(request.getPrepare());
-        case ACTIVATE_CLUSTER_ID -> participant.completeBootstrap(request.getActivateClusterId());
+        case ACTIVATE_CLUSTER_ID -> {
+          participant.completeBootstrap(request.getActivateClusterId());
+          recordChange("init: activated cluster " + request.getActivateClusterId());
+        }
         case REPLACEMENT -> replaceManager(request.getReplacement());
         case KIND_NOT_SET -> {}
       }
     } catch (GroupException e) {
       response.setError(String.valueOf(e.getMessage()));
+      recordChange(
+          (request.hasReplacement() ? "manager replace" : "init") + ": refused: " + e.getMessage());
     }
     describeManager(response);
     connection.send(new ProtobufFrame(FrameTypes.GROUP_RESPONSE, response.build()));
@@ -55,6 +61,11 @@ final class GroupRequestHandler implements ConnectionHandler {
           "manager %s is not an initial member".formatted(identity.getMember().getAddress()));
     }
     participant.prepareBootstrap(identity);
+    recordChange("init: prepared cluster " + definition.getClusterId());
+  }
+
+  private void recordChange(String message) {
+    AuditLog.recordEvent(AuditLog.Event.ADMIN_CHANGE, connection, message);
   }
 
   /**
@@ -79,6 +90,7 @@ final class GroupRequestHandler implements ConnectionHandler {
       throw new GroupException(
           "new address %s is already one of the managers %s".formatted(newAddress, addresses));
     }
+    recordChange("manager replace: proposed %s in place of %s".formatted(newAddress, oldAddress));
     replica.replicate(
         RaftProto.Operation.newBuilder().setReplacement(replacement).build(), _ -> {}, () -> {});
   }

@@ -2,6 +2,7 @@ package io.tenure.server.security;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.handshake.Authenticate;
@@ -95,7 +96,7 @@ final class SecureNetwork implements AuthenticatingNetwork {
             @Override
             public void onClose(CloseReason reason, String detail) {
               if (reason == CloseReason.TLS_FAILURE) {
-                logRefusal(detail);
+                AuditLog.recordRefusedCredential(connection.getPeerAddress(), detail);
               }
             }
           };
@@ -115,17 +116,27 @@ final class SecureNetwork implements AuthenticatingNetwork {
 
   private void admitConnection(
       Connection connection, Authenticate frame, Function<Connection, ConnectionHandler> acceptor) {
+    String address = connection.getPeerAddress();
     try {
       PeerCredential credential = security.verifyCredential(connection.getPeerCertificate(), frame);
       Principal principal = security.authenticate(credential);
       SecureConnection admitted =
-          new SecureConnection(connection, security, openConnections, this::logRefusal);
+          new SecureConnection(
+              connection,
+              security,
+              openConnections,
+              detail ->
+                  AuditLog.recordEvent(
+                      AuditLog.Event.CREDENTIAL_REFUSED,
+                      principal.getName(),
+                      address,
+                      "closed the connection: " + detail));
       admitted.setPeer(frame.token(), credential, principal);
       admitted.setMaxInboundFrameBytes(Connection.MAX_FRAME_BYTES);
       admitted.setHandler(acceptor.apply(admitted));
     } catch (AuthenticationException exception) {
       String reason = String.valueOf(exception.getMessage());
-      logRefusal(reason);
+      AuditLog.recordRefusedCredential(address, reason);
       connection.send(new Refusal(ErrorCode.NOT_AUTHORIZED, reason));
       connection.close();
     }
@@ -143,10 +154,6 @@ final class SecureNetwork implements AuthenticatingNetwork {
     } catch (AuthenticationException exception) {
       return exception.getMessage();
     }
-  }
-
-  private void logRefusal(String reason) {
-    logWarning("Refused a connection: " + reason);
   }
 
   private void logWarning(String message) {

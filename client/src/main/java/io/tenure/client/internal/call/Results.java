@@ -97,7 +97,15 @@ public final class Results {
         status.token(),
         status.leaseId(),
         Duration.ofMillis(status.remainingMillis()),
-        status.waiterCount());
+        status.waiterCount(),
+        status.principal(),
+        status.address(),
+        status.waiters().stream()
+            .map(
+                waiter ->
+                    new LockInfo.Waiter(
+                        waiter.holder(), waiter.leaseId(), waiter.principal(), waiter.address()))
+            .toList());
   }
 
   public static Optional<LeaseInfo> toLeaseInfo(Result result) {

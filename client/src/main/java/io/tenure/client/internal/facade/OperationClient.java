@@ -41,6 +41,10 @@ public final class OperationClient {
     return engine;
   }
 
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
   /** See {@link ClientEngine#requireConfirmedReads}. */
   public void requireConfirmedReads() {
     engine.requireConfirmedReads();

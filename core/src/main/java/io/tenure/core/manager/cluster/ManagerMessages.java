@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tenure.core.manager.proto.AdminError;
 import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.JournalCounter;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.MemberId;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 
 /** Conversions between the manager's protobuf messages and the protocol's types. */
 public final class ManagerMessages {
+  public static final int MAX_ADMIN_REQUEST_BYTES = 4096;
+
   private ManagerMessages() {}
 
   public static Member toMember(MemberId id) {
@@ -62,6 +65,24 @@ public final class ManagerMessages {
     return AdminReply.newBuilder()
         .setError(AdminError.newBuilder().setCode(code.name()).setMessage(message))
         .build();
+  }
+
+  /**
+   * Parses a client's request.
+   *
+   * @throws IllegalArgumentException if it is invalid or too long
+   */
+  public static AdminRequest parseAdminRequest(byte[] payload) {
+    if (payload.length > MAX_ADMIN_REQUEST_BYTES) {
+      throw new IllegalArgumentException(
+          "admin request has %d bytes; the limit is %d"
+              .formatted(payload.length, MAX_ADMIN_REQUEST_BYTES));
+    }
+    try {
+      return AdminRequest.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("admin request is invalid: " + e.getMessage(), e);
+    }
   }
 
   /** Parses {@code bytes}, or throws {@link MalformedDataException}. */

@@ -1,6 +1,6 @@
 package io.tenure.core.manager.leader;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.core.manager.cluster.AdminAudit;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.NodeRules;
@@ -64,12 +64,22 @@ final class AdminHandler {
   void handleRequest(byte[] payload, Consumer<AdminReply> callback) {
     AdminRequest request;
     try {
-      request = AdminRequest.parseFrom(payload);
-    } catch (InvalidProtocolBufferException e) {
-      replyError(
-          callback, ErrorCode.INVALID_ARGUMENT, "admin request is invalid: " + e.getMessage());
+      request = ManagerMessages.parseAdminRequest(payload);
+    } catch (IllegalArgumentException e) {
+      replyError(callback, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
       return;
     }
+    dispatchRequest(
+        request,
+        reply -> {
+          if (AdminAudit.isChange(request)) {
+            AdminAudit.recordOutcome(request, reply);
+          }
+          callback.accept(reply);
+        });
+  }
+
+  private void dispatchRequest(AdminRequest request, Consumer<AdminReply> callback) {
     switch (request.getKindCase()) {
       case STATUS ->
           callback.accept(AdminReply.newBuilder().setStatus(statusSupplier.get()).build());

@@ -17,7 +17,6 @@ import java.util.function.Consumer;
  */
 final class AdminForwarder {
   private static final int MAX_PENDING_REQUESTS = 64;
-  private static final int MAX_REQUEST_BYTES = 4096;
   private static final long TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;
@@ -29,12 +28,12 @@ final class AdminForwarder {
   }
 
   void addRequest(byte[] payload, Consumer<byte[]> callback) {
-    if (payload.length > MAX_REQUEST_BYTES) {
+    if (payload.length > ManagerMessages.MAX_ADMIN_REQUEST_BYTES) {
       replyError(
           callback,
           ErrorCode.INVALID_ARGUMENT,
           "admin request has %d bytes; the limit is %d"
-              .formatted(payload.length, MAX_REQUEST_BYTES));
+              .formatted(payload.length, ManagerMessages.MAX_ADMIN_REQUEST_BYTES));
     } else if (requestsBySequence.size() >= MAX_PENDING_REQUESTS) {
       replyError(
           callback,

@@ -15,6 +15,9 @@ public final class Lease extends MetadataRow<Lease> {
   public final boolean endsWithLocks;
   public final String owner;
 
+  /** Where the request that created this lease came from. Empty if release 0.1.0 created it. */
+  public final String address;
+
   /** The hash of the secret that ends this lease and its grants at once (R20), or 0. */
   public final long secretHash;
 
@@ -30,20 +33,26 @@ public final class Lease extends MetadataRow<Lease> {
   /** The index in the {@link DeadlineHeap}. */
   int heapIndex;
 
-  private final short ownerBytes;
+  private final int textBytes;
   private @Nullable Claim newestClaim;
   private @Nullable Attachment newestAttachment;
   private int claimCount;
   private int keyCount;
 
   Lease(
-      Effect.LeaseChange change, int hash, String owner, short ownerBytes, MemoryAccount account) {
+      Effect.LeaseChange change,
+      int hash,
+      String owner,
+      String address,
+      int textBytes,
+      MemoryAccount account) {
     super(hash, account);
     this.id = change.leaseId();
     this.periodMillis = Math.toIntExact(change.periodMillis());
     this.endsWithLocks = change.endsWithLocks();
     this.owner = owner;
-    this.ownerBytes = ownerBytes;
+    this.address = address;
+    this.textBytes = textBytes;
     this.secretHash = change.secretHash();
     this.deadlineMicros = change.deadlineMicros();
     this.revoked = change.kind() == EffectKind.LEASE_REVOKE;
@@ -112,7 +121,8 @@ public final class Lease extends MetadataRow<Lease> {
         periodMillis,
         endsWithLocks,
         owner,
-        storedAsRow ? secretHash : 0);
+        storedAsRow ? secretHash : 0,
+        storedAsRow ? address : "");
   }
 
   @Override
@@ -129,6 +139,6 @@ public final class Lease extends MetadataRow<Lease> {
 
   @Override
   int estimateBytes() {
-    return 160 + ownerBytes;
+    return 160 + textBytes;
   }
 }

@@ -117,6 +117,30 @@ public sealed class LeaseIndex permits LeaseTable {
         getWaiterCount(grant.name));
   }
 
+  /**
+   * Like {@link #createStatus}, with the holder's identity and up to {@code maxWaiterCount}
+   * waiters.
+   */
+  public LockStatus describeGrant(Claim grant, long timeMicros, int maxWaiterCount) {
+    NavigableMap<Long, Claim> waiters = findWaiters(grant.name);
+    return createStatus(grant, timeMicros)
+        .withCallers(
+            grant.lease.owner,
+            grant.lease.address,
+            waiters == null
+                ? List.of()
+                : waiters.values().stream()
+                    .limit(maxWaiterCount)
+                    .map(
+                        waiter ->
+                            new LockStatus.Waiter(
+                                waiter.holder,
+                                waiter.lease.id,
+                                waiter.lease.owner,
+                                waiter.lease.address))
+                    .toList());
+  }
+
   /** Returns the names of the held locks from {@code firstName} inclusive, in order. */
   public Set<byte[]> getLockNamesFrom(byte[] firstName) {
     return lockNames.getSorted().tailSet(firstName);

@@ -32,6 +32,7 @@ public final class LeaseTable extends LeaseIndex {
 
   // Consecutive rows mostly have the same text, and then share one object.
   private String lastOwner = "";
+  private String lastAddress = "";
   private String lastHolder = "";
 
   public LeaseTable(long hashSeed) {
@@ -143,12 +144,16 @@ public final class LeaseTable extends LeaseIndex {
     if (lease == null) {
       boolean shared = change.owner().equals(lastOwner);
       lastOwner = shared ? lastOwner : change.owner();
+      boolean addressShared = change.address().equals(lastAddress);
+      lastAddress = addressShared ? lastAddress : change.address();
       lease =
           new Lease(
               change,
               computeHash(change.leaseId()),
               lastOwner,
-              MetadataRow.estimateTextBytes(lastOwner, shared),
+              lastAddress,
+              MetadataRow.estimateTextBytes(lastOwner, shared)
+                  + MetadataRow.estimateTextBytes(lastAddress, addressShared),
               account);
       linkRow(lease);
     } else {

@@ -39,6 +39,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           false;
     };
@@ -69,6 +70,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ -> {}
     }
   }

@@ -87,7 +87,7 @@ final class ClaimEvaluator {
 
   private Result evaluateOperation(ClientCall call, Operation operation) {
     state.setCaller(call.getCaller());
-    return evaluator.evaluateWrite(operation, call.getPrincipal(), call.isAdmin());
+    return evaluator.evaluateWrite(operation, call);
   }
 
   /** Answers a retry with its original grant and the key's present value. */

@@ -84,6 +84,7 @@ final class FenceConflicts {
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           false;
     };

@@ -75,6 +75,7 @@ final class LeaseLifecycle {
       case Operation.Get _,
           Operation.Scan _,
           Operation.ListLocks _,
+          Operation.ShowTraffic _,
           Operation.GrantLease _,
           Operation.ClaimNext _,
           Mutation.Increment _,

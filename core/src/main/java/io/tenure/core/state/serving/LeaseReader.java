@@ -49,7 +49,9 @@ final class LeaseReader {
         call,
         grant == null
             ? List.of()
-            : List.of(state.leases.createStatus(grant, state.getTimeMicros())),
+            : List.of(
+                state.leases.describeGrant(
+                    grant, state.getTimeMicros(), LockStatus.MAX_LISTED_WAITERS)),
         false);
   }
 
@@ -93,8 +95,8 @@ final class LeaseReader {
         return;
       }
       locks.add(
-          state.leases.createStatus(
-              grant, Math.min(state.getTimeMicros(), grant.lease.deadlineMicros)));
+          state.leases.describeGrant(
+              grant, Math.min(state.getTimeMicros(), grant.lease.deadlineMicros), 0));
     }
     sendPage(call, locks, false);
   }

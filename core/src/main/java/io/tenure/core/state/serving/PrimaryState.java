@@ -162,6 +162,8 @@ public final class PrimaryState {
       case Operation.Get _ ->
           keyReader.readKey(
               call, readKeys.getFirst(), state.committed.rows.getCommittedRow(readKeys.getFirst()));
+      case Operation.ShowTraffic _ ->
+          throw new IllegalStateException("ShowTraffic belongs to no partition");
       case Operation.ClaimNext claim -> claimQueues.addCall(call, claim);
       case Operation.Scan scan -> scanner.startScan(call, scan);
       case Operation.ListLocks list -> leaseReader.answerListing(call, list, state.readClock());
@@ -192,10 +194,7 @@ public final class PrimaryState {
     state.setCaller(call.getCaller());
     Result refusal = fenceRefusal != null ? fenceRefusal : announcer.findReplacementRefusal(call);
     Result result =
-        refusal != null
-            ? refusal
-            : evaluator.evaluateWrite(
-                call.getRequest().operation(), call.getPrincipal(), call.isAdmin());
+        refusal != null ? refusal : evaluator.evaluateWrite(call.getRequest().operation(), call);
     if (state.hasEffects()) {
       state.appendCallRecord(call, result);
     } else {

@@ -252,6 +252,7 @@ final class WriteAdmission {
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           throw new IllegalStateException(part + " is not a part of a write");
     };
@@ -274,6 +275,7 @@ final class WriteAdmission {
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           false;
     };

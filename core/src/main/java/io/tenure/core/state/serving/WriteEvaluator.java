@@ -1,11 +1,13 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
+import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Condition;
@@ -38,22 +40,23 @@ final class WriteEvaluator {
     this.checker = new TransactionChecker(state, sha256);
   }
 
-  Result evaluateWrite(Operation operation, String principal, boolean admin) {
+  Result evaluateWrite(Operation operation, ClientCall call) {
+    String principal = call.getPrincipal();
     return switch (operation) {
       case Mutation.Acquire acquire -> {
         Result refusal = checker.checkTransaction(List.of(), List.of(acquire), principal);
-        yield refusal != null ? refusal : acquireLock(acquire, principal);
+        yield refusal != null ? refusal : acquireLock(acquire, call);
       }
-      case Mutation mutation -> runTransaction(List.of(), List.of(mutation), principal);
+      case Mutation mutation -> runTransaction(List.of(), List.of(mutation), call);
       case Operation.Transaction transaction ->
-          runTransaction(transaction.conditions(), transaction.mutations(), principal);
+          runTransaction(transaction.conditions(), transaction.mutations(), call);
       case Operation.RenewLease renew -> renewLease(renew.leaseId(), principal);
       case Operation.GrantLease grant ->
           new Result.LeaseGranted(
-              grantLease(grant.periodMillis(), false, principal, grant.secret()),
+              grantLease(grant.periodMillis(), false, call, grant.secret()),
               grant.periodMillis(),
               0);
-      case Operation.RevokeLease revoke -> revokeLease(revoke, principal, admin);
+      case Operation.RevokeLease revoke -> revokeLease(revoke, call);
       case Operation.CancelWait cancel -> cancelWait(cancel, principal);
       case Operation.ClaimNext _ -> UNCHANGED; // With a key, it is evaluated as an acquisition.
       case Operation.Get _,
@@ -62,14 +65,15 @@ final class WriteEvaluator {
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,
+          Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           throw new IllegalStateException(operation + " is not a write");
     };
   }
 
   private Result runTransaction(
-      List<Condition> conditions, List<Mutation> mutations, String principal) {
-    Result refusal = checker.checkTransaction(conditions, mutations, principal);
+      List<Condition> conditions, List<Mutation> mutations, ClientCall call) {
+    Result refusal = checker.checkTransaction(conditions, mutations, call.getPrincipal());
     if (refusal != null) {
       return refusal;
     }
@@ -89,7 +93,7 @@ final class WriteEvaluator {
           counters = counters == null ? new ArrayList<>() : counters;
           counters.add(incrementKey(increment));
         }
-        case Mutation.Acquire acquire -> acquireLock(acquire, principal);
+        case Mutation.Acquire acquire -> acquireLock(acquire, call);
         case Mutation.Release _ -> {}
       }
     }
@@ -149,11 +153,11 @@ final class WriteEvaluator {
     return present;
   }
 
-  private Result acquireLock(Mutation.Acquire acquire, String principal) {
+  private Result acquireLock(Mutation.Acquire acquire, ClientCall call) {
     long leaseId =
         acquire.leaseId() != LeaseIds.NONE
             ? acquire.leaseId()
-            : grantLease(acquire.periodMillis(), true, principal, acquire.secret());
+            : grantLease(acquire.periodMillis(), true, call, acquire.secret());
     if (acquire.queue() && state.leases.findGrant(acquire.name()) != null) {
       state.addEffect(
           new Effect.LockChange(
@@ -172,7 +176,7 @@ final class WriteEvaluator {
 
   /** Returns the id of this record's new lease, and grants it unless an earlier mutation did. */
   private long grantLease(
-      long periodMillis, boolean endsWithLocks, String principal, ReleaseSecret secret) {
+      long periodMillis, boolean endsWithLocks, ClientCall call, ReleaseSecret secret) {
     long leaseId =
         LeaseIds.createLeaseId(state.committed.keyspace.partition(), state.getNextIndex());
     if (state.leases.findLease(leaseId) == null) {
@@ -183,8 +187,9 @@ final class WriteEvaluator {
               computeDeadline(periodMillis),
               periodMillis,
               endsWithLocks,
-              principal,
-              secret.computeHash(sha256)));
+              call.getPrincipal(),
+              secret.computeHash(sha256),
+              call.getAddress()));
     }
     return leaseId;
   }
@@ -204,7 +209,9 @@ final class WriteEvaluator {
     return new Result.LeaseGranted(leaseId, lease.periodMillis, 0);
   }
 
-  private Result revokeLease(Operation.RevokeLease revoke, String principal, boolean admin) {
+  private Result revokeLease(Operation.RevokeLease revoke, ClientCall call) {
+    String principal = call.getPrincipal();
+    boolean admin = call.isAdmin();
     Lease lease = state.leases.findLease(revoke.leaseId());
     if (lease == null) {
       return Refusals.createLeaseNotFound(revoke.leaseId());
@@ -212,6 +219,13 @@ final class WriteEvaluator {
     Result refusal = admin && !revoke.byHolder() ? null : Refusals.checkOwner(lease, principal);
     if (refusal != null) {
       return refusal;
+    }
+    if (!lease.owner.equals(principal)) {
+      AuditLog.recordEvent(
+          AuditLog.Event.ADMIN_CHANGE,
+          principal,
+          call.getAddress(),
+          "revoke lease %d of principal '%s'".formatted(lease.id, lease.owner));
     }
     if (revoke.byHolder() && isHolder(lease, revoke.secret())) {
       lifecycle.endLease(lease, false);

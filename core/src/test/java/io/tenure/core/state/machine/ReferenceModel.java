@@ -187,7 +187,7 @@ final class ReferenceModel {
       return EXPIRY_DUE;
     }
     return switch (operation) {
-      case Mutation.Increment _, Operation.ClaimNext _ ->
+      case Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
           throw new AssertionError("the model generates no such operation");
       case Operation.Get get -> readKey(toText(get.key()));
       case Operation.Scan scan ->
@@ -242,7 +242,7 @@ final class ReferenceModel {
    */
   private Stream<Long> listObservedLeases(Operation operation) {
     return switch (operation) {
-      case Mutation.Increment _, Operation.ClaimNext _ ->
+      case Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
           throw new AssertionError("the model generates no such operation");
       case Operation.Get _,
           Operation.Scan _,

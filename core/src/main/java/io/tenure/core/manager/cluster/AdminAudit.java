@@ -1,0 +1,39 @@
+package io.tenure.core.manager.cluster;
+
+import com.google.protobuf.TextFormat;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.protocol.access.AuditLog;
+
+/** Writes operators' requests to the {@link AuditLog}, on the forwarding node and on the leader. */
+public final class AdminAudit {
+  private AdminAudit() {}
+
+  /**
+   * Returns false for a query, and for a consumer's registration, which is no operator's request.
+   */
+  public static boolean isChange(AdminRequest request) {
+    return switch (request.getKindCase()) {
+      case STATUS, LIST_CANDIDATES, REGISTER_CONSUMER, KIND_NOT_SET -> false;
+      default -> true;
+    };
+  }
+
+  public static void recordOutcome(AdminRequest request, AdminReply reply) {
+    AuditLog.recordEvent(
+        isChange(request) ? AuditLog.Event.ADMIN_CHANGE : AuditLog.Event.ADMIN_READ,
+        request.getCallerPrincipal(),
+        request.getCallerAddress(),
+        describeRequest(request)
+            + (reply.hasError()
+                ? ": %s: %s".formatted(reply.getError().getCode(), reply.getError().getMessage())
+                : ": done"));
+  }
+
+  public static String describeRequest(AdminRequest request) {
+    return TextFormat.printer()
+        .emittingSingleLine(true)
+        .printToString(request.toBuilder().clearCallerPrincipal().clearCallerAddress())
+        .strip();
+  }
+}
