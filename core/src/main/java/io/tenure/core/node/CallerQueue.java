@@ -61,7 +61,8 @@ final class CallerQueue {
    */
   private final CallFlow results;
 
-  private final CreditWindow window;
+  private final CreditWindow readWindow;
+  private final CreditWindow writeWindow;
   private final ResponseBuffer output;
   private @Nullable PendingCall servedCall;
   private int urgentCallCount;
@@ -94,7 +95,8 @@ final class CallerQueue {
     this.reads = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.READ)));
     this.writes = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.WRITE)));
     this.results = new CallFlow(this, Objects.requireNonNull(fairQueues.get(CallKind.READ)));
-    this.window = new CreditWindow(connection);
+    this.readWindow = new CreditWindow(connection, /* forWrites= */ false);
+    this.writeWindow = new CreditWindow(connection, /* forWrites= */ true);
     this.output = new ResponseBuffer(queues, connection, memory, this::resumeCalls, onStalled);
     memory.charge(SESSION_BYTES);
   }
@@ -103,6 +105,7 @@ final class CallerQueue {
   void admitCall(PendingCall call) {
     long nowNanos = queues.getTickNanos();
     CallFlow flow = getFlow(call);
+    CreditWindow window = getWindow(call);
     long delayNanos = flow.getDelayNanos(nowNanos);
     if (delayNanos > CallFlow.TARGET_DELAY_NANOS / 2) {
       window.decreaseWindow(nowNanos - delayNanos, nowNanos);
@@ -116,7 +119,7 @@ final class CallerQueue {
     if (!(usesReserve
         ? memory.canChargeReserve(call.memoryBytes)
         : memory.canCharge(call.memoryBytes))) {
-      decreaseWindow();
+      window.decreaseWindow(nowNanos, nowNanos);
       refuseRequest(call.getRequest(), memory.createRefusal("a request"));
       return;
     }
@@ -131,7 +134,7 @@ final class CallerQueue {
 
   /** Refuses a request that the transport had no memory for, given its first bytes. */
   void refuseDiscardedRequest(ByteReader prefix) {
-    decreaseWindow();
+    writeWindow.decreaseWindow(queues.getTickNanos(), queues.getTickNanos());
     queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
     connection.send(Request.createResponse(prefix, FRAME_REFUSAL, queues.loop.getNanos()));
   }
@@ -186,9 +189,10 @@ final class CallerQueue {
       }
     }
     flow.removeFirst(call);
-    if (window.isLimiting()
-        && reads.isEmpty()
-        && writes.isEmpty()
+    CreditWindow window = getWindow(call);
+    if (flow != holdCalls
+        && flow.isEmpty()
+        && window.mayBeLimiting()
         && memory.canCharge(call.memoryBytes)) {
       window.increaseWindow();
     }
@@ -257,8 +261,8 @@ final class CallerQueue {
     resumeCalls();
   }
 
-  private void decreaseWindow() {
-    window.decreaseWindow(queues.getTickNanos(), queues.getTickNanos());
+  private CreditWindow getWindow(PendingCall call) {
+    return call.kind == CallKind.WRITE ? writeWindow : readWindow;
   }
 
   private void resumeCalls() {
@@ -283,7 +287,7 @@ final class CallerQueue {
   /** Adds the charges of an admitted call if {@code sign} is 1, and removes them if it is -1. */
   private void addCharges(PendingCall call, int sign) {
     memory.charge((long) sign * (call.memoryBytes + call.reservedBytes));
-    window.addPendingBytes((long) sign * call.windowBytes);
+    getWindow(call).addPendingBytes((long) sign * call.windowBytes);
     urgentCallCount += call.isUrgent() ? sign : 0;
   }
 

@@ -5,8 +5,9 @@ import io.tenure.runtime.Connection;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The {@link Credit} of one caller. It halves while the caller's calls queue, so that the excess
- * waits at the caller, where it costs the node nothing.
+ * The {@link Credit} of one caller's reads or writes. It halves while they queue, so that the
+ * excess waits at the caller, where it costs the node nothing, and doubles while the queue runs
+ * empty.
  */
 final class CreditWindow {
   static final int MIN_WINDOW_BYTES = 16 << 10;
@@ -16,18 +17,22 @@ final class CreditWindow {
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Connection connection;
+  private final boolean forWrites;
   private int windowBytes = Credit.INITIAL_WINDOW_BYTES;
   private long pendingBytes;
+  private long answeredBytesSinceChange;
   private long lastDecreaseNanos = -1;
   private int earlierWindowBytes;
   private long graceEndNanos;
 
-  CreditWindow(Connection connection) {
+  CreditWindow(Connection connection, boolean forWrites) {
+    this.forWrites = forWrites;
     this.connection = connection;
   }
 
   void addPendingBytes(long byteCount) {
     pendingBytes += byteCount;
+    answeredBytesSinceChange -= Math.min(0, byteCount);
   }
 
   /** The factor allows for the envelope, which a caller does not count. */
@@ -48,9 +53,15 @@ final class CreditWindow {
     }
   }
 
-  /** Returns whether the calls in progress take more than half of the window. */
-  boolean isLimiting() {
-    return pendingBytes > windowBytes / 2;
+  /**
+   * Returns whether the window may be holding the caller back. The node does not see the calls that
+   * are in the network or in the caller's buffers, so a reduced window that has been used once
+   * counts too.
+   */
+  boolean mayBeLimiting() {
+    return pendingBytes > windowBytes / 2
+        || (windowBytes < Credit.INITIAL_WINDOW_BYTES
+            && answeredBytesSinceChange > windowBytes / 2);
   }
 
   void increaseWindow() {
@@ -61,7 +72,8 @@ final class CreditWindow {
     int newWindowBytes = Math.clamp(byteCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     if (newWindowBytes != windowBytes) {
       windowBytes = newWindowBytes;
-      connection.send(new Credit(windowBytes));
+      answeredBytesSinceChange = 0;
+      connection.send(new Credit(forWrites, windowBytes));
     }
   }
 }

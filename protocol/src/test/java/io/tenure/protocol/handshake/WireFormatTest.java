@@ -155,7 +155,7 @@ class WireFormatTest {
     addFrame(
         new RelayedGet(new Request(7, 6, 5, 1, 3, 4, 300, new Operation.Get(KEY))),
         RelayedGet::decode);
-    addFrame(new Credit(70_000), Credit::decode);
+    addFrame(new Credit(true, 70_000), Credit::decode);
     addFrame(new ClockProbe(1, 2), ClockProbe::decode);
     addFrame(new AdminMessage(1, VALUE), AdminMessage::decode);
   }

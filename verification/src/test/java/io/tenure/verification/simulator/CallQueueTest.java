@@ -136,8 +136,7 @@ class CallQueueTest {
       assertThat(measureLatency(calm.putAsync("calm", "value"))).isLessThan(ofMillis(20));
     }
 
-    assertThat(flood.getBodies(FrameTypes.CREDIT))
-        .anyMatch(body -> Credit.decode(new ByteReader(body)).windowBytes() < 1 << 20);
+    assertThat(listCredits(flood)).anyMatch(credit -> credit.windowBytes() < 1 << 20);
     assertThat(listRefusals(flood))
         .isNotEmpty()
         .allMatch(refusal -> refusal.limitName().equals("call_queue"))
@@ -165,6 +164,25 @@ class CallQueueTest {
     backlog = 0;
     cluster.awaitResult(delayedPut);
     assertThat(cluster.awaitResult(writer.getAsync("key"))).isEmpty();
+  }
+
+  @Test
+  void restoresTheWindowOfACallerWhoseCallsArriveOneByOne() {
+    RawConnection connection = connectToPrimary();
+    backlog = 1;
+    for (int count = 0; count < 10; count++) {
+      connection.sendFrames(createRequests(1, SMALL_PUT));
+      cluster.runFor(ofMillis(20));
+    }
+    assertThat(listCredits(connection)).containsExactly(new Credit(true, 16 << 10));
+
+    backlog = 0;
+    for (int count = 0; count < 20; count++) {
+      connection.sendFrames(createRequests(1, new Mutation.Put(new byte[] {'k'}, new byte[4000])));
+      cluster.runFor(ofMillis(20));
+    }
+
+    assertThat(listCredits(connection).getLast()).isEqualTo(new Credit(true, 128 << 10));
   }
 
   @Test
@@ -300,6 +318,13 @@ class CallQueueTest {
     return Stream.generate(
             () -> new Request(1, ++sequence, 0, 1, 0, primaryEpoch, deadlineMillis, operation))
         .limit(count)
+        .toList();
+  }
+
+  private static List<Credit> listCredits(RawConnection connection) {
+    return connection.getBodies(FrameTypes.CREDIT).stream()
+        .map(ByteReader::new)
+        .map(Credit::decode)
         .toList();
   }
 

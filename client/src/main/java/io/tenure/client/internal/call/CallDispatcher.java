@@ -143,16 +143,18 @@ final class CallDispatcher {
   /** Refusing new calls ends the backlog together with the overload. */
   private boolean tryRefuseForBacklog(Call call, long nowNanos) {
     NodeLink link = getLinks(call).findLink(routes.getPrimary(call.partition));
-    if (link == null || !link.isOverloaded(call, nowNanos)) {
+    if (link == null || !link.tryRefuse(call, nowNanos)) {
       return false;
     }
     counters.overloadRefusals.incrementAndGet();
     Result refusal =
         new Result.Failure(
             ErrorCode.OVERLOADED,
-            "this client's calls to %s have waited for the node's window for more than %d ms"
-                .formatted(
-                    link.getAddress(), TimeUnit.NANOSECONDS.toMillis(NodeLink.MAX_BACKLOG_NANOS)));
+            "this client starts "
+                + (call.write ? "writes" : "reads")
+                + " faster than "
+                + link.getAddress()
+                + " accepts them");
     loop.execute(() -> call.listener.onResult(refusal, 0));
     return true;
   }

@@ -7,8 +7,10 @@ import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.link.ProbePriority;
 import io.tenure.client.internal.route.MapWatcher;
 import io.tenure.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -27,6 +29,7 @@ final class CallMonitor {
   private final NodeLinks links;
   private final MapWatcher watcher;
   private final Runnable tickTask = this::runTick;
+  private final List<Call> checkedCalls = new ArrayList<>(0);
   private long tick;
   private boolean tickScheduled;
   private boolean stopped;
@@ -110,42 +113,57 @@ final class CallMonitor {
     tickScheduled = false;
     tick++;
     long nowNanos = loop.getNanos();
-    // A sent attempt gets one more tick, in which the node's refusal can make the failure definite.
-    calls
-        .findCalls(
-            call ->
-                nowNanos
-                    >= call.deadlineNanos
-                        + (call.state == Call.State.SENT && call.write ? TICK_NANOS : 0))
-        .forEach(dispatcher::reportTimeout);
-    checkLinks(nowNanos);
+    Map<NodeLink, ProbePriority> priorities = new LinkedHashMap<>();
+    selectCalls(priorities, nowNanos);
+    for (Call call : checkedCalls) {
+      if (call.state != Call.State.COMPLETE && isTimedOut(call, nowNanos)) {
+        dispatcher.reportTimeout(call);
+      }
+    }
+    priorities.forEach((link, priority) -> link.checkLiveness(tick, nowNanos, priority));
+    dispatcher.listStreamLinks().forEach(owner -> owner.checkStreamLinks(tick, nowNanos));
     BitSet watchedPartitions = new BitSet(0);
-    for (Call call :
-        calls.findCalls(candidate -> checkCall(candidate, watchedPartitions, nowNanos))) {
+    checkedCalls.removeIf(
+        call -> call.state == Call.State.COMPLETE || !checkCall(call, watchedPartitions, nowNanos));
+    for (Call call : checkedCalls) {
       if (call.state != Call.State.COMPLETE && call.dispatchNanos != nowNanos) {
         dispatcher.dispatchCall(call, nowNanos);
       }
     }
+    checkedCalls.clear();
     watcher.checkPolledLinks(tick, nowNanos);
     if (!calls.isEmpty() || dispatcher.listStreamLinks().stream().anyMatch(NodeLinks::needsTicks)) {
       scheduleTick();
     }
   }
 
-  private void checkLinks(long nowNanos) {
-    Map<NodeLink, ProbePriority> priorities = new LinkedHashMap<>();
+  /**
+   * Fills {@link #checkedCalls}, and adds their links to {@code priorities}. It skips those that
+   * only wait for their turn, or the work of a tick would grow with the backlog and take the time
+   * that drains it.
+   */
+  private void selectCalls(Map<NodeLink, ProbePriority> priorities, long nowNanos) {
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
-      if (call.link == null) {
-        continue;
+      NodeLink link = call.link;
+      if (link != null
+          && (call.isLongPoll() || call.relayed || call.priority == Call.Priority.URGENT)) {
+        priorities.put(link, ProbePriority.HIGH);
+      } else if (link != null) {
+        priorities.putIfAbsent(link, ProbePriority.NORMAL);
       }
-      if (call.isLongPoll() || call.relayed || call.priority == Call.Priority.URGENT) {
-        priorities.put(call.link, ProbePriority.HIGH);
-      } else {
-        priorities.putIfAbsent(call.link, ProbePriority.NORMAL);
+      boolean awaitsTurn = call.state == Call.State.QUEUED && link != null && link.isServing();
+      if (!awaitsTurn || isTimedOut(call, nowNanos)) {
+        checkedCalls.add(call);
       }
     }
-    priorities.forEach((link, priority) -> link.checkLiveness(tick, nowNanos, priority));
-    dispatcher.listStreamLinks().forEach(owner -> owner.checkStreamLinks(tick, nowNanos));
+  }
+
+  /**
+   * A sent attempt gets one more tick, in which the node's refusal can make the failure definite.
+   */
+  private static boolean isTimedOut(Call call, long nowNanos) {
+    return nowNanos
+        >= call.deadlineNanos + (call.state == Call.State.SENT && call.write ? TICK_NANOS : 0);
   }
 
   /** Watches for a new primary if {@code call} is stalled, and returns whether to send it again. */

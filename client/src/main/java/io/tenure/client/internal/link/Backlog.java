@@ -1,5 +1,6 @@
 package io.tenure.client.internal.link;
 
+import io.tenure.protocol.request.Credit;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -7,9 +8,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that wait for one link's connection or window. Small and large calls have a queue each
- * and get equal shares of bytes, so a bulk load does not delay the client's other calls. A write
- * joins the queue of its predecessor (R22).
+ * One link's window for reads or for writes, and the calls that wait for it or for the connection.
+ * Small and large calls have a queue each and get equal shares of bytes, so a bulk load does not
+ * delay the client's other calls. A write joins the queue of its predecessor (R22).
  *
  * <p>A call that leaves the link stays in its queue until it comes first, or until {@link
  * #removeDepartedCalls}.
@@ -17,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int MAX_SMALL_CALL_BYTES = 16 << 10;
 
-  /** A longer time without a sent call is a failover or a pause, and not overload. */
-  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeLink link;
   private final ArrayDeque<Call> smallCalls = new ArrayDeque<>(0);
@@ -27,10 +27,17 @@ final class Backlog {
   /** What small calls may send before the next large one. */
   private int deficitBytes;
 
+  private long windowBytes = Credit.INITIAL_WINDOW_BYTES;
+  private long bytesInFlight;
   private long lastProgressNanos;
 
-  /** After a stall, the node gets as long again to catch up. */
-  private long catchUpEndNanos;
+  /**
+   * A clock that runs while calls leave the backlog. It omits failovers and pauses, of the node or
+   * of this client, which are no overload.
+   */
+  private long serviceNanos;
+
+  private long overloadEndNanos;
 
   Backlog(NodeLink link) {
     this.link = link;
@@ -40,6 +47,23 @@ final class Backlog {
     return smallCalls.isEmpty() && largeCalls.isEmpty();
   }
 
+  long getBytesInFlight() {
+    return bytesInFlight;
+  }
+
+  void addBytesInFlight(int byteCount) {
+    bytesInFlight += byteCount;
+  }
+
+  void setWindowBytes(int byteCount) {
+    windowBytes = byteCount;
+  }
+
+  /** One call may exceed the window. */
+  boolean hasRoom(Call call) {
+    return bytesInFlight == 0 || bytesInFlight + call.windowBytes <= windowBytes;
+  }
+
   void addCall(Call call) {
     if (isEmpty()) {
       lastProgressNanos = call.dispatchNanos;
@@ -47,6 +71,7 @@ final class Backlog {
 
     Call predecessor = call.predecessor;
     call.state = Call.State.QUEUED;
+    call.queuedServiceNanos = serviceNanos;
     call.queuedAsLarge =
         (predecessor != null && isQueued(predecessor))
             ? predecessor.queuedAsLarge
@@ -63,10 +88,7 @@ final class Backlog {
 
   /** Removes the result of {@link #peekCall}. */
   void removeCall(Call call, long nowNanos) {
-    long gapNanos = nowNanos - lastProgressNanos;
-    if (gapNanos >= MIN_STALL_NANOS) {
-      catchUpEndNanos = Math.max(catchUpEndNanos, nowNanos + gapNanos);
-    }
+    serviceNanos += Math.min(nowNanos - lastProgressNanos, DelayEstimator.TICK_NANOS);
     lastProgressNanos = nowNanos;
 
     (call.queuedAsLarge ? largeCalls : smallCalls).remove();
@@ -75,14 +97,19 @@ final class Backlog {
   }
 
   /**
-   * Returns how long the oldest call of the queue that {@code call} would join has waited, apart
-   * from stalls and the catch-up after them.
+   * Returns whether the oldest call of the queue that {@code call} would join has waited too long
+   * behind other calls. After a refusal the limit is lower, because a queue that absorbs a burst
+   * only adds delay and memory under a lasting overload.
    */
-  long getDelayNanos(Call call, long nowNanos) {
+  boolean tryRefuse(Call call, long nowNanos) {
     Call oldest = peekCall(call.windowBytes > MAX_SMALL_CALL_BYTES);
-    return oldest == null || nowNanos - lastProgressNanos >= MIN_STALL_NANOS
-        ? 0
-        : nowNanos - Math.max(oldest.dispatchNanos, catchUpEndNanos);
+    long maxDelayNanos =
+        nowNanos < overloadEndNanos ? DelayEstimator.MIN_TIMEOUT_NANOS : MAX_BURST_NANOS;
+    if (oldest == null || serviceNanos - oldest.queuedServiceNanos <= maxDelayNanos) {
+      return false;
+    }
+    overloadEndNanos = nowNanos + MAX_BURST_NANOS;
+    return true;
   }
 
   /** Returns the queued calls that need not wait for their turn. */
@@ -92,12 +119,16 @@ final class Backlog {
         .toList();
   }
 
-  void removeDepartedCalls() {
-    smallCalls.removeIf(call -> !isQueued(call));
-    largeCalls.removeIf(call -> !isQueued(call));
+  /** Does nothing while the backlog advances, which removes them too. */
+  void removeDepartedCalls(long nowNanos) {
+    if (nowNanos - lastProgressNanos >= DelayEstimator.TICK_NANOS) {
+      smallCalls.removeIf(call -> !isQueued(call));
+      largeCalls.removeIf(call -> !isQueued(call));
+    }
   }
 
-  void clear() {
+  void handleDisconnect() {
+    windowBytes = Credit.INITIAL_WINDOW_BYTES;
     smallCalls.clear();
     largeCalls.clear();
   }

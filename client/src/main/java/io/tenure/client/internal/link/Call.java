@@ -51,6 +51,7 @@ public final class Call {
   public final Priority priority;
   public final long timeoutNanos;
   public final Listener listener;
+  private final boolean longPoll;
 
   /**
    * If set, it gets the {@code OUTCOME_UNKNOWN} of the first timeout, and the call continues for
@@ -121,6 +122,9 @@ public final class Call {
   /** The value of {@link NodeLinks#getReceivedBytes} at the last attempt. */
   long receivedBytesAtSend;
 
+  /** When the call entered the {@link Backlog}, on that backlog's clock. */
+  long queuedServiceNanos;
+
   /** Which queue of the {@link Backlog} the call is in. */
   boolean queuedAsLarge;
 
@@ -131,6 +135,7 @@ public final class Call {
     this.partition = partition;
     this.operation = operation;
     this.write = operation.isWrite();
+    this.longPoll = operation.isLongPoll();
     this.ordered =
         write
             && !(operation instanceof Operation.RenewLease)
@@ -160,7 +165,7 @@ public final class Call {
   /** Ends the wait for the link's backlog or response, and enters {@code newState}. */
   public void leaveLink(State newState) {
     if (state == State.SENT && link != null) {
-      link.releaseWindow(windowBytes);
+      link.releaseWindow(this);
     }
     link = null;
     state = newState;
@@ -189,6 +194,6 @@ public final class Call {
 
   /** Returns whether the node is expected to delay its response. */
   public boolean isLongPoll() {
-    return operation.isLongPoll();
+    return longPoll;
   }
 }

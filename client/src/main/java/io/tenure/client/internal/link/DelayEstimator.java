@@ -11,7 +11,7 @@ public final class DelayEstimator {
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Below the servers' failure timeout, so that a watch is in place before the promotion. */
-  private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   public static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -18,6 +18,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -37,25 +38,20 @@ public final class NodeLink extends Link {
   /** A clock sample from a slower handshake may be too old for the attempts' deadlines. */
   private static final long MAX_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** New calls are refused while the oldest has waited this long for the window. */
-  public static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private final int nodeId;
   private final boolean urgent;
   private final boolean forwarded;
-  private final Backlog backlog = new Backlog(this);
+  private final Backlog reads = new Backlog(this);
+  private final Backlog writes = new Backlog(this);
   private Map<Integer, RouteWatch> watchesByPartition = Map.of();
   private @Nullable GatewayConnector connector;
   private @Nullable NodeClock clock;
   private boolean ready;
   private boolean awaitingSample;
   private boolean downSinceLastFrame;
-  private long readyNanos;
   private long firstUnansweredNanos = NEVER;
-  private long windowBytes = Credit.INITIAL_WINDOW_BYTES;
-  private long bytesInFlight;
   private int retainCount;
 
   /** The second link to the node, for renewals. Null until its first need. */
@@ -84,7 +80,7 @@ public final class NodeLink extends Link {
   }
 
   long getBytesInFlight() {
-    return bytesInFlight;
+    return reads.getBytesInFlight() + writes.getBytesInFlight();
   }
 
   @Nullable GatewayConnector getConnector() {
@@ -117,13 +113,14 @@ public final class NodeLink extends Link {
     return Objects.requireNonNull(connector).getCurrent();
   }
 
-  /** Returns whether the node answers, but has not kept up with calls like {@code call}. */
-  public boolean isOverloaded(Call call, long nowNanos) {
-    return !backlog.isEmpty()
-        && Math.min(backlog.getDelayNanos(call, nowNanos), nowNanos - readyNanos)
-            > MAX_BACKLOG_NANOS
-        && canSendCalls()
-        && !isSilent();
+  /** Returns true if the node answers, but has not kept up with calls like the new {@code call}. */
+  public boolean tryRefuse(Call call, long nowNanos) {
+    return hasBacklog() && isServing() && getBacklog(call).tryRefuse(call, nowNanos);
+  }
+
+  /** Returns whether the calls that wait for this link wait only for its windows. */
+  public boolean isServing() {
+    return canSendCalls() && !isSilent() && !isSuspected();
   }
 
   /** Sends an attempt of {@code call} now, or when the connection and the window can take it. */
@@ -134,6 +131,7 @@ public final class NodeLink extends Link {
       awaitingSample = true;
       sendProbe(nowNanos);
     }
+    Backlog backlog = getBacklog(call);
     if (canSendCalls() && (call.canBypassBacklog() || (backlog.isEmpty() && hasRoom(call)))) {
       writeAttempt(call, nowNanos);
     } else {
@@ -143,9 +141,9 @@ public final class NodeLink extends Link {
   }
 
   /** Frees the window that an attempt used. The backlog follows at the next response or tick. */
-  void releaseWindow(int byteCount) {
-    bytesInFlight -= byteCount;
-    pool.addBytesInFlight(-byteCount);
+  void releaseWindow(Call call) {
+    getBacklog(call).addBytesInFlight(-call.windowBytes);
+    pool.addBytesInFlight(-call.windowBytes);
   }
 
   /** Adds a sample from the response to an attempt that was sent at {@code requestNanos}. */
@@ -215,15 +213,16 @@ public final class NodeLink extends Link {
 
   /** Opens the link if a call waits for it, because its gateway has become ready. */
   void openIfAwaited(long nowNanos) {
-    if (!backlog.isEmpty()) {
+    if (hasBacklog()) {
       openConnection(nowNanos, true);
     }
   }
 
   @Override
   void countSilentTick(long tick, long nowNanos, ProbePriority priority) {
-    if (!backlog.isEmpty()) {
-      backlog.removeDepartedCalls();
+    if (hasBacklog()) {
+      reads.removeDepartedCalls(nowNanos);
+      writes.removeDepartedCalls(nowNanos);
       onWritable();
     }
     if (connector != null) {
@@ -270,7 +269,8 @@ public final class NodeLink extends Link {
         onWritable();
       }
       case FrameTypes.CREDIT -> {
-        windowBytes = Credit.decode(body).windowBytes();
+        Credit credit = Credit.decode(body);
+        (credit.forWrites() ? writes : reads).setWindowBytes(credit.windowBytes());
         onWritable();
       }
       case FrameTypes.ROUTE_NOTICE -> {
@@ -323,9 +323,9 @@ public final class NodeLink extends Link {
     clock = null;
     ready = false;
     awaitingSample = false;
-    windowBytes = Credit.INITIAL_WINDOW_BYTES;
     watchesByPartition = Map.of();
-    backlog.clear();
+    reads.handleDisconnect();
+    writes.handleDisconnect();
     if (connector != null) {
       connector.removeUser(this);
     }
@@ -337,15 +337,22 @@ public final class NodeLink extends Link {
 
   @Override
   public void onWritable() {
-    while (!backlog.isEmpty() && canSendCalls()) {
-      Call call = backlog.peekCall();
-      if (call == null || !hasRoom(call)) {
-        return;
-      }
-      long nowNanos = loop.getNanos();
-      backlog.removeCall(call, nowNanos);
-      writeAttempt(call, nowNanos);
+    boolean hasSent = true;
+    while (hasSent && hasBacklog() && canSendCalls()) {
+      hasSent = trySendNextCall(reads);
+      hasSent |= trySendNextCall(writes);
     }
+  }
+
+  private boolean trySendNextCall(Backlog backlog) {
+    Call call = backlog.peekCall();
+    if (call == null || !hasRoom(call)) {
+      return false;
+    }
+    long nowNanos = loop.getNanos();
+    backlog.removeCall(call, nowNanos);
+    writeAttempt(call, nowNanos);
+    return true;
   }
 
   @Override
@@ -360,10 +367,16 @@ public final class NodeLink extends Link {
     return ready && !awaitingSample;
   }
 
-  /** One call may exceed the window. */
+  private boolean hasBacklog() {
+    return !reads.isEmpty() || !writes.isEmpty();
+  }
+
+  private Backlog getBacklog(Call call) {
+    return call.write ? writes : reads;
+  }
+
   private boolean hasRoom(Call call) {
-    return (bytesInFlight == 0 || bytesInFlight + call.windowBytes <= windowBytes)
-        && getConnection().isWritable();
+    return getBacklog(call).hasRoom(call) && getConnection().isWritable();
   }
 
   /** A get has no deadline or origin, and the primary confirms it if its sample is too old. */
@@ -376,11 +389,12 @@ public final class NodeLink extends Link {
   private void startSending() {
     ready = true;
     awaitingSample = false;
-    readyNanos = loop.getNanos();
     onWritable();
-    for (Call call : backlog.listBypassingCalls()) {
-      if (call.canBypassBacklog() && backlog.isQueued(call)) {
-        writeAttempt(call, readyNanos);
+    for (Backlog backlog : List.of(reads, writes)) {
+      for (Call call : backlog.listBypassingCalls()) {
+        if (call.canBypassBacklog() && backlog.isQueued(call)) {
+          writeAttempt(call, loop.getNanos());
+        }
       }
     }
   }
@@ -393,7 +407,7 @@ public final class NodeLink extends Link {
     lastUseNanos = nowNanos;
     call.sendNanos = nowNanos;
     call.receivedBytesAtSend = pool.getReceivedBytes();
-    bytesInFlight += call.windowBytes;
+    getBacklog(call).addBytesInFlight(call.windowBytes);
     pool.addBytesInFlight(call.windowBytes);
     Request request =
         pool.getListener().createAttempt(call, Objects.requireNonNull(clock), nowNanos);

@@ -293,7 +293,7 @@ class HoldTest {
   @Test
   void sendsAReleaseBehindQueuedWritesToItsPartition() {
     Lock lock = acquireLock(LockOptions.defaults());
-    cluster.nodes.get(0).connections.get(0).send(new Credit(32 << 20));
+    cluster.nodes.get(0).connections.get(0).send(new Credit(true, 32 << 20));
     List<CompletableFuture<Long>> puts =
         IntStream.range(0, 20).mapToObj(i -> client.putAsync(name, new byte[1 << 20])).toList();
     cluster.await(lock.releaseAsync());

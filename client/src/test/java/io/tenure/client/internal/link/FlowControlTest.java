@@ -92,12 +92,63 @@ class FlowControlTest {
   }
 
   @Test
+  void keepsItsBacklogShortAndTheNodeBusyUnderALastingOverload() {
+    grantWindow(1);
+    answerAfter(ofMillis(10));
+    long[] maxLatencyNanos = {0};
+    for (int index = 0; index < 2_000; index++) {
+      long startNanos = simulation.getNanos();
+      var unused =
+          client
+              .putAsync(key, "a")
+              .thenRun(
+                  () -> {
+                    if (startNanos > ofSeconds(5).toNanos()) {
+                      maxLatencyNanos[0] =
+                          Math.max(maxLatencyNanos[0], simulation.getNanos() - startNanos);
+                    }
+                  });
+      simulation.runFor(ofMillis(5));
+    }
+
+    assertThat(Duration.ofNanos(maxLatencyNanos[0])).isBetween(ofMillis(250), ofMillis(700));
+    assertThat(cluster.attempts).hasSizeGreaterThan(850);
+  }
+
+  @Test
+  void sendsReadsWhileItsWritesWaitAndAreRefused() {
+    grantWindow(1);
+    answerAfter(ofMillis(50));
+    startPuts(100, 1);
+    simulation.runFor(ofMillis(1_100));
+    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
+        .isInstanceOf(OverloadedException.class);
+
+    var unused = client.getAsync(key);
+    simulation.runFor(ofMillis(10));
+
+    assertThat(cluster.attempts)
+        .anyMatch(attempt -> attempt.request().operation() instanceof Operation.Get);
+  }
+
+  @Test
+  void refusesNewCallsUnderAnOverloadWithRepeatedStalls() {
+    grantWindow(1);
+    answerAfter(ofMillis(300));
+    startPuts(40, 1);
+    simulation.runFor(ofMillis(3_700));
+
+    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
+        .isInstanceOf(OverloadedException.class);
+  }
+
+  @Test
   void refusesNoCallDuringAStallOrTheCatchUpAfterIt() {
     grantWindow(1);
     answerAfter(ofMillis(1_500));
     List<CompletableFuture<Long>> puts = new ArrayList<>(startPuts(40, 1));
     simulation.runFor(ofMillis(10));
-    answerAfter(ofMillis(50));
+    answerAfter(ofMillis(10));
 
     for (int index = 0; index < 15; index++) {
       simulation.runFor(ofMillis(200));
@@ -180,7 +231,7 @@ class FlowControlTest {
   }
 
   private void grantWindow(int windowBytes) {
-    cluster.nodes.get(0).connections.get(0).send(new Credit(windowBytes));
+    cluster.nodes.get(0).connections.get(0).send(new Credit(/* forWrites= */ true, windowBytes));
     simulation.runFor(ofMillis(10));
   }
 
