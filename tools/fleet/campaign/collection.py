@@ -33,11 +33,11 @@ class Collector:
                 zipfile.ZipFile(file).extractall(self.directory)
                 self.expected_count -= 1
 
-    def wait_for_archives(self) -> None:
-        self.thread.join(TIMEOUT_SECONDS)
+    def wait_for_archives(self, timeout_seconds: int) -> None:
+        self.thread.join(timeout_seconds)
         self.listener.close()
         if self.expected_count > 0:
-            print(f"the results of {self.expected_count} machines are missing after {TIMEOUT_SECONDS} s")
+            print(f"the results of {self.expected_count} machines are missing after {timeout_seconds} s")
 
 
 def send_results(machine: Machine, directory: Path) -> None:

@@ -10,6 +10,7 @@ from pathlib import Path
 from .bundle import Bundle
 from .samples import SAMPLE_INTERVAL_SECONDS, Sample
 from .scenarios import Scenario
+from .stages import format_percentiles, format_stages, read_millis
 
 Row = dict[str, str]
 QUEUED_METRICS = ("lock_wait", "lock_takeover", "feed_lag", "impaired_feed_lag", "generator_lateness")
@@ -107,6 +108,7 @@ def write_report(bundle: Bundle, scenario: Scenario, origin_time: int, collected
     lines.append(format_node_times([sample for sample in samples if 0 < sample["time"] - origin_time <= scenario.calm_seconds]))
     offsets = [float(file.read_text()) for file in collected.glob("*/clock-offset.txt")]
     lines.append(f"Largest difference between two clocks at the end: {1000 * (max(offsets) - min(offsets)):.0f}; the checks assume at most 50")
+    lines += format_stages(collected)
     write_timeline(output_directory / "timeline.csv", rows, samples, dict(starts[2:-1]))
     (output_directory / "report.md").write_text("\n".join([*lines, "", "```", merge.stdout, "```", ""]))
     print("\n".join(lines), merge.stdout, sep="\n", flush=True)
@@ -119,11 +121,8 @@ def write_report(bundle: Bundle, scenario: Scenario, origin_time: int, collected
 
 
 def write_floor_report(collected: Path, output_directory: Path) -> None:
-    lines = [line.split() for file in collected.glob("*/floor.txt") for line in file.read_text().splitlines()]
-    cells = []
-    for kind in ("get", "put"):
-        millis = sorted(math.inf if value == "-1" else int(value) / 1000 for line in lines if line[0] == kind for value in line[1:])
-        cells.append(f"{kind} p50 / p99: {millis[len(millis) // 2]:.1f} / {millis[len(millis) * 99 // 100]:.1f} ms")
+    files = list(collected.glob("*/floor.txt"))
+    cells = [f"{kind} p50 / p99: {format_percentiles(read_millis(files, kind))} ms" for kind in ("get", "put")]
     output_directory.mkdir(parents=True)
     (output_directory / "report.md").write_text("Floor: " + ", ".join(cells) + "\n")
     print("Floor:", ", ".join(cells))

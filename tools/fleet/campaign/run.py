@@ -8,30 +8,32 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .clocks import measure_offset_seconds, serve_time, set_clock
-from .collection import Collector, send_results
+from .collection import TIMEOUT_SECONDS, Collector, send_results
 from .inventory import GATEWAY_PORT
 from .machine import Machine, sleep_until
 from .report import write_floor_report, write_report
 from .samples import Sampler
 from .scenarios import TARGET_LOOKUP_SECONDS, Scenario
+from .stages import run_stage_probe
 
 OPERATIONS_AT_SCALE_1 = 350_000
 FEED_READER_COUNT = 60
 # Clients start at once and at the full rate. The report shows these seconds as the cold start.
 COLD_START_SECONDS = 30
+PRELOAD_TIMEOUT_SECONDS = 3600
 FLOOR_CONNECT_SECONDS = 8
 FLOOR_LOAD_SECONDS = 27
 
 
 @contextlib.contextmanager
-def collect_results(machine: Machine, start_time: int) -> Iterator[Path]:
+def collect_results(machine: Machine, start_time: int, timeout_seconds: int = TIMEOUT_SECONDS) -> Iterator[Path]:
     """Yields this machine's result directory. Afterwards the collector has those of all machines beside its own."""
     directory = machine.directory / "runs" / str(start_time) / machine.address
     directory.mkdir(parents=True)
     collector = Collector(machine, directory.parent) if machine.is_collector else None
     yield directory
     if collector:
-        collector.wait_for_archives()
+        collector.wait_for_archives(timeout_seconds)
     else:
         send_results(machine, directory.parent)
 
@@ -40,19 +42,24 @@ def run_scenario(machine: Machine, scenario: Scenario, scale: float, direct: boo
     is_preload = scenario.name == "preload"
     warmup_seconds = 0 if is_preload else COLD_START_SECONDS
     origin_time = start_time + warmup_seconds
-    with serve_time(machine), collect_results(machine, start_time) as directory:
+    with serve_time(machine), collect_results(machine, start_time, PRELOAD_TIMEOUT_SECONDS if is_preload else TIMEOUT_SECONDS) as directory:
         if machine.inventory.set_clocks and not machine.is_collector:
             set_clock(machine)
         sampler = Sampler(machine)
         sampler.start()
         faults = threading.Thread(target=inject_faults, args=(machine, scenario, origin_time))
         faults.start()
+        probe = threading.Thread(target=run_stage_probe, args=(machine, origin_time, origin_time + scenario.calm_seconds, directory))
+        if scenario.name == "stages":
+            probe.start()
         if machine.address in machine.inventory.list_generators():
             load = ["--scale=0.001", "--clients=1", f"--output={directory}"] if is_preload else [
                 f"--scale={scale}", f"--clients={machine.inventory.clients}", f"--history={directory}", "--history-sample=0.0005", "--history-hot-keys=0", "--skip-preload"]
             run_bench(machine, direct or is_preload, directory, *load, f"--start-at={start_time}", f"--warmup={warmup_seconds}s", f"--duration={scenario.get_duration_seconds()}s")
         faults.join()
         sleep_until(origin_time + scenario.get_duration_seconds())
+        if probe.is_alive():
+            probe.join()
         (directory / "clock-offset.txt").write_text(str(measure_offset_seconds(machine)))
         (directory / "samples.json").write_text(json.dumps(list(sampler.samples)))
     if not machine.is_collector:

@@ -1,5 +1,4 @@
 """The faults of each scenario. Every machine runs every fault, and acts only if it is affected."""
-import collections
 import contextlib
 import dataclasses
 import json
@@ -13,6 +12,7 @@ from dataclasses import dataclass
 from .inventory import ZONE_COUNT
 from .machine import Machine, sleep_until
 from .samples import is_manager_leader
+from .stages import find_hottest_key
 
 HOTTEST_NODE_KEY = "fleet/hottest-node"
 TARGET_LOOKUP_SECONDS = 10
@@ -127,8 +127,7 @@ def cut_off_zone(machine: Machine, start_time: float) -> None:
 
 def destroy_hottest_machine(machine: Machine, start_time: float) -> None:
     if machine.is_collector:
-        changes = machine.run_admin_command("feed", "--from=latest", "--limit=2000", "--json").splitlines()
-        [(key, _)] = collections.Counter(json.loads(change).get("key") for change in changes if '"put"' in change).most_common(1)
+        key = find_hottest_key(machine)
         machine.run_admin_command("put", HOTTEST_NODE_KEY, json.loads(machine.run_admin_command("partition", "show", key, "--json"))["primary"])
     elif machine.address in machine.inventory.servers:
         sleep_until(start_time - 1)
@@ -165,6 +164,7 @@ GATEWAY_FAULTS = (Fault("a gateway dies", 20, kill_gateway), Fault("a gateway pa
 SCENARIOS = {scenario.name: scenario for scenario in (
     Scenario("preload", 5),
     Scenario("calm", 600),
+    Scenario("stages", 90),
     Scenario("faults", 30, (
         Fault("a machine dies for 15 s", 45, stop_machine),
         *GATEWAY_FAULTS,
