@@ -1,17 +1,56 @@
-# Example alert rules for the job "tenure". docs/runbook.md has a section for each.
+# Alert rules for the job "tenure". docs/runbook.md has a section for each.
 groups:
   - name: tenure
     rules:
+      # The problems of `tenure status`, as the manager leader sees them, or else as the nodes do.
+      - record: job_kind:tenure_problems:max
+        expr: >-
+          max by (job, kind) (tenure_problems and on (job, instance) tenure_manager_is_leader == 1)
+          or max by (job, kind) (tenure_problems)
       - alert: TenurePartitionsUnavailable
-        expr: max by (job) (tenure_partitions{health="unavailable"} and on (instance) tenure_ready == 1) > 0
+        expr: job_kind:tenure_problems:max{kind="partitions_unavailable"} > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} partitions refuse requests."}
+      - alert: TenureHealthUnknown
+        expr: count by (job) (up{job="tenure"}) unless count by (job) (tenure_healthy)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No process reports the cluster's health, so it may be down altogether."}
       - alert: TenurePartitionsDegraded
-        expr: max by (job) (tenure_partitions{health="degraded"} and on (instance) tenure_ready == 1) > 0
+        expr: job_kind:tenure_problems:max{kind="partitions_degraded"} > 0
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} partitions have only two in-sync replicas."}
+      - alert: TenureNodeDown
+        expr: job_kind:tenure_problems:max{kind="node_down"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes are down, or cut off from the managers."}
+      - alert: TenureManagerDown
+        expr: job_kind:tenure_problems:max{kind="manager_down"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} managers are down, so another restart may lose the majority."}
+      - alert: TenureNodeSuppressed
+        expr: job_kind:tenure_problems:max{kind="node_suppressed"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes are slow or unstable, and are kept out of the in-sync sets."}
+      - alert: TenureMoveStuck
+        expr: job_kind:tenure_problems:max{kind="move_stuck"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} replica moves make no progress."}
+      - alert: TenureSettingsDiffer
+        expr: job_kind:tenure_problems:max{kind="settings_differ"} > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} settings differ between servers."}
+      - alert: TenureStoresReplaced
+        expr: job_kind:tenure_problems:max{kind="stores_replaced"} > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes have moved damaged stores aside and started empty."}
       - alert: TenureProcessDown
         expr: up{job="tenure"} == 0
         for: 2m
@@ -23,10 +62,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} runs, but is not connected to its cluster."}
       - alert: TenureNoManagerLeader
-        expr: max by (job) (tenure_manager_linked) == 0
+        expr: max by (job) (tenure_manager_linked) == 0 or max by (job) (tenure_manager_is_leader) == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No node reaches a manager leader, so no partition can fail over."}
+        annotations: {summary: "No manager leads, or no node reaches it, so no partition can fail over."}
       - alert: TenureFrequentFailovers
         expr: max by (job) (changes(tenure_failovers_total[30m])) > 3
         labels: {severity: warning}
@@ -96,9 +135,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} found replicas with different data."}
       - alert: TenureDataDamaged
-        expr: increase(tenure_archive_corruptions_total[1d]) + increase(tenure_state_corruptions_total[1d]) > 0
+        expr: >-
+          increase(tenure_archive_corruptions_total[1d]) + increase(tenure_state_corruptions_total[1d]) > 0
+          or job_kind:tenure_problems:max{kind="data_damaged"} > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} found damaged data and repairs it from peers."}
+        annotations: {summary: "{{ or $labels.instance \"A primary\" }} has found damaged data."}
       - alert: TenureCertificateExpiring
         expr: tenure_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

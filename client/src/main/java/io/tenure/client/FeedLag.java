@@ -32,6 +32,13 @@ public record FeedLag(
     this(recordCount, age, retention, expiredPartitionCount, unavailablePartitionCount, 0);
   }
 
+  /** Returns the time until history is lost, unless the reader advances. */
+  public Duration getTimeLeft() {
+    return expiredPartitionCount > 0 || age.compareTo(retention) > 0
+        ? Duration.ZERO
+        : retention.minus(age);
+  }
+
   /** Returns whether history is lost already, or {@code age} exceeds half of {@code retention}. */
   public boolean isAtRisk() {
     return expiredPartitionCount > 0 || age.compareTo(retention.dividedBy(2)) > 0;

@@ -69,6 +69,7 @@ public final class NodeSettings {
    * The largest size of a journal segment. Segments start smaller and grow with the write rate. The
    * archiver holds one in the heap.
    */
+  @PerMachine
   public int journalSegmentBytes =
       (int) Math.min(64 << 20, Long.highestOneBit(Runtime.getRuntime().maxMemory() / 16));
 
@@ -82,22 +83,23 @@ public final class NodeSettings {
   public long retentionBytes = 0;
 
   /** The free space below which puts are refused. Zero selects 5% of the disk, at most 2 GiB. */
-  public long diskReserveBytes = 0;
+  @PerMachine public long diskReserveBytes = 0;
 
   /**
    * The most native memory for the state store: two thirds for the value log's index, and the rest
    * for RocksDB. With the launcher's heap, the default is about a sixth of the machine's memory.
    */
+  @PerMachine
   public long stateMemoryBytes = Math.max(128L << 20, Runtime.getRuntime().maxMemory() / 5 * 2);
 
   /** The heap memory for cached and not yet written rows. The default is a quarter of the heap. */
-  public long rowCacheBytes = Runtime.getRuntime().maxMemory() / 4;
+  @PerMachine public long rowCacheBytes = Runtime.getRuntime().maxMemory() / 4;
 
   /**
    * The memory that callers can make this node hold: a third for requests, responses and streams,
    * and the rest for retry records, leases and locks. The default is three eighths of the heap.
    */
-  public long callerMemoryBytes = Runtime.getRuntime().maxMemory() / 8 * 3;
+  @PerMachine public long callerMemoryBytes = Runtime.getRuntime().maxMemory() / 8 * 3;
 
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {

@@ -1,5 +1,6 @@
 package io.tenure.gateway;
 
+import io.netty.util.NetUtil;
 import io.tenure.gateway.forward.Gateway;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
@@ -13,6 +14,9 @@ import io.tenure.server.security.ServerSecurity;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -85,6 +89,7 @@ public final class GatewayProcess extends ServerProcess {
               Gateway gateway =
                   new Gateway(loop, network, endpoints, Runtime.getRuntime().maxMemory());
               var _ = gateway.start(listenAddress).thenAccept(id -> reportServing(gateway, id));
+              gateway.startReporting(formatAddress());
               return gateway;
             });
     runtime.awaitAny(started);
@@ -95,6 +100,16 @@ public final class GatewayProcess extends ServerProcess {
       loop.execute(() -> started.join().drain(DRAIN_TIMEOUT, () -> drained.complete(true)));
       runtime.awaitAny(drained);
     }
+  }
+
+  /** Gateways on different machines may all listen on the wildcard address. */
+  private String formatAddress() throws IOException {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(listenAddress.host());
+    return literal != null && literal.isAnyLocalAddress()
+        ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
+            + ":"
+            + listenAddress.port()
+        : listenAddress.toString();
   }
 
   private void reportServing(Gateway gateway, UUID id) {

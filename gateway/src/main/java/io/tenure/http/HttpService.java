@@ -97,12 +97,14 @@ public final class HttpService {
       NodeMonitor monitor, ConsumerMonitor consumers, GatewayClients clients, NodeConfig config) {
     return Stream.of(
             listApiRoutes(clients),
-            new StatusApi(monitor, config).listRoutes(),
+            new StatusApi(monitor, new ListingApi(clients), config).listRoutes(),
             consumers.listRoutes(),
             monitor.listRoutes(),
             List.of(
                 createResourceRoute("/", "status.html", "text/html").withAccess(Route.Access.ADMIN),
                 createResourceRoute("/status.js", "status.js", "text/javascript"),
+                createResourceRoute("/status-dom.js", "status-dom.js", "text/javascript"),
+                createResourceRoute("/status-locks.js", "status-locks.js", "text/javascript"),
                 createResourceRoute("/status.css", "status.css", "text/css")))
         .flatMap(List::stream)
         .toList();

@@ -454,8 +454,21 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [health, nodes, problems, failovers, served_by, retention, partition_details]
+                required: [health, safe_to_restart, nodes, manager_details, gateways, problems, warnings, failovers, served_by, retention, partition_details]
                 properties: {health: {enum: [healthy, degraded, unavailable]}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status/locks:
+    get:
+      operationId: listAvailableLocks
+      summary: Like `GET /v1/locks`, but leaves out unavailable partitions. Needs admin permission.
+      parameters:
+        - $ref: '#/components/parameters/Prefix'
+        - $ref: '#/components/parameters/StartAfter'
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: A page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/LockPage'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/top:
     get:
@@ -750,6 +763,7 @@ components:
         lag_records: {type: integer, format: int64}
         lag_ms: {type: integer, format: int64}
         retention_ms: {type: integer, format: int64}
+        time_left_ms: {type: integer, description: The time until it loses history unless it advances.}
         expired_partitions: {type: integer}
         unavailable_partitions: {type: integer}
         snapshot_partitions: {type: integer}

@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,14 @@ public interface StateStore extends Closeable {
    * soon. It does not block.
    */
   default void prefetchRows(byte[] fromKey, byte[] toKey) {}
+
+  /**
+   * Measures the key rows of the keyspace whose section of keys starts at {@code sectionStart}. It
+   * does not block, and the result may be that of an earlier measurement.
+   */
+  default CompletableFuture<RowUsage> measureKeyRows(byte[] sectionStart) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("measureKeyRows"));
+  }
 
   /** Returns each key's value, or null where it is absent. */
   List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException;
@@ -108,6 +117,15 @@ public interface StateStore extends Closeable {
     /** With {@code reverse}, visits the same range from its highest key. */
     void scanRows(byte[] fromKey, byte[] toKey, boolean reverse, RowVisitor visitor)
         throws IOException;
+  }
+
+  /** A number of rows, and the size of their keys and values as they are stored. */
+  record RowUsage(long rowCount, long byteCount) {
+    public static final RowUsage NONE = new RowUsage(0, 0);
+
+    public RowUsage add(RowUsage other) {
+      return new RowUsage(rowCount + other.rowCount, byteCount + other.byteCount);
+    }
   }
 
   /** Receives the rows of a scan. */

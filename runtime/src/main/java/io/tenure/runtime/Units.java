@@ -45,6 +45,16 @@ public final class Units {
                 "duration", text, NANOS_BY_UNIT, "ns, us, ms, s, m, h or d, such as 30s"));
   }
 
+  /** Formats {@code duration} for {@link #parseDuration}, in the largest unit that divides it. */
+  public static String formatDuration(Duration duration) {
+    Map.Entry<String, Long> unit =
+        NANOS_BY_UNIT.entrySet().stream()
+            .filter(entry -> duration.toNanos() % entry.getValue() == 0)
+            .max(Map.Entry.comparingByValue())
+            .orElseThrow();
+    return duration.isZero() ? "0" : duration.toNanos() / unit.getValue() + unit.getKey();
+  }
+
   /** Parses a size such as {@code 512}, {@code 64MiB} or {@code 2GB} into bytes. */
   public static long parseSize(String text) {
     return parseQuantity(

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Runs three nodes and their managers as real processes for one test class. */
+/** Runs nodes, by default three, and their managers as real processes for one test class. */
 public class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
+  private final int nodeCount;
   private final int managerCount;
   private final int partitionCount;
   private final Map<String, String> settings;
@@ -23,6 +24,16 @@ public class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
 
   public ClusterExtension(
       int managerCount, int partitionCount, Map<String, String> settings, boolean secure) {
+    this(3, managerCount, partitionCount, settings, secure);
+  }
+
+  protected ClusterExtension(
+      int nodeCount,
+      int managerCount,
+      int partitionCount,
+      Map<String, String> settings,
+      boolean secure) {
+    this.nodeCount = nodeCount;
     this.managerCount = managerCount;
     this.partitionCount = partitionCount;
     this.settings = settings;
@@ -32,7 +43,7 @@ public class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     directory = Files.createTempDirectory("tenure-test-");
-    ClusterLayout layout = ClusterLayout.createOnFreePorts(3, managerCount, partitionCount);
+    ClusterLayout layout = ClusterLayout.createOnFreePorts(nodeCount, managerCount, partitionCount);
     cluster = LocalCluster.open(directory, layout, settings, List.of(), secure);
     configureCluster(cluster);
     cluster.start();

@@ -7,6 +7,7 @@ import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.NodeProbes;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;
@@ -14,7 +15,6 @@ import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.handshake.Hello;
-import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
@@ -23,8 +23,6 @@ import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +44,6 @@ public final class AdminClient implements AutoCloseable {
   /** How long the other endpoints may take to offer a newer map than the first. */
   private static final Duration MAP_COMPARISON_TIMEOUT = Duration.ofMillis(200);
 
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ALTERNATIVE_NODES = 3;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
@@ -129,24 +126,7 @@ public final class AdminClient implements AutoCloseable {
   /** Fetches the map and the leader's status, and probes the nodes that no leader has a link to. */
   public ClusterHealth fetchHealth() throws InterruptedException {
     ManagerStatus status = fetchManagerStatus();
-    ClusterMap map = fetchMap();
-    Map<NodeInfo, NodeConnection> probes = new HashMap<>();
-    for (NodeInfo listedNode : map.getNodes()) {
-      if (listedNode.up()
-          && (status == null || status.getUnlinkedNodeIdsList().contains(listedNode.id()))) {
-        probes.put(
-            listedNode, NodeConnection.open(loop, network, listedNode.address(), getClusterId()));
-      }
-    }
-    long deadlineNanos = System.nanoTime() + PROBE_TIMEOUT.toNanos();
-    Set<Integer> unreachableNodeIds = new HashSet<>();
-    for (Map.Entry<NodeInfo, NodeConnection> probe : probes.entrySet()) {
-      Welcome welcome = findResult(probe.getValue().getWelcome(), deadlineNanos);
-      if (welcome == null || !welcome.sender().equals(probe.getKey().toMember())) {
-        unreachableNodeIds.add(probe.getKey().id());
-      }
-    }
-    return new ClusterHealth(map, status, unreachableNodeIds);
+    return new NodeProbes(loop, network, getClusterId()).probeHealth(fetchMap(), status, _ -> true);
   }
 
   /** Sends later requests through another node if this client is connected to {@code nodeName}. */

@@ -88,7 +88,7 @@ final class PartitionShowCommand extends AdminCommand {
     }
     PartitionHealth partitionHealth = health.computePartitionHealth(partition);
     return json.put("health", PlainText.formatConstant(partitionHealth.state()))
-        .put("reason", partitionHealth.reason().isEmpty() ? null : partitionHealth.reason());
+        .put("reason", partitionHealth.cause().isEmpty() ? null : partitionHealth.formatReason());
   }
 
   private static String formatValue(JsonNode value) {

@@ -1,66 +1,100 @@
 package io.tenure.cli.admin;
 
-import static io.tenure.cli.common.PlainText.formatConstant;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
-import io.tenure.cli.common.PlainText;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
-import io.tenure.core.manager.health.NodeHealth;
-import io.tenure.core.manager.health.PartitionHealth;
-import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.http.monitor.StatusJson;
-import io.tenure.protocol.map.NodeInfo;
 import java.io.PrintWriter;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
     description = {
-      "Show the health of partitions, nodes and managers.",
+      "Show the health of partitions, nodes, managers and gateways.",
       "The exit code is 3 if a partition is unavailable."
     })
-public final class StatusCommand extends AdminCommand {
-  private static final int MAX_PRINTED_PROBLEMS = 20;
-  private static final int MAX_PRINTED_PARTITIONS = 8;
-  private static final int MAX_PRINTED_FAILOVERS = 5;
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private record Status(UUID clusterId, ClusterHealth health, HealthReport report) {}
+
+  @Spec CommandSpec spec;
+  @Mixin ClientArguments arguments;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description =
+          "Wait this long until it is safe to restart a machine, and exit with 3 if it is not.")
+  @Nullable Duration waitTimeout;
 
   @Override
-  int runCommand(AdminClient client, PrintWriter out) throws InterruptedException {
-    ClusterHealth health = client.fetchHealth();
+  public Integer call() throws InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    Status status = waitTimeout == null ? fetchStatus() : awaitSafeStatus(waitTimeout);
+    ObjectNode json = StatusJson.toJson(status.clusterId, status.health, status.report);
     if (arguments.isJson()) {
-      ObjectNode json = StatusJson.toJson(client.getClusterId(), health);
-      fetchConsumerWarnings(health).forEach(json.withArrayProperty("warnings")::add);
+      fetchConsumerWarnings(status).forEach(json.withArrayProperty("warnings")::add);
       out.println(json);
     } else {
-      printSummary(out, client.getClusterId(), health);
-      printNodes(out, health);
-      printProblems(out, health);
-      printFailovers(out, health);
-      StatusJson.listWarnings(health).forEach(warning -> out.printf("%nwarning: %s%n", warning));
+      StatusText text = new StatusText(out);
+      text.printStatus(json);
       // Last, because measuring many consumers takes seconds.
-      fetchConsumerWarnings(health).forEach(warning -> out.printf("%nwarning: %s%n", warning));
+      fetchConsumerWarnings(status).forEach(text::printWarning);
     }
-    return health.computeState() == HealthState.UNAVAILABLE
-        ? ExitCodes.UNAVAILABLE
-        : ExitCodes.SUCCESS;
+    boolean succeeded =
+        waitTimeout == null
+            ? status.report.getState() != HealthState.UNAVAILABLE
+            : status.report.isSafeToRestart();
+    return succeeded ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
   }
 
-  private List<String> fetchConsumerWarnings(ClusterHealth health) {
-    if (health.getMap().getMode().isRestoring()) {
-      return List.of("the cluster serves no application until 'tenure restore' has completed");
+  private Status fetchStatus() throws InterruptedException {
+    try (AdminClient client = AdminClient.connect(arguments)) {
+      ClusterHealth health = client.fetchHealth();
+      return new Status(client.getClusterId(), health, HealthReport.create(health));
     }
-    if (health.computeState() == HealthState.UNAVAILABLE) {
+  }
+
+  /** Returns the first safe status, or the last one. The endpoints may be restarting. */
+  private Status awaitSafeStatus(Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0) {
+      try {
+        Status status = fetchStatus();
+        if (status.report.isSafeToRestart()) {
+          return status;
+        }
+      } catch (TenureException e) {
+        if (e.getCode() != TenureException.Code.UNAVAILABLE) {
+          throw e;
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return fetchStatus();
+  }
+
+  private List<String> fetchConsumerWarnings(Status status) {
+    if (status.health.getMap().getMode().isRestoring()) {
+      return List.of();
+    }
+    if (status.report.getState() == HealthState.UNAVAILABLE) {
       return List.of("consumer lag is unknown while a partition is unavailable");
     }
     try (TenureClient client = arguments.connect()) {
@@ -68,97 +102,5 @@ public final class StatusCommand extends AdminCommand {
     } catch (TenureException e) {
       return List.of("consumer lag is unknown: " + e.getMessage());
     }
-  }
-
-  private static void printSummary(PrintWriter out, UUID clusterId, ClusterHealth health) {
-    ManagerStatus status = health.findManagerStatus();
-    out.printf("health      %s%n", formatConstant(health.computeState()));
-    out.printf("cluster     %s, map version %d%n", clusterId, health.getMap().getVersion());
-    out.printf(
-        "partitions  %d: %d unavailable, %d degraded, %d moving%n",
-        health.getMap().getPartitionCount(),
-        StatusJson.countPartitions(health, HealthState.UNAVAILABLE),
-        StatusJson.countPartitions(health, HealthState.DEGRADED),
-        health.countMoves());
-    out.printf(
-        "managers    %s%n",
-        status == null
-            ? "no leader answers, so no partition can fail over"
-            : status.getMemberAddressesList().stream()
-                .map(
-                    address ->
-                        address.equals(status.getLeaderAddress()) ? address + " (leader)" : address)
-                .collect(Collectors.joining(", ")));
-  }
-
-  private static void printNodes(PrintWriter out, ClusterHealth health) {
-    List<List<?>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "STATE", "ADDRESS", "HOST", "ZONE", "REPLICAS", "PRIMARIES"));
-    for (NodeHealth entry : StatusJson.getSortedNodes(health)) {
-      NodeInfo node = entry.node();
-      String state =
-          formatConstant(entry.state())
-              + (node.lifecycle() == NodeInfo.Lifecycle.ACTIVE
-                  ? ""
-                  : ", " + formatConstant(node.lifecycle()));
-      rows.add(
-          List.of(
-              node.name(),
-              state,
-              node.address(),
-              node.host(),
-              node.zone().isEmpty() ? "-" : node.zone(),
-              entry.replicaCount(),
-              entry.primaryCount()));
-    }
-    out.println();
-    PlainText.printTable(out, rows);
-  }
-
-  private static void printProblems(PrintWriter out, ClusterHealth health) {
-    Map<PartitionHealth, List<Integer>> problems = health.computeProblems();
-    problems.entrySet().stream()
-        .limit(MAX_PRINTED_PROBLEMS)
-        .forEach(
-            problem -> {
-              List<Integer> partitions = problem.getValue();
-              out.printf(
-                  "%n%s: %s%n  partitions %s%s%n",
-                  formatConstant(problem.getKey().state()),
-                  problem.getKey().reason(),
-                  partitions.stream()
-                      .limit(MAX_PRINTED_PARTITIONS)
-                      .map(String::valueOf)
-                      .collect(Collectors.joining(", ")),
-                  partitions.size() > MAX_PRINTED_PARTITIONS
-                      ? " and %d more".formatted(partitions.size() - MAX_PRINTED_PARTITIONS)
-                      : "");
-            });
-    if (problems.size() > MAX_PRINTED_PROBLEMS) {
-      out.printf("%n%d more problems; --json lists all%n", problems.size() - MAX_PRINTED_PROBLEMS);
-    }
-  }
-
-  private static void printFailovers(PrintWriter out, ClusterHealth health) {
-    ManagerStatus status = health.findManagerStatus();
-    if (status == null || status.getFailoversCount() == 0) {
-      return;
-    }
-    List<List<?>> rows = new ArrayList<>();
-    rows.add(List.of("FAILOVER FROM", "CAUSE", "PARTITIONS", "AGE"));
-    status.getFailoversList().reversed().stream()
-        .limit(MAX_PRINTED_FAILOVERS)
-        .forEach(
-            failover ->
-                rows.add(
-                    List.of(
-                        failover.getRecord().getNodeName(),
-                        formatConstant(failover.getRecord().getCause()),
-                        failover.getRecord().getPartitionCount(),
-                        failover.hasAgeMillis()
-                            ? TimeUnit.MILLISECONDS.toSeconds(failover.getAgeMillis()) + "s"
-                            : "-")));
-    out.println();
-    PlainText.printTable(out, rows);
   }
 }

@@ -5,15 +5,15 @@ import io.tenure.cli.common.CredentialArguments;
 import io.tenure.client.Credentials;
 import io.tenure.client.TenureException;
 import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.ManagerHealth;
 import io.tenure.core.manager.health.NodeHealth;
 import io.tenure.core.manager.health.SecurityWarnings;
 import io.tenure.core.manager.proto.ManagerStatus;
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -73,13 +73,19 @@ final class ServerComparison {
     if (status == null) {
       return List.of("the servers' access files are unknown: no manager leader answers");
     }
-    Map<String, SecurityStatus> statuses = status.getSecurityByServerMap();
-    List<String> differences = new ArrayList<>(new SecurityWarnings(statuses).listWarnings(hash));
+    List<String> differences =
+        new ArrayList<>(SecurityWarnings.fromStatus(status).listWarnings(hash));
     List<String> silentServers =
         Stream.concat(
                 health.computeNodeHealth().stream().map(NodeHealth::node).map(node -> node.name()),
-                status.getMemberAddressesList().stream().map(SecurityWarnings::formatManagerName))
-            .filter(server -> !statuses.containsKey(server))
+                status.getMemberAddressesList().stream().map(ManagerHealth::formatName))
+            .filter(
+                server ->
+                    status
+                        .getReportsByServerOrDefault(server, ServerReport.getDefaultInstance())
+                        .getSecurity()
+                        .getAccessFileHash()
+                        .isEmpty())
             .toList();
     if (!silentServers.isEmpty()) {
       differences.add("no access file is reported by " + String.join(", ", silentServers));

@@ -3,6 +3,7 @@ package io.tenure.client.consumer;
 import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,20 +22,31 @@ public record ConsumerStatus(
     List<Instance> instances,
     FeedCursor cursor,
     FeedLag lag) {
+  /** The threshold of the alert TenureConsumerStalled. */
+  private static final Duration WARNING_AGE = Duration.ofMinutes(2);
+
   /** An instance with a live lease, and the partitions that it owns. */
   public record Instance(String label, long leaseId, List<Integer> partitions) {}
 
-  /** Returns a message for operators if the consumer has lost history or is about to. */
+  /** Returns a message for operators if the consumer is far behind or has lost history. */
   public Optional<String> findWarning() {
     if (lag.expiredPartitionCount() > 0) {
       return Optional.of(
           "consumer %s is behind the retained history in %d partitions; delete it and start from a snapshot"
               .formatted(name, lag.expiredPartitionCount()));
     }
-    return lag.isAtRisk()
+    return needsWarning(lag)
         ? Optional.of(
-            "consumer %s is %d s behind, and history is retained for %d s"
-                .formatted(name, lag.age().toSeconds(), lag.retention().toSeconds()))
+            "consumer %s is %d s behind%s, and history is retained for %d s"
+                .formatted(
+                    name,
+                    lag.age().toSeconds(),
+                    instances.isEmpty() ? " with no running instance" : "",
+                    lag.retention().toSeconds()))
         : Optional.empty();
+  }
+
+  static boolean needsWarning(FeedLag lag) {
+    return lag.isAtRisk() || lag.age().compareTo(WARNING_AGE) > 0;
   }
 }

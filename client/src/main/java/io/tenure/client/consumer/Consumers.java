@@ -160,7 +160,7 @@ public final class Consumers {
     FeedCursor lowerBound =
         PositionCursor.computeLowerBound(consumers.stream().map(StoredConsumer::cursor).toList());
     FeedLag lag = client.measureLag(List.of(lowerBound)).get(0);
-    return lag.expiredPartitionCount() > 0 || lag.isAtRisk();
+    return ConsumerStatus.needsWarning(lag);
   }
 
   /** Loads each batch when the stream reaches it. */

@@ -1,6 +1,6 @@
 package io.tenure.core.manager;
 
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.runtime.Address;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +14,8 @@ public interface Consensus {
   /** Returns the addresses of the group's current members. */
   List<Address> getMemberAddresses();
 
-  /** Returns what this manager and those that it hears from report about their security files. */
-  Map<Address, SecurityStatus> getSecurityStatuses();
+  /** Returns the reports of this manager and of the members that it hears from. */
+  Map<Address, ServerReport> getManagerReports();
 
   /** Returns the highest feature level that every member is known to support. */
   int getCommonFeatureLevel();

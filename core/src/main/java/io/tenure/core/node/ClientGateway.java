@@ -8,6 +8,7 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
@@ -118,20 +119,32 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   void admitCall(PendingCall call) {
-    context.counters().increment(Counters.Event.REQUESTS);
     Request request = call.getRequest();
-    if (context.counters().getCount(Counters.Event.REQUESTS) % LATENCY_SAMPLE_INTERVAL == 0
-        && !request.operation().isLongPoll()) {
-      call.arrivalNanos = context.loop().getNanos();
+    boolean counted = !isInspection(request.operation());
+    if (counted) {
+      context.counters().increment(Counters.Event.REQUESTS);
+      if (context.counters().getCount(Counters.Event.REQUESTS) % LATENCY_SAMPLE_INTERVAL == 0
+          && !request.operation().isLongPoll()) {
+        call.arrivalNanos = context.loop().getNanos();
+      }
     }
     Result refusal = findRefusal(call);
     if (refusal == null) {
-      requestCounts[request.partition()]++;
-      traffic.countRequest(request.partition(), request.operation(), call.owner.trafficSubject);
+      if (counted) {
+        requestCounts[request.partition()]++;
+        traffic.countRequest(request.partition(), request.operation(), call.owner.trafficSubject);
+      }
       call.owner.admitCall(call);
     } else {
       call.owner.sendResponse(request, refusal);
     }
+  }
+
+  /** Returns whether monitoring sends {@code operation}, which the request rates then leave out. */
+  private static boolean isInspection(Operation operation) {
+    return operation instanceof Operation.ListLocks
+        || (operation instanceof Operation.Get get && Keys.isInternal(get.key()))
+        || (operation instanceof Operation.Scan scan && Keys.isInternal(scan.prefix()));
   }
 
   private @Nullable Result findRefusal(PendingCall call) {

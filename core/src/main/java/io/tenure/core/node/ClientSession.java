@@ -8,6 +8,7 @@ import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Role;
 import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.OperationAuthorizer;
 import io.tenure.protocol.access.Principal;
@@ -193,7 +194,8 @@ final class ClientSession implements ConnectionHandler {
               .toByteArray());
       return;
     }
-    if (!principal.isAdmin()) {
+    if (!principal.isAdmin()
+        && !(request.hasGatewayReport() && principal.canConnectAs(Role.GATEWAY))) {
       String denial = principal.describeAdminDenial();
       AuditLog.recordDenial(connection, AdminAudit.describeRequest(request) + ": " + denial);
       sendReply.accept(

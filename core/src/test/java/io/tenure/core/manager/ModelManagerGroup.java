@@ -1,7 +1,7 @@
 package io.tenure.core.manager;
 
 import io.tenure.core.manager.leader.ManagerService;
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.runtime.Address;
@@ -88,7 +88,7 @@ final class ModelManagerGroup {
     }
 
     @Override
-    public Map<Address, SecurityStatus> getSecurityStatuses() {
+    public Map<Address, ServerReport> getManagerReports() {
       return Map.of();
     }
 

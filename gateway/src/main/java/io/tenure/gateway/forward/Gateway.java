@@ -1,6 +1,7 @@
 package io.tenure.gateway.forward;
 
 import io.tenure.core.admission.MemoryBudget;
+import io.tenure.core.manager.proto.GatewayReport;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
@@ -64,6 +65,16 @@ public final class Gateway {
     } else {
       forwarder.drain(timeout.toNanos(), callback);
     }
+  }
+
+  /** Lists this gateway in {@code tenure status} as {@code address}. */
+  public void startReporting(String address) {
+    mapFollower.setReportSupplier(
+        () ->
+            GatewayReport.newBuilder()
+                .setAddress(address)
+                .setClientCount(measureUsage().clientCount())
+                .build());
   }
 
   /** Returns why the gateway should get no new client, or null if it is ready. */

@@ -1,5 +1,7 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.GatewayReport;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.EndpointKind;
@@ -9,6 +11,7 @@ import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.request.AdminMessage;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
@@ -20,6 +23,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +48,7 @@ final class MapFollower {
   private final List<Address> endpoints;
   private final BiConsumer<UUID, ClusterMap> listener;
   private @Nullable ClusterMap map;
+  private @Nullable Supplier<GatewayReport> reportSupplier;
   private int endpointIndex;
   private int unacceptedPollCount;
   private String lastFailure = "no response";
@@ -68,6 +73,11 @@ final class MapFollower {
         : "the gateway reaches no node: " + lastFailure;
   }
 
+  /** Sends a report to the manager leader with each later poll. */
+  void setReportSupplier(Supplier<GatewayReport> reportSupplier) {
+    this.reportSupplier = reportSupplier;
+  }
+
   void startPoll() {
     Poll poll = new Poll();
     NodeConnection node = selectNode();
@@ -80,6 +90,11 @@ final class MapFollower {
     poll.connection = connection;
     connection.send(nodes.createHello(Role.CLIENT));
     connection.send(new MapRequest(map == null ? 0 : map.getVersion()));
+    if (reportSupplier != null && map != null) {
+      AdminRequest request =
+          AdminRequest.newBuilder().setGatewayReport(reportSupplier.get()).build();
+      connection.send(new AdminMessage(0, request.toByteArray()));
+    }
     loop.schedule(map == null ? ENDPOINT_TIMEOUT_NANOS : POLL_NANOS, connection::close);
     loop.schedule(map == null ? RETRY_NANOS : POLL_NANOS, this::startPoll);
   }

@@ -16,6 +16,7 @@ import io.tenure.http.server.Route;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** The routes that list keys and locks in pages. */
@@ -49,7 +50,7 @@ public final class ListingApi {
         Route.create(
             "GET",
             "/v1/locks",
-            exchange -> sendPage(exchange, this::listLocks),
+            exchange -> sendLocks(exchange, _ -> true),
             "prefix",
             "start_after",
             "limit"));
@@ -66,6 +67,11 @@ public final class ListingApi {
               .limit(limit + 1L);
       return query.getBoolean("reverse") ? options.reverse() : options;
     }
+  }
+
+  /** Sends a page of the locks in the partitions that {@code partitionFilter} accepts. */
+  public void sendLocks(Exchange exchange, IntPredicate partitionFilter) {
+    sendPage(exchange, request -> listLocks(request, partitionFilter));
   }
 
   private void sendPage(Exchange exchange, Function<PageRequest, ObjectNode> lister) {
@@ -129,10 +135,12 @@ public final class ListingApi {
     return page;
   }
 
-  private ObjectNode listLocks(PageRequest request) {
+  private ObjectNode listLocks(PageRequest request, IntPredicate partitionFilter) {
     ObjectNode page = Json.createObject();
     List<LockInfo> locks =
-        clients.getOperationClient(request.exchange).listLocks(request.prefix, request.toOptions());
+        clients
+            .getOperationClient(request.exchange)
+            .listLocks(request.prefix, request.toOptions(), partitionFilter);
     page.putArray("locks")
         .addAll(locks.stream().limit(request.limit).map(LockJson::toJson).toList());
     return locks.size() > request.limit

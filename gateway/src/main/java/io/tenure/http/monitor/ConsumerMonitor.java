@@ -79,6 +79,7 @@ public final class ConsumerMonitor {
               .put("lag_records", lag.recordCount())
               .put("lag_ms", lag.age().toMillis())
               .put("retention_ms", lag.retention().toMillis())
+              .put("time_left_ms", lag.getTimeLeft().toMillis())
               .put("expired_partitions", lag.expiredPartitionCount())
               .put("unavailable_partitions", lag.unavailablePartitionCount())
               .put("snapshot_partitions", lag.snapshotPartitionCount())

@@ -1,5 +1,8 @@
 package io.tenure.http.monitor;
 
+import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.HealthReport;
+import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.server.process.ManagerProcess;
@@ -9,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Monitors a manager. */
 public final class ManagerMonitor extends ProcessMonitor {
+  /** Only the leader has a map and a status. */
   private record Snapshot(
-      boolean current,
       boolean hasLeader,
-      boolean leading,
       int memberCount,
-      @Nullable MapUpdate map) {}
+      @Nullable MapUpdate map,
+      @Nullable ManagerStatus status) {}
 
   private final ManagerProcess process;
 
@@ -51,18 +54,23 @@ public final class ManagerMonitor extends ProcessMonitor {
             parts.loop(),
             () -> {
               ClusterMap map = parts.service().findMap();
+              ManagerStatus status = parts.service().findStatus();
               return new Snapshot(
-                  parts.raft().isCurrent(),
                   parts.raft().getLeaderAddress() != null,
-                  parts.service().findStatus() != null,
                   parts.raft().getMemberAddresses().size(),
-                  map == null ? null : map.createUpdate(0));
+                  map == null || status == null ? null : map.createUpdate(0),
+                  status);
             });
     metrics.addFlag("manager_has_leader", snapshot.hasLeader);
-    metrics.addFlag("manager_is_leader", snapshot.leading);
+    metrics.addFlag("manager_is_leader", snapshot.status != null);
     metrics.addGauge("manager_members", snapshot.memberCount);
-    if (snapshot.current && snapshot.map != null) {
-      metrics.addHealth(NodeSnapshot.createHealth(snapshot.map, null));
+    // A follower has no links, and the map lists the last nodes to fail as up.
+    if (snapshot.map != null && snapshot.status != null) {
+      ClusterHealth health =
+          ClusterHealth.createLeaderView(NodeSnapshot.createMap(snapshot.map), snapshot.status);
+      HealthReport report = HealthReport.create(health);
+      metrics.addMap(health, report);
+      metrics.addProblems(report);
     }
   }
 }

@@ -12,13 +12,15 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
+import io.tenure.core.manager.health.NodeHealth;
+import io.tenure.core.manager.health.Problem;
 import io.tenure.http.server.Json;
 import io.tenure.protocol.map.NodeInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,27 +58,35 @@ final class MetricList {
   }
 
   /** Adds the state of partitions and nodes. */
-  void addHealth(ClusterHealth health) {
-    Map<HealthState, Integer> partitionCounts = new EnumMap<>(HealthState.class);
-    for (int partition = 0; partition < health.getMap().getPartitionCount(); partition++) {
-      partitionCounts.merge(health.computePartitionHealth(partition).state(), 1, Integer::sum);
-    }
+  void addMap(ClusterHealth health, HealthReport report) {
     for (HealthState state : HealthState.values()) {
-      addGauge(
-          "partitions",
-          partitionCounts.getOrDefault(state, 0),
-          "health",
-          Json.formatConstant(state));
+      addGauge("partitions", report.countPartitions(state), "health", Json.formatConstant(state));
     }
-    List<NodeInfo> nodes =
-        health.getMap().getNodes().stream()
-            .filter(node -> node.lifecycle() == NodeInfo.Lifecycle.ACTIVE)
+    List<NodeHealth> nodes =
+        health.computeNodeHealth().stream()
+            .filter(entry -> entry.node().lifecycle() == NodeInfo.Lifecycle.ACTIVE)
             .toList();
-    long upCount = nodes.stream().filter(NodeInfo::up).count();
+    long upCount = nodes.stream().filter(entry -> entry.state().isRunning()).count();
     addGauge("nodes", upCount, "state", "up");
     addGauge("nodes", nodes.size() - upCount, "state", "down");
     addGauge("partitions_moving", health.countMoves());
     addGauge("map_version", health.getMap().getVersion());
+  }
+
+  /** Adds the verdict of {@code tenure status}. */
+  void addProblems(HealthReport report) {
+    addFlag("healthy", report.getState() == HealthState.HEALTHY);
+    addFlag("safe_to_restart", report.isSafeToRestart());
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      addGauge(
+          "problems",
+          report.problems().stream()
+              .filter(problem -> problem.kind() == kind)
+              .mapToInt(problem -> Math.max(1, problem.partitions().size()))
+              .sum(),
+          "kind",
+          Json.formatConstant(kind));
+    }
   }
 
   /** Adds a counter for each event, and a histogram for each latency. */

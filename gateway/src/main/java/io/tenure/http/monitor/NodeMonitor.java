@@ -1,29 +1,43 @@
 package io.tenure.http.monitor;
 
+import io.tenure.core.NodeContext;
 import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.HealthReport;
+import io.tenure.core.manager.health.NodeProbes;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.core.node.Replicas;
+import io.tenure.core.state.machine.StateMachines;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.runtime.StateStore.RowUsage;
 import io.tenure.server.process.NodeAssembly;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.transport.NettyEventLoop;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Monitors a node. */
 public final class NodeMonitor extends ProcessMonitor {
   private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration KEY_COUNT_TIMEOUT = Duration.ofMillis(500);
 
   private final NodeProcess process;
   private final NodeConfig config;
@@ -82,7 +96,8 @@ public final class NodeMonitor extends ProcessMonitor {
     metrics.addGauge("retention_configured_seconds", config.settings().retention.toSeconds());
     MapUpdate map = snapshot.map();
     if (map != null) {
-      metrics.addHealth(NodeSnapshot.createHealth(map, null));
+      addHealth(metrics, NodeSnapshot.createMap(map), snapshot.managerLinked());
+      addKeyUsage(metrics);
       // One node measures consumers for the whole cluster.
       if (map.nodes().stream()
           .filter(NodeInfo::up)
@@ -93,13 +108,87 @@ public final class NodeMonitor extends ProcessMonitor {
     }
   }
 
+  /**
+   * The leader exports the verdict. A node without one does so in its place, and probes only its
+   * peers, because every node is scraped.
+   */
+  private void addHealth(MetricList metrics, ClusterMap map, boolean managerLinked) {
+    Set<Integer> peerIds =
+        managerLinked
+            ? Set.of()
+            : map.createUpdate(0).configs().stream()
+                .map(PartitionConfig::assigned)
+                .filter(
+                    nodeIds ->
+                        nodeIds.stream()
+                            .anyMatch(id -> map.getNode(id).name().equals(config.name())))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+    ClusterHealth health =
+        createProbes().probeHealth(map, null, node -> peerIds.contains(node.id()));
+    HealthReport report = HealthReport.create(health);
+    metrics.addMap(health, report);
+    if (!managerLinked) {
+      metrics.addProblems(report);
+    }
+  }
+
+  /** Leaves the samples out until every replica has been measured once. */
+  private void addKeyUsage(MetricList metrics) {
+    NodeProcess.Parts parts = getParts();
+    StateMachines states = parts.assembly().states();
+    callOnLoop(
+            parts.loop(),
+            () ->
+                Map.of(
+                    "primary", states.measureKeys(/* primaries= */ true),
+                    "secondary", states.measureKeys(/* primaries= */ false)))
+        .forEach(
+            (role, usages) ->
+                CompletableFuture.allOf(usages.toArray(CompletableFuture[]::new))
+                    .thenApply(
+                        _ ->
+                            Optional.of(
+                                usages.stream()
+                                    .map(CompletableFuture::join)
+                                    .reduce(RowUsage.NONE, RowUsage::add)))
+                    .orTimeout(KEY_COUNT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                    .exceptionally(_ -> Optional.empty())
+                    .join()
+                    .ifPresent(
+                        total -> {
+                          metrics.addGauge("keys", total.rowCount(), "role", role);
+                          metrics.addGauge("live_data_bytes", total.byteCount(), "role", role);
+                        }));
+  }
+
+  /** Returns what {@code tenure status} would find through this node. */
+  ClusterHealth fetchHealth() {
+    NodeProcess.Parts parts = getParts();
+    ManagerStatus status =
+        callOnLoop(parts.loop(), () -> parts.assembly().managerLink().isAttached())
+            ? fetchManagerStatus()
+            : null;
+    MapUpdate map = takeSnapshot().map();
+    if (map == null) {
+      throw new ApiException(
+          ApiError.UNAVAILABLE, "the node has not registered with a manager leader");
+    }
+    return createProbes().probeHealth(NodeSnapshot.createMap(map), status, _ -> true);
+  }
+
+  private NodeProbes createProbes() {
+    NodeContext context = getParts().context();
+    return new NodeProbes(context.loop(), context.network(), context.clusterId());
+  }
+
   NodeSnapshot takeSnapshot() {
     NodeProcess.Parts parts = getParts();
     return callOnLoop(parts.loop(), () -> NodeSnapshot.copyOf(parts));
   }
 
   /** Returns null if no leader answers. */
-  @Nullable ManagerStatus fetchManagerStatus() {
+  private @Nullable ManagerStatus fetchManagerStatus() {
     NodeProcess.Parts parts = getParts();
     byte[] request =
         AdminRequest.newBuilder()

@@ -1,7 +1,5 @@
 package io.tenure.http.monitor;
 
-import io.tenure.core.manager.health.ClusterHealth;
-import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.node.Replicas;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
@@ -9,7 +7,6 @@ import io.tenure.server.process.NodeAssembly;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.storage.log.DiskLogStore;
 import java.time.Duration;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +46,9 @@ record NodeSnapshot(
         logStore.getLostRecordFileCount());
   }
 
-  static ClusterHealth createHealth(MapUpdate fullMap, @Nullable ManagerStatus status) {
+  static ClusterMap createMap(MapUpdate fullMap) {
     ClusterMap map = new ClusterMap(fullMap.partitionCount());
     map.applyUpdate(fullMap);
-    return new ClusterHealth(map, status, Set.of());
+    return map;
   }
 }

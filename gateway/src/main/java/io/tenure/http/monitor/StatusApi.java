@@ -4,43 +4,58 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.HealthReport;
+import io.tenure.core.manager.health.HealthState;
 import io.tenure.core.manager.proto.ManagerStatus;
-import io.tenure.http.server.ApiError;
-import io.tenure.http.server.ApiException;
+import io.tenure.http.api.ListingApi;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.server.process.NodeConfig;
 import java.util.List;
-import java.util.Objects;
 
-/** The route that the status page reads. */
+/** The routes that the status page reads. */
 public final class StatusApi {
   private final NodeMonitor monitor;
+  private final ListingApi listings;
   private final NodeConfig config;
 
-  public StatusApi(NodeMonitor monitor, NodeConfig config) {
+  public StatusApi(NodeMonitor monitor, ListingApi listings, NodeConfig config) {
     this.monitor = monitor;
+    this.listings = listings;
     this.config = config;
   }
 
   public List<Route> listRoutes() {
     return List.of(
-        Route.create("GET", "/v1/status", this::getStatus).withAccess(Route.Access.ADMIN));
+        Route.create("GET", "/v1/status", this::getStatus).withAccess(Route.Access.ADMIN),
+        Route.create("GET", "/v1/status/locks", this::listLocks, "prefix", "start_after", "limit")
+            .withAccess(Route.Access.ADMIN));
+  }
+
+  private void listLocks(Exchange exchange) {
+    ClusterHealth health = monitor.fetchHealth();
+    listings.sendLocks(
+        exchange,
+        partition -> health.computePartitionHealth(partition).state() != HealthState.UNAVAILABLE);
   }
 
   private void getStatus(Exchange exchange) {
-    if (monitor.takeSnapshot().map() == null) {
-      throw new ApiException(
-          ApiError.UNAVAILABLE, "the node has not registered with a manager leader");
-    }
-    ManagerStatus status = monitor.fetchManagerStatus();
+    ClusterHealth health = monitor.fetchHealth();
+    HealthReport report = HealthReport.create(health);
+    ManagerStatus status = health.findManagerStatus();
     NodeSnapshot snapshot = monitor.takeSnapshot();
-    ClusterHealth health =
-        NodeSnapshot.createHealth(Objects.requireNonNull(snapshot.map()), status);
     ObjectNode json =
-        StatusJson.toJson(snapshot.clusterId(), health).put("served_by", config.name());
+        StatusJson.toJson(snapshot.clusterId(), health, report).put("served_by", config.name());
+    if (status == null) {
+      ArrayNode managers = json.putArray("manager_details");
+      config
+          .managers()
+          .forEach(
+              address ->
+                  managers.addObject().put("address", address.toString()).put("state", "unknown"));
+    }
     json.putObject("retention")
         .put("held_ms", snapshot.historyAge().toMillis())
         .put("configured_ms", config.settings().retention.toMillis())
@@ -56,9 +71,10 @@ public final class StatusApi {
     ArrayNode partitions = json.putArray("partition_details");
     for (int partition = 0; partition < health.getMap().getPartitionCount(); partition++) {
       PartitionConfig partitionConfig = health.getMap().findConfig(partition);
+      HealthState state = report.partitions().get(partition).state();
       partitions
           .addObject()
-          .put("health", Json.formatConstant(health.computePartitionHealth(partition).state()))
+          .put("health", Json.formatConstant(state))
           .put(
               "primary",
               partitionConfig == null
@@ -66,7 +82,9 @@ public final class StatusApi {
                   : health.getMap().getNode(partitionConfig.primary().nodeId()).name())
           .put(
               "requests_per_second",
-              status == null ? 0 : Math.round(status.getRequestRates(partition)));
+              status == null || state == HealthState.UNAVAILABLE
+                  ? 0
+                  : Math.round(1000.0 * status.getRequestRates(partition)) / 1000.0);
     }
     exchange.sendJson(json);
   }

@@ -5,114 +5,128 @@ import static io.tenure.http.server.Json.formatConstant;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.core.manager.health.ClusterHealth;
+import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
+import io.tenure.core.manager.health.ManagerHealth;
 import io.tenure.core.manager.health.NodeHealth;
-import io.tenure.core.manager.health.SecurityWarnings;
+import io.tenure.core.manager.health.Problem;
 import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.http.server.Json;
 import io.tenure.protocol.map.NodeInfo;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
-/** The JSON form of a cluster's health, for {@code tenure status} and the status page. */
+/** The JSON form of a cluster's health, which {@code tenure status} and the status page render. */
 public final class StatusJson {
+  /** A gateway reports every second. */
+  private static final long GATEWAY_SILENCE_MILLIS = 5_000;
+
+  /** Orders by length first, so that node-9 precedes node-10. */
+  private static final Comparator<String> NAME_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
   private StatusJson() {}
 
-  public static ObjectNode toJson(UUID clusterId, ClusterHealth health) {
-    ManagerStatus status = health.findManagerStatus();
+  public static ObjectNode toJson(UUID clusterId, ClusterHealth health, HealthReport report) {
+    ManagerStatus status =
+        Objects.requireNonNullElse(health.findManagerStatus(), ManagerStatus.getDefaultInstance());
     ObjectNode json =
         Json.createObject()
-            .put("health", formatConstant(health.computeState()))
+            .put("health", formatConstant(report.getState()))
+            .put("safe_to_restart", report.isSafeToRestart())
             .put("cluster_id", clusterId.toString())
             .put("map_version", health.getMap().getVersion())
             .put("partitions", health.getMap().getPartitionCount())
-            .put("unavailable_partitions", countPartitions(health, HealthState.UNAVAILABLE))
-            .put("degraded_partitions", countPartitions(health, HealthState.DEGRADED))
+            .put("unavailable_partitions", report.countPartitions(HealthState.UNAVAILABLE))
+            .put("degraded_partitions", report.countPartitions(HealthState.DEGRADED))
             .put("moving_partitions", health.countMoves())
-            .put("manager_leader", status == null ? null : status.getLeaderAddress());
-    ArrayNode managers = json.putArray("managers");
-    ArrayNode nodes = json.putArray("nodes");
-    for (NodeHealth entry : getSortedNodes(health)) {
-      NodeInfo node = entry.node();
-      nodes
-          .addObject()
-          .put("name", node.name())
-          .put("address", node.address().toString())
-          .put("host", node.host())
-          .put("zone", node.zone())
-          .put("state", formatConstant(entry.state()))
-          .put("lifecycle", formatConstant(node.lifecycle()))
-          .put("incarnation", node.incarnation())
-          .put("replicas", entry.replicaCount())
-          .put("primaries", entry.primaryCount());
+            .put(
+                "manager_leader",
+                health.findManagerStatus() == null ? null : status.getLeaderAddress());
+    status.getMemberAddressesList().forEach(json.putArray("managers")::add);
+    json.putArray("manager_details")
+        .addAll(health.computeManagerHealth().stream().map(StatusJson::toJson).toList());
+    json.putArray("nodes")
+        .addAll(
+            health.computeNodeHealth().stream()
+                .sorted(Comparator.comparing(entry -> entry.node().name(), NAME_ORDER))
+                .map(StatusJson::toJson)
+                .toList());
+    json.putArray("problems").addAll(report.problems().stream().map(StatusJson::toJson).toList());
+    json.putArray("failovers")
+        .addAll(status.getFailoversList().reversed().stream().map(StatusJson::toJson).toList());
+    ArrayNode warnings = json.putArray("warnings");
+    if (health.getMap().getMode().isRestoring()) {
+      warnings.add("the cluster serves no application until 'tenure restore' has completed");
     }
-    ArrayNode problems = json.putArray("problems");
-    health
-        .computeProblems()
-        .forEach(
-            (problem, partitions) ->
-                partitions.forEach(
-                    problems
-                            .addObject()
-                            .put("health", formatConstant(problem.state()))
-                            .put("reason", problem.reason())
-                            .putArray("partitions")
-                        ::add));
-    ArrayNode failovers = json.putArray("failovers");
-    if (status != null) {
-      status.getMemberAddressesList().forEach(managers::add);
-      for (ManagerStatus.Failover failover : status.getFailoversList().reversed()) {
-        FailoverRecord record = failover.getRecord();
-        failovers
-            .addObject()
-            .put("node", record.getNodeName())
-            .put("cause", formatConstant(record.getCause()))
-            .put("partitions", record.getPartitionCount())
-            .put("map_version", record.getMapVersion())
-            .put("age_ms", failover.hasAgeMillis() ? failover.getAgeMillis() : null);
-      }
-    }
-    listWarnings(health).forEach(json.putArray("warnings")::add);
+    addGateways(status.getGatewaysList(), json.putArray("gateways"), warnings);
     return json;
   }
 
-  /** Returns the nodes' lost records and the problems of the servers' security files. */
-  public static List<String> listWarnings(ClusterHealth health) {
-    ManagerStatus status = health.findManagerStatus();
-    if (status == null) {
-      return List.of();
+  private static void addGateways(
+      List<ManagerStatus.Gateway> gateways, ArrayNode rows, ArrayNode warnings) {
+    for (ManagerStatus.Gateway gateway :
+        gateways.stream()
+            .sorted(Comparator.comparing(entry -> entry.getReport().getAddress(), NAME_ORDER))
+            .toList()) {
+      String address = gateway.getReport().getAddress();
+      boolean silent = gateway.getAgeMillis() > GATEWAY_SILENCE_MILLIS;
+      rows.addObject()
+          .put("address", address)
+          .put("state", silent ? "down" : "up")
+          .put("clients", silent ? 0 : gateway.getReport().getClientCount());
+      if (silent) {
+        warnings.add(
+            "gateway %s has not reported for %d s; start it unless it is retired"
+                .formatted(address, TimeUnit.MILLISECONDS.toSeconds(gateway.getAgeMillis())));
+      }
     }
-    List<String> warnings = new ArrayList<>();
-    new TreeMap<>(status.getLostRecordFileCountsMap())
-        .forEach(
-            (name, count) ->
-                warnings.add(
-                    ("%s has saved writes that a recovery left out, in %d files"
-                         + " journal/lost-records-* of its data directory; see TenureLostRecords in"
-                         + " the runbook")
-                        .formatted(name, count)));
-    warnings.addAll(new SecurityWarnings(status.getSecurityByServerMap()).listWarnings());
-    return warnings;
   }
 
-  /** Orders by length first, so that node-9 precedes node-10. */
-  public static List<NodeHealth> getSortedNodes(ClusterHealth health) {
-    return health.computeNodeHealth().stream()
-        .sorted(
-            Comparator.comparing(
-                entry -> entry.node().name(),
-                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder())))
-        .toList();
+  private static ObjectNode toJson(ManagerHealth manager) {
+    return Json.createObject()
+        .put("address", manager.address())
+        .put("state", formatConstant(manager.state()));
   }
 
-  public static int countPartitions(ClusterHealth health, HealthState state) {
-    return health.computeProblems().entrySet().stream()
-        .filter(problem -> problem.getKey().state() == state)
-        .mapToInt(problem -> problem.getValue().size())
-        .sum();
+  private static ObjectNode toJson(NodeHealth entry) {
+    NodeInfo node = entry.node();
+    return Json.createObject()
+        .put("name", node.name())
+        .put("address", node.address().toString())
+        .put("host", node.host())
+        .put("zone", node.zone())
+        .put("state", formatConstant(entry.state()))
+        .put("lifecycle", formatConstant(node.lifecycle()))
+        .put("incarnation", node.incarnation())
+        .put("replicas", entry.replicaCount())
+        .put("primaries", entry.primaryCount());
+  }
+
+  private static ObjectNode toJson(Problem problem) {
+    ObjectNode json =
+        Json.createObject()
+            .put("health", formatConstant(problem.kind().getState()))
+            .put("kind", formatConstant(problem.kind()))
+            .put("alert", problem.kind().getAlertName())
+            .put("reason", problem.reason())
+            .put("action", problem.action());
+    problem.servers().forEach(json.putArray("servers")::add);
+    problem.partitions().forEach(json.putArray("partitions")::add);
+    return json;
+  }
+
+  private static ObjectNode toJson(ManagerStatus.Failover failover) {
+    FailoverRecord record = failover.getRecord();
+    return Json.createObject()
+        .put("node", record.getNodeName())
+        .put("cause", formatConstant(record.getCause()))
+        .put("partitions", record.getPartitionCount())
+        .put("map_version", record.getMapVersion())
+        .put("age_ms", failover.hasAgeMillis() ? failover.getAgeMillis() : null);
   }
 }

@@ -69,9 +69,14 @@ final class BrowserGuard {
     }
   }
 
-  private static boolean isLinkToStatusPage(HttpRequest request) {
+  /** The page ignores a query, which portals and chat programs append to links. */
+  static boolean isForStatusPage(HttpRequest request) {
     return request.method().equals(HttpMethod.GET)
-        && request.uri().equals("/")
+        && (request.uri().equals("/") || request.uri().startsWith("/?"));
+  }
+
+  private static boolean isLinkToStatusPage(HttpRequest request) {
+    return isForStatusPage(request)
         && request.headers().contains("Sec-Fetch-Dest", "document", true);
   }
 }

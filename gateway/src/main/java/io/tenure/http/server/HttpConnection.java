@@ -145,7 +145,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             principalName,
             "%.20s %.200s".formatted(request.method(), request.uri().split("\\?", 2)[0]));
       }
-      sendResponse(Responses.createError(refusal));
+      sendResponse(
+          message instanceof HttpRequest request
+                  && BrowserGuard.isForStatusPage(request)
+                  && request.headers().get("Accept", "").contains("text/html")
+              ? Responses.createErrorPage(refusal)
+              : Responses.createError(refusal));
       Thread.startVirtualThread(
           () -> server.getListener().onResponse("", "", refusal.getError().getStatus(), 0));
     }
@@ -244,7 +249,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void readHeaders(HttpRequest request) {
     principalName = "";
     server.getGuard().checkRequest(request);
-    RequestTarget target = RequestTarget.parse(request.uri());
+    RequestTarget target =
+        RequestTarget.parse(BrowserGuard.isForStatusPage(request) ? "/" : request.uri());
     Route route = server.findRoute(request.method().name(), target.path());
     keepAlive = HttpUtil.isKeepAlive(request) && request.protocolVersion().isKeepAliveDefault();
     Principal principal;

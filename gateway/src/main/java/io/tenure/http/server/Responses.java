@@ -14,7 +14,9 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates responses that a browser neither caches, executes nor shares with another origin. */
 final class Responses {
@@ -46,7 +48,46 @@ final class Responses {
   }
 
   static FullHttpResponse createError(ApiException failure) {
-    FullHttpResponse response = createJson(failure.getError().getStatus(), failure.getBody());
+    return addErrorHeaders(createJson(failure.getError().getStatus(), failure.getBody()), failure);
+  }
+
+  /** Explains to a person why the status page is refused. */
+  static FullHttpResponse createErrorPage(ApiException failure) {
+    String advice =
+        switch (failure.getError()) {
+          case NOT_AUTHENTICATED ->
+              "Reload this page, and enter an admin's access token as the password.";
+          case NOT_AUTHORIZED ->
+              "Open this page in a private window, and enter an admin's access token as the"
+                  + " password.";
+          case UNKNOWN_PATH -> "Only nodes serve the status page.";
+          default -> "";
+        };
+    String page =
+        """
+        <!doctype html>
+        <html lang="en"><meta charset="utf-8"><meta name="color-scheme" content="light dark">
+        <title>Tenure: no status</title>
+        <h1>The status page cannot be shown</h1>
+        <p id="error">%s (%s)</p>
+        <p>%s</p>
+        """
+            .formatted(
+                escapeHtml(failure.getMessage()), Json.formatConstant(failure.getError()), advice);
+    FullHttpResponse response =
+        create(
+            failure.getError().getStatus(),
+            "text/html; charset=utf-8",
+            Unpooled.copiedBuffer(page, StandardCharsets.UTF_8));
+    response.headers().add("Content-Security-Policy", "default-src 'none'");
+    return addErrorHeaders(response, failure);
+  }
+
+  private static String escapeHtml(@Nullable String text) {
+    return String.valueOf(text).replace("&", "&amp;").replace("<", "&lt;");
+  }
+
+  private static FullHttpResponse addErrorHeaders(FullHttpResponse response, ApiException failure) {
     switch (failure.getError()) {
       case NOT_AUTHENTICATED ->
           response

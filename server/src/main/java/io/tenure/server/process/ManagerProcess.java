@@ -1,11 +1,13 @@
 package io.tenure.server.process;
 
 import io.tenure.core.manager.leader.ManagerService;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.Network;
 import io.tenure.server.raft.RaftManager;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
+import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
@@ -65,11 +67,15 @@ public final class ManagerProcess extends ServerProcess {
     Network network = runtime.createNetwork(findSecurity());
     Directory directory =
         FileSystemDirectory.open(config.dataDirectory().resolve(ManagerConfig.RAFT_DIRECTORY));
+    ServerReport report =
+        ServerReport.newBuilder()
+            .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
+            .build();
     runtime.awaitAny(
         loop.submit(
             () -> {
               RaftManager raft = new RaftManager(loop, network, directory, config.settings());
-              raft.setSecurityStatus(this::getSecurityStatus);
+              raft.setReportSupplier(() -> addSecurityStatus(report));
               resources.add(raft);
               ManagerService service = new ManagerService(loop, network, raft, config.settings());
               raft.start(config.listenAddress(), service, service);

@@ -16,6 +16,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,16 +153,23 @@ final class NodeDirectory implements NodeStorage {
     return resolvePath(DAMAGED_DIRECTORY).resolve(Integer.toString(number));
   }
 
+  /** Returns the absolute paths of the damaged copies. Thread-safe. */
+  List<String> listDamagedCopies() throws IOException {
+    return listCopyNumbers().stream()
+        .sorted()
+        .map(number -> getCopyPath(number).toAbsolutePath().toString())
+        .toList();
+  }
+
   private List<Integer> listCopyNumbers() throws IOException {
-    if (!Files.exists(resolvePath(DAMAGED_DIRECTORY))) {
-      return List.of();
-    }
     try (Stream<Path> entries = Files.list(resolvePath(DAMAGED_DIRECTORY))) {
       return entries
           .map(entry -> String.valueOf(entry.getFileName()))
           .filter(name -> name.matches("[1-9][0-9]{0,8}"))
           .map(Integer::valueOf)
           .toList();
+    } catch (NoSuchFileException _) {
+      return List.of(); // An operator may delete the directory at any time.
     }
   }
 

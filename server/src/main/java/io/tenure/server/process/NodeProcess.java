@@ -2,11 +2,13 @@ package io.tenure.server.process;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.node.Replicas;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.runtime.Network;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
+import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.DiskErrors;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
@@ -33,6 +35,7 @@ public final class NodeProcess extends ServerProcess {
   private final NodeDirectory directory;
   private final Consumer<Parts> startListener;
   private volatile @Nullable Parts parts;
+  private volatile ServerReport report = ServerReport.getDefaultInstance();
 
   /** What monitoring may read, on {@code loop} only. */
   public record Parts(NettyEventLoop loop, NodeContext context, NodeAssembly assembly) {}
@@ -95,9 +98,14 @@ public final class NodeProcess extends ServerProcess {
         new NodeContext(
             clusterId.join(), config.settings(), loop, network, runtime, new Counters());
     CompletableFuture<NodeAssembly> assembly =
-        loop.submit(() -> NodeAssembly.startNode(context, config, directory, resources));
+        loop.submit(
+            () -> {
+              NodeAssembly node = NodeAssembly.startNode(context, config, directory, resources);
+              updateReport();
+              node.managerLink().setReportSupplier(() -> addSecurityStatus(report));
+              return node;
+            });
     runtime.awaitAny(assembly);
-    loop.execute(() -> assembly.join().managerLink().setSecurityStatus(this::getSecurityStatus));
     Parts started = new Parts(loop, context, assembly.join());
     loop.execute(() -> startListener.accept(started));
     parts = started;
@@ -113,6 +121,7 @@ public final class NodeProcess extends ServerProcess {
           stopRequest,
           new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS));
       loop.execute(eventLog::logNewEvents);
+      updateReport();
       if (directory.needsSpaceOfDamagedCopies(config.settings())) {
         CompletableFuture<Optional<ClusterMap>> map =
             loop.submit(() -> copyCurrentMap(assembly.join()));
@@ -135,6 +144,14 @@ public final class NodeProcess extends ServerProcess {
           "Stopping with primaries that were not handed over within {} s",
           HANDOVER_TIMEOUT.toSeconds());
     }
+  }
+
+  private void updateReport() throws IOException {
+    report =
+        ServerReport.newBuilder()
+            .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
+            .addAllDamagedCopies(directory.listDamagedCopies())
+            .build();
   }
 
   /**

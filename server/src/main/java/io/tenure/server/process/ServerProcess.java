@@ -1,6 +1,6 @@
 package io.tenure.server.process;
 
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.server.security.ServerSecurity;
 import java.io.Closeable;
 import java.io.IOException;
@@ -56,8 +56,9 @@ public abstract class ServerProcess implements AutoCloseable {
     stopRequest.complete(null);
   }
 
-  final SecurityStatus getSecurityStatus() {
-    return security == null ? SecurityStatus.getDefaultInstance() : security.getStatus();
+  /** Returns {@code report} with the present state of the security files. */
+  final ServerReport addSecurityStatus(ServerReport report) {
+    return security == null ? report : report.toBuilder().setSecurity(security.getStatus()).build();
   }
 
   protected final boolean isAborted() {

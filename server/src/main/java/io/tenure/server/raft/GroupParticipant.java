@@ -2,6 +2,7 @@ package io.tenure.server.raft;
 
 import io.tenure.core.manager.ConsensusStateMachine;
 import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.runtime.Address;
@@ -58,7 +59,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private final ConsensusStateMachine stateMachine;
   private final int snapshotInterval;
   private final Duration recoveryTimeout;
-  private final Supplier<SecurityStatus> securityStatus;
+  private final Supplier<ServerReport> reportSupplier;
   private final Consumer<UUID> clusterListener;
   private final FailureLatch failureLatch = new FailureLatch();
   private final ManagerLinks links;
@@ -87,14 +88,14 @@ final class GroupParticipant implements RaftReplica.Listener {
       ConsensusStateMachine stateMachine,
       int snapshotInterval,
       Duration recoveryTimeout,
-      Supplier<SecurityStatus> securityStatus,
+      Supplier<ServerReport> reportSupplier,
       Consumer<UUID> clusterListener) {
     this.loop = loop;
     this.file = new RaftLogFile(directory);
     this.stateMachine = stateMachine;
     this.snapshotInterval = snapshotInterval;
     this.recoveryTimeout = recoveryTimeout;
-    this.securityStatus = securityStatus;
+    this.reportSupplier = reportSupplier;
     this.clusterListener = clusterListener;
     this.peers = new PeerReports(loop.getRandom().nextLong());
     this.links = new ManagerLinks(network, this::handleEnvelope, this::onConnectionRefused);
@@ -141,21 +142,30 @@ final class GroupParticipant implements RaftReplica.Listener {
     return replicatedState == null ? List.of() : replicatedState.getManagerAddresses();
   }
 
-  /** Returns the status of this manager and of those that report to it. */
-  Map<Address, SecurityStatus> getSecurityStatuses() {
-    Map<Address, SecurityStatus> statuses = new HashMap<>();
+  /** Returns the reports of this manager and of the members that it hears from. */
+  Map<Address, ServerReport> getManagerReports() {
+    List<GroupMember> voters = replica == null ? List.of() : replica.getCommittedVoters();
+    Map<Address, ServerReport> reports = new HashMap<>();
     for (MemberReport entry : peers.getReports()) {
-      statuses.put(
-          entry.member().address(),
-          SecurityStatus.newBuilder()
-              .setAccessFileHash(entry.report().getAccessFileHash())
-              .setError(entry.report().getSecurityError())
-              .build());
+      RaftProto.Report report = entry.report();
+      if (!peers.isRefusing(entry.member().address())) {
+        reports.put(
+            entry.member().address(),
+            ServerReport.newBuilder()
+                .setSecurity(
+                    SecurityStatus.newBuilder()
+                        .setAccessFileHash(report.getAccessFileHash())
+                        .setError(report.getSecurityError()))
+                .putAllSettings(report.getSettingsMap())
+                .setVoting(report.getPhase() == Phase.CURRENT && voters.contains(entry.member()))
+                .build());
+      }
     }
     if (localMember != null) {
-      statuses.put(localMember.address(), securityStatus.get());
+      reports.put(localMember.address(), reportSupplier.get());
     }
-    return statuses;
+    reports.keySet().retainAll(getManagerAddresses());
+    return reports;
   }
 
   /** Returns the highest feature level that every member supports, or 0 if one is silent. */
@@ -247,6 +257,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   }
 
   private void onConnectionRefused(Address address) {
+    peers.recordRefusal(address);
     if (replica != null) {
       replica.onConnectionRefused(address);
     }
@@ -505,8 +516,9 @@ final class GroupParticipant implements RaftReplica.Listener {
         RaftProto.Report.newBuilder()
             .setPhase(getPhase())
             .setMaxFeatureLevel(ClusterMode.MAX_FEATURE_LEVEL)
-            .setAccessFileHash(securityStatus.get().getAccessFileHash())
-            .setSecurityError(securityStatus.get().getError())
+            .setAccessFileHash(reportSupplier.get().getSecurity().getAccessFileHash())
+            .setSecurityError(reportSupplier.get().getSecurity().getError())
+            .putAllSettings(reportSupplier.get().getSettingsMap())
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm());
     if (store != null && !closed) {
       store.flush();

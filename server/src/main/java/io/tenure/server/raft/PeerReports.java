@@ -19,6 +19,7 @@ final class PeerReports {
     RaftProto.Nonce nonce = RaftProto.Nonce.getDefaultInstance();
     @Nullable MemberReport report;
     int idleTicks;
+    boolean refusing;
   }
 
   private final Map<Address, Peer> peersByAddress = new LinkedHashMap<>();
@@ -46,6 +47,7 @@ final class PeerReports {
     boolean restarted = peer.nonce.getProcessId() != nonce.getProcessId();
     peer.nonce = nonce;
     peer.idleTicks = 0;
+    peer.refusing = false;
     if (restarted) {
       peer.report = null;
       localNonce = localNonce.toBuilder().setGeneration(localNonce.getGeneration() + 1).build();
@@ -56,6 +58,19 @@ final class PeerReports {
   void recordReport(GroupMember member, RaftProto.Report report) {
     Objects.requireNonNull(peersByAddress.get(member.address())).report =
         new MemberReport(member, report);
+  }
+
+  void recordRefusal(Address address) {
+    Peer peer = peersByAddress.get(address);
+    if (peer != null) {
+      peer.refusing = true;
+    }
+  }
+
+  /** Returns whether the address has refused a connection since the peer's last message. */
+  boolean isRefusing(Address address) {
+    Peer peer = peersByAddress.get(address);
+    return peer != null && peer.refusing;
   }
 
   /** Counts one tick, and removes the peers that reached the report timeout. */

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.manager.Consensus;
 import io.tenure.core.manager.ConsensusStateMachine;
 import io.tenure.core.manager.ManagerSettings;
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
@@ -36,7 +36,7 @@ public final class RaftManager implements Consensus, Closeable {
   private final Directory directory;
   private final Duration recoveryTimeout;
   private final int snapshotInterval;
-  private Supplier<SecurityStatus> securityStatus = SecurityStatus::getDefaultInstance;
+  private Supplier<ServerReport> reportSupplier = ServerReport::getDefaultInstance;
   private @Nullable GroupParticipant participant;
   private @Nullable Closeable listener;
 
@@ -59,9 +59,9 @@ public final class RaftManager implements Consensus, Closeable {
     this.snapshotInterval = snapshotInterval;
   }
 
-  /** Sets the source of what this manager reports about its security files, before the start. */
-  public void setSecurityStatus(Supplier<SecurityStatus> securityStatus) {
-    this.securityStatus = securityStatus;
+  /** Sets the source of what this manager reports about itself, before the start. */
+  public void setReportSupplier(Supplier<ServerReport> reportSupplier) {
+    this.reportSupplier = reportSupplier;
   }
 
   /**
@@ -82,7 +82,7 @@ public final class RaftManager implements Consensus, Closeable {
             stateMachine,
             snapshotInterval,
             recoveryTimeout,
-            securityStatus,
+            reportSupplier,
             clusterId -> {
               acceptor.setClusterId(clusterId);
               acceptor.addService(Role.NODE, nodeService);
@@ -118,8 +118,8 @@ public final class RaftManager implements Consensus, Closeable {
   }
 
   @Override
-  public Map<Address, SecurityStatus> getSecurityStatuses() {
-    return participant == null ? Map.of() : participant.getSecurityStatuses();
+  public Map<Address, ServerReport> getManagerReports() {
+    return participant == null ? Map.of() : participant.getManagerReports();
   }
 
   @Override

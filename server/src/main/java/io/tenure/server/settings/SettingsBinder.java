@@ -1,9 +1,11 @@
 package io.tenure.server.settings;
 
+import io.tenure.core.PerMachine;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Units;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +47,28 @@ public final class SettingsBinder {
             assignValue(target, key, text.strip());
           }
         });
+  }
+
+  /** Returns, by key, the values that should be equal on all servers with such settings. */
+  public static Map<String, String> formatSharedValues(Object settings) {
+    Map<String, String> valuesByKey = new TreeMap<>();
+    findFields(settings)
+        .forEach(
+            (key, field) -> {
+              try {
+                if (!field.isAnnotationPresent(PerMachine.class)) {
+                  Object value = field.get(settings);
+                  valuesByKey.put(
+                      key,
+                      value instanceof Duration duration
+                          ? Units.formatDuration(duration)
+                          : value.toString());
+                }
+              } catch (IllegalAccessException exception) {
+                throw new LinkageError("cannot read " + field, exception);
+              }
+            });
+    return valuesByKey;
   }
 
   private static void assignValue(Object target, String key, String text) {

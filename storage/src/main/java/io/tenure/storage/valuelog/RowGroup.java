@@ -1,6 +1,7 @@
 package io.tenure.storage.valuelog;
 
 import io.tenure.core.state.format.Keyspace;
+import io.tenure.runtime.StateStore.RowUsage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +35,10 @@ final class RowGroup {
   private HashTable table = new HashTable(0);
   private volatile boolean hasUndoTables;
   private boolean dropped;
+
+  // Other threads may read earlier values.
+  private long rowCount;
+  private long recordBytes;
 
   RowGroup(long id, ValueLog log) {
     this.id = id;
@@ -125,6 +130,27 @@ final class RowGroup {
 
   /** Changes or removes a row, releases its previous record and returns that one's location. */
   long replaceRow(KeyHash hash, long location) {
+    long previous = replaceLocation(hash, location);
+    updateUsage(previous, location);
+    return previous;
+  }
+
+  RowUsage getUsage() {
+    return new RowUsage(rowCount, recordBytes);
+  }
+
+  private void updateUsage(long previous, long location) {
+    if (previous != Location.NONE) {
+      rowCount--;
+      recordBytes -= Location.getRecordBytes(previous);
+    }
+    if (location != Location.NONE) {
+      rowCount++;
+      recordBytes += Location.getRecordBytes(location);
+    }
+  }
+
+  private long replaceLocation(KeyHash hash, long location) {
     if (location != Location.NONE) {
       long previous =
           hasUndoTables ? Location.NONE : table.replaceLocation(hash.high(), hash.low(), location);
@@ -162,7 +188,7 @@ final class RowGroup {
   /** Applies a change from the index journal, before any other thread has this group. */
   void restoreEntry(long high, long low, long location) {
     reserveEntries(table.getEntryCount() + 1);
-    table.setLocation(high, low, location);
+    updateUsage(table.setLocation(high, low, location), location);
   }
 
   void reserveEntries(long count) {

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class ValueLogStore implements StateStore {
   private final RowIndex index;
   private final GarbageCollector collector;
   private final Prefetcher prefetcher;
+  private final InlineRowCounter inlineRows;
   private final Set<ValueLogView> openViews = ConcurrentHashMap.newKeySet();
   private final RecordBuffer records = new RecordBuffer();
   private final Thread backgroundThread =
@@ -62,6 +64,7 @@ public final class ValueLogStore implements StateStore {
     this.index = index;
     this.collector = new GarbageCollector(log, index);
     this.prefetcher = new Prefetcher(log);
+    this.inlineRows = new InlineRowCounter(ordered);
   }
 
   /**
@@ -148,6 +151,16 @@ public final class ValueLogStore implements StateStore {
       prefetcher.addGroup(group);
     }
     LockSupport.unpark(backgroundThread);
+  }
+
+  @Override
+  public CompletableFuture<RowUsage> measureKeyRows(byte[] sectionStart) {
+    RowGroup group = index.findGroup(sectionStart);
+    RowUsage indexed = group == null ? RowUsage.NONE : group.getUsage();
+    // Rows without a group are from release 0.1.0.
+    return group != null && !group.hasInlineRows
+        ? CompletableFuture.completedFuture(indexed)
+        : inlineRows.requestCount(RowGroup.computeId(sectionStart)).thenApply(indexed::add);
   }
 
   @Override
@@ -250,6 +263,11 @@ public final class ValueLogStore implements StateStore {
     }
   }
 
+  /** Runs one step of the requested counts. */
+  void countInlineRows() {
+    inlineRows.runStep();
+  }
+
   /** Returns the native memory of the index. No batch may be in progress. */
   long getIndexBytes() {
     return index.getGroups().stream().mapToLong(RowGroup::getTableBytes).sum();
@@ -318,6 +336,7 @@ public final class ValueLogStore implements StateStore {
           double slack = Math.clamp(2 * (1.5 - collector.measurePressure()), 0, 1);
           pauseNanos = Math.min(pauseNanos, (long) (slack * MAX_STEP_PAUSE_NANOS));
         }
+        countInlineRows();
         LockSupport.parkNanos(pauseNanos);
       }
     } catch (IOException | RuntimeException | Error failure) {

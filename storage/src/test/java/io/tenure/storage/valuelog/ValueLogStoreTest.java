@@ -11,6 +11,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,36 @@ final class ValueLogStoreTest {
     int[] rowCount = {0};
     view.scanRows(fromKey, MAX_KEY, (_, _) -> ++rowCount[0] > 0);
     return rowCount[0];
+  }
+
+  @Test
+  void measuresIndexedAndInlineRowsAcrossRestart() throws IOException {
+    node.options = new ValueLogOptions(100_000, 16 << 10, 0);
+    node.openStore();
+    putRows(1, 0, 100, 200);
+    putRows(1, 50, 100, 400);
+    node.store.writeBatch(batch -> batch.delete(createKey(1, 0)));
+    putRows(0, 0, 20_000, 20);
+    long valueBytes = 49 * 200 + 50 * 400;
+    for (int run = 0; run < 2; run++) {
+      assertThat(measureRows(0).rowCount()).isEqualTo(20_000);
+      assertThat(measureRows(1).rowCount()).isEqualTo(99);
+      // Half of each value is compressible.
+      assertThat(measureRows(1).byteCount()).isBetween(valueBytes / 2, valueBytes * 2 / 3);
+      assertThat(measureRows(2)).isEqualTo(StateStore.RowUsage.NONE);
+      node.store.flush();
+      node.machine.losePower();
+      node.openStore();
+    }
+  }
+
+  private StateStore.RowUsage measureRows(int partition) {
+    var usage =
+        node.store.measureKeyRows(Arrays.copyOf(createKey(partition, 0), Keyspace.SUFFIX_OFFSET));
+    while (!usage.isDone()) {
+      node.store.countInlineRows();
+    }
+    return usage.join();
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.tenure.cli.local.LocalProcess;
 import io.tenure.cli.security.SecurityDirectory;
 import io.tenure.client.TenureException;
 import io.tenure.core.manager.health.ClusterHealth;
-import io.tenure.core.manager.health.HealthState;
+import io.tenure.core.manager.health.HealthReport;
 import io.tenure.http.HttpConfig;
 import io.tenure.runtime.Units;
 import java.io.Closeable;
@@ -165,8 +165,8 @@ final class HarnessCluster implements Closeable {
         return server + " has not rejoined";
       }
     }
-    return health.computeState() == HealthState.HEALTHY
-        ? null
-        : health.computeState() + " " + health.computeProblems();
+    // A damaged copy that a fault has left behind is a problem, but no obstacle to the next fault.
+    HealthReport report = HealthReport.create(health);
+    return report.isSafeToRestart() ? null : report.getState() + " " + report.problems();
   }
 }

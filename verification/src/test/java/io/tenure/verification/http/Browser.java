@@ -1,26 +1,24 @@
 package io.tenure.verification.http;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.tenure.testing.Polling;
-import java.io.File;
-import java.util.Arrays;
-import java.util.Optional;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
-import org.slf4j.LoggerFactory;
 
 /** A headless Chromium that resolves {@code *.test} to loopback, and no other host name. */
 record Browser(ChromeDriver driver) implements AutoCloseable {
+  private static final String PROPERTY = "tenure.requireBrowser";
+
   /** Skips the test without Chromium, or fails it under {@code -Dtenure.requireBrowser}. */
   static Browser start(String... arguments) {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(findExecutable("chromium", "chromium-browser", "google-chrome"))
+            .setBinary(
+                Executables.findExecutable(
+                    PROPERTY, "chromium", "chromium-browser", "google-chrome"))
             .addArguments(
                 "--headless",
+                "--window-size=1400,1000",
                 "--disable-gpu",
                 "--disable-quic",
                 "--disable-component-update",
@@ -34,7 +32,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     return new Browser(
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(findExecutable("chromedriver"))
+                .usingDriverExecutable(Executables.findExecutable(PROPERTY, "chromedriver"))
                 .build(),
             options));
   }
@@ -51,21 +49,5 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
-  }
-
-  private static File findExecutable(String... names) {
-    Optional<File> file =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .flatMap(directory -> Arrays.stream(names).map(name -> new File(directory, name)))
-            .filter(File::canExecute)
-            .findFirst();
-    String message = "browser tests need " + names[0] + " on PATH";
-    if (Boolean.getBoolean("tenure.requireBrowser")) {
-      assertThat(file).as(message).isPresent();
-    } else if (file.isEmpty()) {
-      LoggerFactory.getLogger(Browser.class).warn("Skipping a test: {}", message);
-    }
-    assumeTrue(file.isPresent(), message);
-    return file.get();
   }
 }

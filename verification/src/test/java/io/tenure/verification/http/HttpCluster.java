@@ -11,8 +11,9 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** A cluster with one manager, and clients of its HTTP ports. */
+/** A cluster, by default with one manager, and clients of its HTTP ports. */
 final class HttpCluster extends ClusterExtension {
   static final Path PROJECT_DIRECTORY = Path.of("..").toAbsolutePath();
 
@@ -22,6 +23,10 @@ final class HttpCluster extends ClusterExtension {
 
   HttpCluster(int partitionCount, Map<String, String> settings, boolean secure) {
     super(1, partitionCount, settings, secure);
+  }
+
+  HttpCluster(int nodeCount, int managerCount, int partitionCount) {
+    super(nodeCount, managerCount, partitionCount, Map.of(), /* secure= */ false);
   }
 
   HttpCluster withGateway() {
@@ -60,6 +65,12 @@ final class HttpCluster extends ClusterExtension {
 
   ApiClient getManager() {
     return new ApiClient(PLAINTEXT_CLIENT, "http://" + getManagerAddress(), Map.of());
+  }
+
+  double sumMetric(String sample) {
+    return IntStream.range(0, getCluster().getNodes().size())
+        .mapToDouble(nodeIndex -> getNode(nodeIndex).getMetric(sample))
+        .sum();
   }
 
   /** Starts a killed node, and waits until all replicas are in sync. */

@@ -225,6 +225,11 @@ class HttpSecurityTest {
     try (Browser browser = Browser.start("--ignore-certificate-errors")) {
       browser
           .driver()
+          .get("https://viewer:" + createToken("viewer", "jobs") + "@" + CLUSTER.getAddress(1));
+      assertThat(browser.getText("error")).contains("viewer", "admin");
+
+      browser
+          .driver()
           .get(
               "https://operator:"
                   + createToken("operator", SecurityDirectory.ADMIN)

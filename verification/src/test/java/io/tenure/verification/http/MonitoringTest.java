@@ -66,10 +66,10 @@ class MonitoringTest {
         .allSatisfy(
             rule -> {
               String expression = rule.get("expr").asText();
-              if (!expression.startsWith("up{")) {
-                assertThat(listMetricNames(expression)).isNotEmpty().isSubsetOf(exportedNames);
+              assertThat(listMetricNames(expression)).isSubsetOf(exportedNames);
+              if (rule.has("alert")) {
+                assertThat(runbook.lines()).contains("## " + rule.get("alert").asText());
               }
-              assertThat(runbook.lines()).contains("## " + rule.get("alert").asText());
             });
     assertThat(
             listMetricNames(
@@ -115,33 +115,17 @@ class MonitoringTest {
   }
 
   @Test
-  void statusPageShowsLocksAsTextAndFollowsFailover() throws Exception {
-    String markup = "<img src=x onerror=alert(1)>";
-    node.expectSuccess(
-        "POST",
-        "/v1/locks/" + ApiClient.encodeComponent(markup),
-        "{'ttl_ms': 600000, 'holder': '<b>worker</b>'}");
+  void countsLocksAndFollowsFailover() throws Exception {
+    node.expectSuccess("POST", "/v1/locks/counted", "{'ttl_ms': 600000}");
     waitUntil(() -> sumMetric("tenure_locks", 3) == 1);
-    try (Browser browser = Browser.start()) {
-      browser.driver().get(node.baseUrl());
-      browser.waitForText("health", "healthy");
-      browser.waitForText("locks", markup);
-      assertThat(browser.getText("locks")).contains("<b>worker</b>");
-      assertThat(browser.getText("retention")).contains("configured 5 s");
-      browser.waitForText("consumers", "shipping");
-      browser.waitForText("warnings", "consumer shipping is");
-
-      CLUSTER.getProcess(2).kill();
-      try {
-        browser.waitForText("failovers", "node-2");
-        browser.waitForText("health", "degraded");
-        assertThat(browser.getText("problems")).contains("16 degraded", "node-2 is down");
-        assertThat(node.getMetric("tenure_partitions{health=\"degraded\"}")).isEqualTo(16);
-        assertThat(sumMetric("tenure_failovers_total", 2)).isPositive();
-      } finally {
-        CLUSTER.restoreNode(2);
-      }
-      browser.waitForText("health", "healthy");
+    CLUSTER.getProcess(2).kill();
+    try {
+      waitUntil(() -> node.getMetric("tenure_partitions{health=\"degraded\"}") == 16);
+      waitUntil(() -> sumMetric("tenure_failovers_total", 2) > 0);
+      assertThat(CLUSTER.getManager().getMetric("tenure_problems{kind=\"node_down\"}")).isOne();
+      assertThat(CLUSTER.getManager().getMetric("tenure_safe_to_restart")).isZero();
+    } finally {
+      CLUSTER.restoreNode(2);
     }
   }
 

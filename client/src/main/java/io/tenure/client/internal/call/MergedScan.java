@@ -22,6 +22,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,11 @@ public final class MergedScan<T> {
     this.cursorCount = unreadCursors.size();
     this.maxFetchSize =
         (int) Math.min(pageSize, 4 + Math.min(remainingCount, MAX_BUFFERED_ROWS) / cursorCount);
+  }
+
+  /** Leaves out the partitions that {@code filter} rejects. Call it before the first read. */
+  public void retainPartitions(IntPredicate filter) {
+    unreadCursors.removeIf(cursor -> !filter.test(cursor.partition));
   }
 
   /** Completes {@code future} with the next rows, or with none at the end. */

@@ -15,6 +15,7 @@ import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,10 +84,12 @@ public final class OperationClient {
   }
 
   /** Blocks for the held locks in a range of names. */
-  public List<LockInfo> listLocks(String prefix, ScanOptions options) {
+  public List<LockInfo> listLocks(
+      String prefix, ScanOptions options, IntPredicate partitionFilter) {
     MergedScan<LockInfo> merge =
         new MergedScan<>(
             engine, partitionCount, prefix, options, Operation.ListLocks::new, Results::toLockPage);
+    merge.retainPartitions(partitionFilter);
     CompletableFuture<List<LockInfo>> future = new CompletableFuture<>();
     return Futures.await(
         invoker.submitTask(0, future, () -> merge.readAll(new ArrayList<>(), future)));

@@ -9,17 +9,18 @@ import io.tenure.protocol.access.AuditLog;
 public final class AdminAudit {
   private AdminAudit() {}
 
-  /**
-   * Returns false for a query, and for a consumer's registration, which is no operator's request.
-   */
+  /** Returns false for a query, and for what consumers and gateways send by themselves. */
   public static boolean isChange(AdminRequest request) {
     return switch (request.getKindCase()) {
-      case STATUS, LIST_CANDIDATES, REGISTER_CONSUMER, KIND_NOT_SET -> false;
+      case STATUS, LIST_CANDIDATES, REGISTER_CONSUMER, GATEWAY_REPORT, KIND_NOT_SET -> false;
       default -> true;
     };
   }
 
   public static void recordOutcome(AdminRequest request, AdminReply reply) {
+    if (request.hasGatewayReport()) {
+      return; // Every gateway sends one each second.
+    }
     AuditLog.recordEvent(
         isChange(request) ? AuditLog.Event.ADMIN_CHANGE : AuditLog.Event.ADMIN_READ,
         request.getCallerPrincipal(),

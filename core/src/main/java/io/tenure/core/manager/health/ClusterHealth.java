@@ -5,6 +5,7 @@ import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.ReportQuorum;
 import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -12,11 +13,11 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * no I/O.
  */
 public final class ClusterHealth {
+  /** What an unavailable partition waits for, and what the operator should do. */
+  private record Remedy(String condition, String action) {}
+
   private final ClusterMap map;
   private final @Nullable ManagerStatus managerStatus;
   private final Set<Integer> unreachableNodeIds;
@@ -49,6 +53,22 @@ public final class ClusterHealth {
                 .collect(Collectors.toSet());
   }
 
+  /**
+   * Creates the view of the leader itself, which probes nobody. An unlinked node counts as running
+   * if it shares an in-sync set with a linked one, whose report would otherwise mark it down.
+   */
+  public static ClusterHealth createLeaderView(ClusterMap map, ManagerStatus status) {
+    Set<Integer> unlinkedNodeIds = Set.copyOf(status.getUnlinkedNodeIdsList());
+    Set<Integer> unreachableNodeIds = new HashSet<>(unlinkedNodeIds);
+    for (PartitionConfig config : map.createUpdate(0).configs()) {
+      List<Integer> nodeIds = config.inSync().stream().map(Member::nodeId).toList();
+      if (!unlinkedNodeIds.containsAll(nodeIds)) {
+        nodeIds.forEach(unreachableNodeIds::remove);
+      }
+    }
+    return new ClusterHealth(map, status, unreachableNodeIds);
+  }
+
   public ClusterMap getMap() {
     return map;
   }
@@ -57,38 +77,25 @@ public final class ClusterHealth {
     return managerStatus;
   }
 
-  /**
-   * Returns the worst partition's state. A missing leader or a failed active node makes it at least
-   * degraded.
-   */
-  public HealthState computeState() {
-    boolean degraded =
-        managerStatus == null
-            || map.getNodes().stream()
-                .anyMatch(
-                    node ->
-                        node.lifecycle() == NodeInfo.Lifecycle.ACTIVE
-                            && getNodeState(node) != NodeHealth.State.UP);
-    return computeProblems().keySet().stream()
-        .map(PartitionHealth::state)
-        .max(Comparator.naturalOrder())
-        .orElse(degraded ? HealthState.DEGRADED : HealthState.HEALTHY);
+  /** Returns the members of the manager group, or none without a leader. */
+  public List<ManagerHealth> computeManagerHealth() {
+    ManagerStatus status = managerStatus;
+    return status == null
+        ? List.of()
+        : status.getMemberAddressesList().stream()
+            .map(address -> new ManagerHealth(address, getManagerState(status, address)))
+            .toList();
   }
 
-  /** Returns the partitions that are not healthy, grouped by reason, the unavailable ones first. */
-  public Map<PartitionHealth, List<Integer>> computeProblems() {
-    Map<PartitionHealth, List<Integer>> problems =
-        new TreeMap<>(
-            Comparator.comparing(PartitionHealth::state)
-                .reversed()
-                .thenComparing(PartitionHealth::reason));
-    for (int partition = 0; partition < map.getPartitionCount(); partition++) {
-      PartitionHealth health = computePartitionHealth(partition);
-      if (health.state() != HealthState.HEALTHY) {
-        problems.computeIfAbsent(health, _ -> new ArrayList<>()).add(partition);
-      }
+  private static ManagerHealth.State getManagerState(ManagerStatus status, String address) {
+    if (address.equals(status.getLeaderAddress())) {
+      return ManagerHealth.State.LEADER;
     }
-    return problems;
+    ServerReport report = status.getReportsByServerMap().get(ManagerHealth.formatName(address));
+    if (report == null) {
+      return ManagerHealth.State.DOWN;
+    }
+    return report.getVoting() ? ManagerHealth.State.FOLLOWER : ManagerHealth.State.CATCHING_UP;
   }
 
   /**
@@ -128,7 +135,11 @@ public final class ClusterHealth {
   public PartitionHealth computePartitionHealth(int partition) {
     PartitionConfig config = map.findConfig(partition);
     if (config == null) {
-      return new PartitionHealth(HealthState.UNAVAILABLE, describePlacementDelay());
+      return new PartitionHealth(
+          HealthState.UNAVAILABLE,
+          describePlacementDelay(),
+          "start the managers and the nodes",
+          List.of());
     }
     List<Member> failedMembers =
         config.inSync().stream()
@@ -136,20 +147,26 @@ public final class ClusterHealth {
             .sorted(Comparator.comparingInt(Member::nodeId))
             .toList();
     if (!failedMembers.isEmpty()) {
+      Remedy remedy = findRemedy(config, failedMembers);
       return new PartitionHealth(
           HealthState.UNAVAILABLE,
           failedMembers.stream().map(this::describeFailure).collect(Collectors.joining(", "))
               + "; "
-              + describeRemedy(config, failedMembers));
+              + remedy.condition(),
+          remedy.action(),
+          failedMembers.stream().map(member -> map.getNode(member.nodeId()).name()).toList());
     }
     if (config.inSync().size() >= ClusterSettings.REPLICA_COUNT) {
-      return new PartitionHealth(HealthState.HEALTHY, "");
+      return PartitionHealth.HEALTHY;
     }
-    String learners =
+    List<NodeInfo> learners =
         config.assigned().stream()
             .filter(nodeId -> config.findInSync(nodeId) == null)
             .sorted()
             .map(map::getNode)
+            .toList();
+    String causes =
+        learners.stream()
             .map(
                 node ->
                     isRunning(node.toMember())
@@ -161,7 +178,11 @@ public final class ClusterHealth {
             .collect(Collectors.joining(", "));
     return new PartitionHealth(
         HealthState.DEGRADED,
-        "%s; %d replicas are in sync".formatted(learners, config.inSync().size()));
+        "%s; %d replicas are in sync".formatted(causes, config.inSync().size()),
+        learners.stream().anyMatch(node -> getNodeState(node) == NodeHealth.State.UP)
+            ? "wait for the third replica, and restart no other node meanwhile"
+            : "start, repair or replace the node, and restart no other node meanwhile",
+        learners.stream().map(NodeInfo::name).toList());
   }
 
   private NodeHealth.State getNodeState(NodeInfo node) {
@@ -213,22 +234,26 @@ public final class ClusterHealth {
         + (unreachableNodeIds.contains(node.id()) ? " is unreachable" : " restarted");
   }
 
-  private String describeRemedy(PartitionConfig config, List<Member> failedMembers) {
+  private Remedy findRemedy(PartitionConfig config, List<Member> failedMembers) {
     if (managerStatus == null) {
-      return "failover needs a manager leader, and none answers";
+      return new Remedy(
+          "failover needs a manager leader, and none answers",
+          "start the managers and these nodes");
     }
     int runningCount = config.inSync().size() - failedMembers.size();
     if (runningCount >= PartitionConfig.MIN_IN_SYNC) {
-      return "failover is in progress";
+      return new Remedy("failover is in progress", "wait a few seconds");
     }
     if (runningCount > 0) {
-      return "one in-sync replica is running, and a second replica must join";
+      return new Remedy(
+          "one in-sync replica is running, and a second replica must join",
+          "start a failed node, or add a node on another host");
     }
     return describeReportWait(config);
   }
 
   /** Describes what R7 waits for in a partition without a running member. */
-  private String describeReportWait(PartitionConfig config) {
+  private Remedy describeReportWait(PartitionConfig config) {
     int intactCount = 0;
     List<Member> missingMembers = new ArrayList<>();
     for (Member member : config.inSync()) {
@@ -248,22 +273,25 @@ public final class ClusterHealth {
             .sorted()
             .collect(Collectors.joining(" and "));
     if (quorum.isComplete()) {
-      return "the replica with the newest log is being promoted";
+      return new Remedy("the replica with the newest log is being promoted", "wait a few seconds");
     }
     if (quorum.sufficesAfterTimeout()) {
-      return "service resumes when %s returns, or after recovery_timeout".formatted(missingNames);
+      return new Remedy(
+          "service resumes when %s returns, or after recovery_timeout".formatted(missingNames),
+          "start " + missingNames);
     }
     if (intactCount > 0) {
-      return ("waiting for %s, which may have newer writes; start each, or run `tenure node"
-              + " declare-lost NAME` for one that will not return")
-          .formatted(missingNames);
+      return new Remedy(
+          "waiting for %s, which may have newer writes".formatted(missingNames),
+          "start each, or run `tenure node declare-lost NAME` for one that will not return");
     }
-    if (!missingMembers.stream().allMatch(this::hasLostData)) {
-      return "start %s; if no in-sync replica can run with its data, use `tenure partition recover`"
-          .formatted(missingNames);
-    }
-    return "no in-sync replica runs with its data; restart a node on its own data directory if that"
-        + " still exists, or else use `tenure partition recover`";
+    return new Remedy(
+        "no in-sync replica runs with its data",
+        missingMembers.stream().allMatch(this::hasLostData)
+            ? "restart a node on its own data directory if that still exists, or else use `tenure"
+                + " partition recover`"
+            : "start %s; if no in-sync replica can run with its data, use `tenure partition recover`"
+                .formatted(missingNames));
   }
 
   private String describePlacementDelay() {

@@ -17,6 +17,10 @@ public record NodeHealth(NodeInfo node, State state, int replicaCount, int prima
     UNREACHABLE,
     DOWN;
 
+    public boolean isRunning() {
+      return this != UNREACHABLE && this != DOWN;
+    }
+
     /** Returns whether the node runs and has a link to the manager leader. */
     boolean isLinked() {
       return this == UP || this == SUPPRESSED || this == FULL;

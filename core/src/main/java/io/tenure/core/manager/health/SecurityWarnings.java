@@ -1,5 +1,6 @@
 package io.tenure.core.manager.health;
 
+import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.SecurityStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,27 +19,36 @@ public final class SecurityWarnings {
     this.statusesByServer = new TreeMap<>(statusesByServer);
   }
 
-  /** Returns the name under which the manager at {@code address} is listed beside the nodes. */
-  public static String formatManagerName(String address) {
-    return "manager " + address;
+  /** Compares the servers that have security files and report to the leader. */
+  public static SecurityWarnings fromStatus(ManagerStatus status) {
+    Map<String, SecurityStatus> statuses = new TreeMap<>();
+    status
+        .getReportsByServerMap()
+        .forEach((server, report) -> statuses.put(server, report.getSecurity()));
+    return new SecurityWarnings(statuses);
   }
 
   /** Compares the servers with each other. */
-  public List<String> listWarnings() {
-    List<String> warnings = listErrors();
+  List<Problem> listProblems() {
+    List<Problem> problems = listErrors();
     Map<String, List<String>> serversByHash = groupServers(SecurityStatus::getAccessFileHash);
     if (serversByHash.size() > 1) {
-      warnings.add(
-          "the servers enforce different versions of access.yaml, so a revoked credential may still"
-              + " work: "
-              + formatHashes(serversByHash));
+      problems.add(
+          new Problem(
+              Problem.Kind.ACCESS_FILES_DIFFER,
+              "the servers enforce different versions of access.yaml, so a revoked credential may"
+                  + " still work: "
+                  + formatHashes(serversByHash),
+              "copy the current file to the other servers",
+              serversByHash.values().stream().flatMap(List::stream).toList(),
+              List.of()));
     }
-    return warnings;
+    return problems;
   }
 
   /** Compares the servers with the access file that has {@code expectedHash}. */
   public List<String> listWarnings(String expectedHash) {
-    List<String> warnings = listErrors();
+    List<String> warnings = new ArrayList<>(listErrors().stream().map(Problem::reason).toList());
     Map<String, List<String>> serversByHash = groupServers(SecurityStatus::getAccessFileHash);
     serversByHash.remove(expectedHash);
     if (!serversByHash.isEmpty()) {
@@ -49,15 +59,20 @@ public final class SecurityWarnings {
     return warnings;
   }
 
-  private List<String> listErrors() {
-    List<String> warnings = new ArrayList<>();
+  private List<Problem> listErrors() {
+    List<Problem> problems = new ArrayList<>();
     groupServers(SecurityStatus::getError)
         .forEach(
             (error, servers) ->
-                warnings.add(
-                    "the previous version of a security file stays in force on %s: %s"
-                        .formatted(formatServers(servers), error)));
-    return warnings;
+                problems.add(
+                    new Problem(
+                        Problem.Kind.SECURITY_FILE_INVALID,
+                        "the previous version of a security file stays in force on %s: %s"
+                            .formatted(formatServers(servers), error),
+                        "correct the file or its owner; until then the server cannot start again",
+                        servers,
+                        List.of())));
+    return problems;
   }
 
   /** Groups the servers for which {@code field} is not empty by its value. */
@@ -78,7 +93,7 @@ public final class SecurityWarnings {
         .collect(Collectors.joining("; "));
   }
 
-  private static String formatServers(List<String> servers) {
+  static String formatServers(List<String> servers) {
     int omittedCount = servers.size() - MAX_LISTED_SERVERS;
     return servers.stream().limit(MAX_LISTED_SERVERS).collect(Collectors.joining(", "))
         + (omittedCount > 0 ? " and %d more".formatted(omittedCount) : "");

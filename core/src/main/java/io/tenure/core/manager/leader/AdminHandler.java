@@ -11,7 +11,6 @@ import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleChange;
 import io.tenure.core.manager.proto.LifecycleRequest;
 import io.tenure.core.manager.proto.LossDeclared;
-import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RecoveryCandidates;
@@ -28,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests on the leader. */
@@ -40,7 +38,7 @@ final class AdminHandler {
   private final NodeLinks links;
   private final ChangeQueue queue;
   private final PartitionRecovery recovery;
-  private final Supplier<ManagerStatus> statusSupplier;
+  private final StatusCollector statusCollector;
 
   AdminHandler(
       EventLoop loop,
@@ -48,13 +46,13 @@ final class AdminHandler {
       NodeLinks links,
       ChangeQueue queue,
       PartitionRecovery recovery,
-      Supplier<ManagerStatus> statusSupplier) {
+      StatusCollector statusCollector) {
     this.loop = loop;
     this.state = state;
     this.links = links;
     this.queue = queue;
     this.recovery = recovery;
-    this.statusSupplier = statusSupplier;
+    this.statusCollector = statusCollector;
   }
 
   /**
@@ -82,7 +80,8 @@ final class AdminHandler {
   private void dispatchRequest(AdminRequest request, Consumer<AdminReply> callback) {
     switch (request.getKindCase()) {
       case STATUS ->
-          callback.accept(AdminReply.newBuilder().setStatus(statusSupplier.get()).build());
+          callback.accept(
+              AdminReply.newBuilder().setStatus(statusCollector.collectStatus()).build());
       case LIFECYCLE ->
           resolveNode(
               request.getLifecycle().getNodeName(),
@@ -96,6 +95,10 @@ final class AdminHandler {
       case REGISTER_CONSUMER -> registerConsumer(request.getRegisterConsumer(), callback);
       case ALLOW_NEW_CONSUMERS ->
           submitChange(Change.newBuilder().setNewConsumersAllowed(true), () -> true, callback);
+      case GATEWAY_REPORT -> {
+        statusCollector.recordGateway(request.getGatewayReport());
+        callback.accept(AdminReply.getDefaultInstance());
+      }
       case KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }

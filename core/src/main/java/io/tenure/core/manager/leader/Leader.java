@@ -5,19 +5,16 @@ import io.tenure.core.manager.ManagerSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.MapChange;
-import io.tenure.core.manager.health.SecurityWarnings;
 import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.placement.NodeHistory;
 import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.CounterReport;
-import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.Heartbeat;
 import io.tenure.core.manager.proto.HeartbeatReply;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.PrimaryProposal;
-import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.ClusterMode;
@@ -31,10 +28,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +59,7 @@ public final class Leader {
   private final Suppressor suppressor;
   private final PartitionRecovery recovery;
   private final PlacementPlanner planner;
+  private final StatusCollector statusCollector;
   private final AdminHandler adminHandler;
 
   /** For each partition, the base epoch of its uncommitted proposal, or 0. */
@@ -76,7 +71,6 @@ public final class Leader {
    */
   private final BitSet affectedNodeIds = new BitSet();
 
-  private final NavigableMap<Long, Long> failoverNanosByVersion = new TreeMap<>();
   private boolean evaluationDeferred;
   private boolean planPending;
   private boolean featureLevelPending;
@@ -100,7 +94,8 @@ public final class Leader {
         new PlacementPlanner(
             state, settings, history, links::isLinked, links::hasDiskSpace, loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
-    adminHandler = new AdminHandler(loop, state, links, queue, recovery, this::getStatus);
+    statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);
+    adminHandler = new AdminHandler(loop, state, links, queue, recovery, statusCollector);
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
   }
 
@@ -140,7 +135,7 @@ public final class Leader {
     history.onMapChanged(change, nowNanos);
     recovery.onMapChanged(change, nowNanos);
     planner.onMapChanged(change);
-    recordFailovers(nowNanos);
+    statusCollector.onMapChanged(change, nowNanos);
     if (affectedNodeIds.isEmpty()) {
       loop.defer(this::sendMapToAffectedNodes);
     }
@@ -168,59 +163,7 @@ public final class Leader {
   }
 
   public ManagerStatus getStatus() {
-    long nowNanos = loop.getNanos();
-    ManagerStatus.Builder status =
-        ManagerStatus.newBuilder()
-            .setLeaderAddress(Objects.toString(consensus.getLeaderAddress(), ""))
-            .setMapVersion(state.getVersion())
-            .setSettings(state.getSettings())
-            .putAllSecurityByServer(collectSecurityStatuses());
-    consensus
-        .getMemberAddresses()
-        .forEach(address -> status.addMemberAddresses(address.toString()));
-    for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
-      if (links.isLinkLost(nodeId)) {
-        status.addUnlinkedNodeIds(nodeId);
-      }
-      NodeSession session = links.findSession(nodeId);
-      if (session != null && session.diskNearlyFull) {
-        status.addFullNodeIds(nodeId);
-      }
-      if (session != null && session.lostRecordFileCount > 0) {
-        status.putLostRecordFileCounts(state.getNodeName(nodeId), session.lostRecordFileCount);
-      }
-    }
-    for (int partition = 0; partition < state.getPartitionCount(); partition++) {
-      status.addRequestRates((float) planner.getRequestRate(partition));
-    }
-    ManagerMessages.addLosses(state, status);
-    for (FailoverRecord record : state.getFailovers()) {
-      ManagerStatus.Failover.Builder failover =
-          ManagerStatus.Failover.newBuilder().setRecord(record);
-      Long failoverNanos = failoverNanosByVersion.get(record.getMapVersion());
-      if (failoverNanos != null) {
-        failover.setAgeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos - failoverNanos));
-      }
-      status.addFailovers(failover);
-    }
-    return status.build();
-  }
-
-  private Map<String, SecurityStatus> collectSecurityStatuses() {
-    Map<String, SecurityStatus> statuses = new TreeMap<>();
-    consensus
-        .getSecurityStatuses()
-        .forEach(
-            (address, status) ->
-                statuses.put(SecurityWarnings.formatManagerName(address.toString()), status));
-    for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
-      NodeSession session = links.findLinkedSession(nodeId);
-      if (session != null) {
-        statuses.put(state.getNodeName(nodeId), session.security);
-      }
-    }
-    statuses.values().removeIf(status -> status.getAccessFileHash().isEmpty());
-    return statuses;
+    return statusCollector.collectStatus();
   }
 
   private void handleMessage(NodeSession session, LinkMessage message) {
@@ -251,8 +194,8 @@ public final class Leader {
       session.stopping = heartbeat.getStopping();
       deferEvaluation();
     }
-    if (heartbeat.hasSecurity()) {
-      session.security = heartbeat.getSecurity();
+    if (heartbeat.hasReport()) {
+      session.report = heartbeat.getReport();
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.hasHeartbeat = true;
@@ -365,20 +308,5 @@ public final class Leader {
         .filter(Objects::nonNull)
         .forEach(publisher::pushMap);
     affectedNodeIds.clear();
-  }
-
-  private void recordFailovers(long nowNanos) {
-    for (FailoverRecord failover : state.getFailovers()) {
-      if (failover.getMapVersion() == state.getVersion()) {
-        logger.info(
-            "Map version {} replaces {} primaries of node {}: {}",
-            failover.getMapVersion(),
-            failover.getPartitionCount(),
-            failover.getNodeName(),
-            failover.getCause());
-        failoverNanosByVersion.put(failover.getMapVersion(), nowNanos);
-        failoverNanosByVersion.headMap(state.getFailovers().getFirst().getMapVersion()).clear();
-      }
-    }
   }
 }

@@ -4,7 +4,7 @@ import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.MemberId;
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Connection;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class NodeSession {
   long lastFrameNanos;
   long sentMapVersion;
   long sentMapLeaderId;
-  SecurityStatus security = SecurityStatus.getDefaultInstance();
+  ServerReport report = ServerReport.getDefaultInstance();
   List<MemberId> suspects = List.of();
   List<MemberId> laggingPeers = List.of();
   List<MemberId> slowPeers = List.of();

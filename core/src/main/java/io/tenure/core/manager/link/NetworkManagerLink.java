@@ -14,7 +14,7 @@ import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.PositionReports;
 import io.tenure.core.manager.proto.PositionRequest;
 import io.tenure.core.manager.proto.PrimaryProposal;
-import io.tenure.core.manager.proto.SecurityStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
@@ -96,8 +96,8 @@ public final class NetworkManagerLink implements ManagerLink {
   private long mapLeaderId;
 
   private long announcedLeaderId;
-  private Supplier<SecurityStatus> securityStatus = SecurityStatus::getDefaultInstance;
-  private @Nullable SecurityStatus sentSecurityStatus;
+  private Supplier<ServerReport> reportSupplier = ServerReport::getDefaultInstance;
+  private @Nullable ServerReport sentReport;
   private long conflictDeadlineNanos = NEVER;
 
   public NetworkManagerLink(
@@ -190,9 +190,9 @@ public final class NetworkManagerLink implements ManagerLink {
     return attached;
   }
 
-  /** Sets the source of what this node reports about its security files. */
-  public void setSecurityStatus(Supplier<SecurityStatus> securityStatus) {
-    this.securityStatus = securityStatus;
+  /** Sets the source of what this node reports about itself. */
+  public void setReportSupplier(Supplier<ServerReport> reportSupplier) {
+    this.reportSupplier = reportSupplier;
   }
 
   private void runTimers() {
@@ -238,9 +238,9 @@ public final class NetworkManagerLink implements ManagerLink {
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
     laggingPeers.forEach(peer -> heartbeat.addLaggingPeers(ManagerMessages.toMemberId(peer)));
     slowPeers.forEach(peer -> heartbeat.addSlowPeers(ManagerMessages.toMemberId(peer)));
-    if (!securityStatus.get().equals(sentSecurityStatus)) {
-      sentSecurityStatus = securityStatus.get();
-      heartbeat.setSecurity(sentSecurityStatus);
+    if (!reportSupplier.get().equals(sentReport)) {
+      sentReport = reportSupplier.get();
+      heartbeat.setReport(sentReport);
     }
     for (PrimaryProposal proposal : proposalsByPartition.values()) {
       if (!sentProposals.get(proposal.getPartition())) {
@@ -311,7 +311,7 @@ public final class NetworkManagerLink implements ManagerLink {
     }
     attached = true;
     attachTimeout.reset();
-    sentSecurityStatus = null;
+    sentReport = null;
     if (self == null) {
       self = member;
       logStore.startIncarnation(member.incarnation());

@@ -40,6 +40,10 @@ final class ReplicaState implements PartitionState {
     this.lastKeyspaceNumber = committed.keyspace.number();
   }
 
+  byte[] getKeySectionStart() {
+    return committed.keyspace.getSectionStart(Keyspace.KEYS);
+  }
+
   /** Returns the committed leases if this replica is the serving primary. */
   @Nullable LeaseTable findServedLeases() {
     return primary == null ? null : committed.leases;

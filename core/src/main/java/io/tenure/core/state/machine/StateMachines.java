@@ -22,16 +22,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** The states of a node's replicas, over one {@link StateStore}. */
 public final class StateMachines implements StateService {
   private static final int FORMAT_VERSION = 2;
 
   private final StateResources resources;
+  private final StateStore store;
   private final Map<Integer, ReplicaState> replicas = new HashMap<>();
   private final List<Integer> recoveredPartitions = new ArrayList<>();
 
-  private StateMachines(StateResources resources) {
+  private StateMachines(StateResources resources, StateStore store) {
+    this.store = store;
     this.resources = resources;
   }
 
@@ -43,7 +46,7 @@ public final class StateMachines implements StateService {
    */
   public static StateMachines open(NodeContext context, StateStore store) throws IOException {
     StateStore rows = new ChecksummedStateStore(store);
-    StateMachines machines = new StateMachines(new StateResources(context, rows));
+    StateMachines machines = new StateMachines(new StateResources(context, rows), store);
     try (StateStore.View view = rows.openView()) {
       checkFormat(store, context.clusterId());
       for (Map.Entry<Keyspace, ByteReader> header :
@@ -173,6 +176,17 @@ public final class StateMachines implements StateService {
         .filter(Objects::nonNull)
         .mapToLong(LeaseTable::getLeaseCount)
         .sum();
+  }
+
+  /**
+   * Measures the keys that have reached the store, in the replicas that serve as primaries or else
+   * in the others.
+   */
+  public List<CompletableFuture<StateStore.RowUsage>> measureKeys(boolean primaries) {
+    return replicas.values().stream()
+        .filter(replica -> (replica.findServedLeases() != null) == primaries)
+        .map(replica -> store.measureKeyRows(replica.getKeySectionStart()))
+        .toList();
   }
 
   /** Counts the held locks of the partitions that this node serves as primary. */

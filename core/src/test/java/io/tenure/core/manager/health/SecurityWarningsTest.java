@@ -15,7 +15,8 @@ class SecurityWarningsTest {
   @Test
   void namesTheServersOfEachDifferingAccessFile() {
     SecurityWarnings warnings = new SecurityWarnings(Map.of("a", NEW, "b", OLD, "c", NEW));
-    assertThat(warnings.listWarnings())
+    assertThat(warnings.listProblems())
+        .map(Problem::reason)
         .singleElement()
         .asString()
         .endsWith("hash 01 on b; hash 02 on a, c");
@@ -24,6 +25,6 @@ class SecurityWarningsTest {
 
   @Test
   void acceptsEqualAccessFiles() {
-    assertThat(new SecurityWarnings(Map.of("a", NEW, "b", NEW)).listWarnings()).isEmpty();
+    assertThat(new SecurityWarnings(Map.of("a", NEW, "b", NEW)).listProblems()).isEmpty();
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.ManagerStatus.StorageFaults;
 import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogRecord;
@@ -233,7 +234,8 @@ class BaseIndexRulesTest extends ScriptedPartition {
             cluster
                 .awaitResult(cluster.getOperator().sendRequest(request))
                 .getStatus()
-                .getLostRecordFileCountsMap())
-        .isEqualTo(Map.of(node.getName(), 1));
+                .getStorageFaultsByNodeMap())
+        .isEqualTo(
+            Map.of(node.getName(), StorageFaults.newBuilder().setLostRecordFileCount(1).build()));
   }
 }
