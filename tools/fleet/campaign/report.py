@@ -15,7 +15,7 @@ from .stages import format_percentiles, format_stages, read_millis
 Row = dict[str, str]
 QUEUED_METRICS = ("lock_wait", "lock_takeover", "feed_lag", "impaired_feed_lag", "generator_lateness")
 HEADER = ("Window", "Operations/s", "Get p50 / p99", "Put p50 / p99", "Feed lag p99", "Stall", "Failed", "Leases lost", "Connections reopened",
-          "Evictions / failovers / handovers", "Refusals", "Calm after, s", "Three replicas after, s", "Moves end after, s")
+          "Evictions / failovers / handovers", "Refusals", "Disk reads, MiB/s", "Calm after, s", "Three replicas after, s", "Moves end after, s")
 
 
 def parse_millis(row: Row, column: str) -> float:
@@ -51,7 +51,8 @@ def format_window(name: str, rows: list[Row], samples: list[Sample], calm_put_p9
     slow_times = [get_unix_seconds(row) + 3 for index, row in enumerate(rows[:-4]) if get_median(rows[index : index + 5], "put_p99_ms") > 2 * calm_put_p99]
     return (name, sum_column("operations") // len(rows), *(f"{get_median(rows, f'{kind}_p50_ms'):.1f} / {get_median(rows, f'{kind}_p99_ms'):.0f}" for kind in ("get", "put")),
             f"{get_median(rows, 'feed_lag_p99_ms'):.0f}", f"{stall:.0f}", sum_column("failures"), sum_column("leases_lost"), sum_column("connections_reopened"),
-            " / ".join(str(sum_counter(counter)) for counter in ("evictions_proposed", "failovers", "handovers_proposed")), sum_counter("overload_refusals"), format_end(slow_times),
+            " / ".join(str(sum_counter(counter)) for counter in ("evictions_proposed", "failovers", "handovers_proposed")), sum_counter("overload_refusals"),
+            sum_counter("disk_read_mib") // len(rows), format_end(slow_times),
             *(format_end([sample["time"] for sample in samples if sample.get(gauge)]) for gauge in ("degraded_partitions", "moving_partitions")))
 
 

@@ -46,6 +46,8 @@ class Sampler(threading.Thread):
         ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
         self.add_counter(sample, "busy_cpu_seconds", None, (sum(ticks[:3]) + sum(ticks[5:7])) / TICKS_PER_SECOND)
         self.add_counter(sample, "stolen_cpu_seconds", None, ticks[7] / TICKS_PER_SECOND)
+        memory_counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+        self.add_counter(sample, "disk_read_mib_total", None, int(memory_counters["pgpgin"]) / 1024)
         for name, process_id in self.machine.list_process_ids().items():
             role, _, index = name.partition("-")
             with contextlib.suppress(OSError):
