@@ -178,6 +178,8 @@ paths:
                 lease: {$ref: '#/components/schemas/LeaseId', description: An existing lease. Excludes ttl_ms.}
                 wait_ms: {type: integer, minimum: 0, maximum: 3600000, default: 0}
                 holder: {type: string, maxLength: 256, description: A label for operators.}
+                keep_queued: {type: boolean, default: false, description: 'After wait_ms, stay in the queue, and get lock_held with a wait_id.'}
+                wait_id: {type: string, description: Continues that wait. Needs an Idempotency-Key.}
       responses:
         '200':
           description: The lock is granted. `valid_for_ms` is absent with an existing lease, whose deadline applies.
@@ -601,6 +603,7 @@ components:
                  unsupported_media_type, overloaded, headers_too_large, internal, unavailable, outcome_unknown, disk_full]
         message: {type: string}
         current_version: {type: integer, format: int64, description: With condition_failed.}
+        wait_id: {type: string, description: With lock_held after keep_queued.}
         allow: {type: string, description: With method_not_allowed.}
     Key:
       type: object

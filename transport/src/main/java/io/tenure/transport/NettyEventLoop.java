@@ -1,12 +1,13 @@
 package io.tenure.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.ScheduledTask;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -44,19 +46,26 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final LongSupplier clock;
   private final Consumer<Throwable> exceptionHandler;
-  private final Thread thread;
-  private final ManualIoEventLoop ioLoop;
+  private final String threadName;
+  private final IoBackend backend;
+  private final boolean onDemand;
+  private final AtomicInteger openChannelCount = new AtomicInteger();
   private final OffloadLoop offloadLoop;
   private final NettyNetwork network;
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> batchTasks = new ArrayDeque<>();
+  private final ArrayDeque<CompletableFuture<Boolean>> idleDecisions = new ArrayDeque<>();
   private final TimerQueue timers = new TimerQueue();
   private final RandomGenerator random =
       new SplittableRandom(new SecureRandom().nextLong()).split();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
   private final IterationPacer pacer = new IterationPacer();
+
+  /** Null while an on-demand loop is idle. This object's monitor guards its changes. */
+  private volatile @Nullable LoopThread thread;
+
   private volatile boolean stopped;
   private boolean pacingEnabled;
   private long nextBatchNanos;
@@ -67,20 +76,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       String threadName,
       LongSupplier clock,
       Consumer<Throwable> exceptionHandler,
-      IoBackend backend) {
+      IoBackend backend,
+      boolean onDemand) {
+    this.threadName = threadName;
     this.clock = clock;
     this.exceptionHandler = exceptionHandler;
-    thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
-    thread.setDaemon(true);
-    ioLoop =
-        new ManualIoEventLoop(thread, backend.createHandlerFactory()) {
-          @Override
-          protected boolean canBlock() {
-            return tasks.isEmpty();
-          }
-        };
+    this.backend = backend;
+    this.onDemand = onDemand;
     offloadLoop = new OffloadLoop(this, backend);
-    network = new NettyNetwork(this, ioLoop, backend);
+    network = new NettyNetwork(this, backend);
   }
 
   /** Starts a loop for a client: it uses {@link System#nanoTime} and logs uncaught exceptions. */
@@ -108,9 +112,41 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       LongSupplier clock,
       Consumer<Throwable> exceptionHandler,
       IoBackend backend) {
-    NettyEventLoop loop = new NettyEventLoop(threadName, clock, exceptionHandler, backend);
-    loop.thread.start();
+    NettyEventLoop loop =
+        new NettyEventLoop(threadName, clock, exceptionHandler, backend, /* onDemand= */ false);
+    loop.startThreadIfAbsent();
     return loop;
+  }
+
+  /**
+   * Creates a loop that needs no closing, because it has a thread and a poller only while it has a
+   * task, a timer or a socket. The parameters are those of {@link #start}.
+   */
+  public static NettyEventLoop createOnDemand(
+      String threadName, LongSupplier clock, Consumer<Throwable> exceptionHandler) {
+    return new NettyEventLoop(
+        threadName, clock, exceptionHandler, IoBackend.getDefault(), /* onDemand= */ true);
+  }
+
+  /** Returns whether the current thread runs a loop from {@link #createOnDemand}. */
+  public static boolean isInOnDemandLoop() {
+    return Thread.currentThread() instanceof LoopThread current && current.onDemand;
+  }
+
+  /**
+   * Waits for the end of an on-demand loop's thread, unless the loop has work left after the tasks
+   * submitted so far. Call it on another thread.
+   */
+  public void joinThreadIfIdle() throws InterruptedException {
+    LoopThread current = thread;
+    if (current != null) {
+      // A new task may keep the thread from ending, so the caller waits only for that decision.
+      CompletableFuture<Boolean> decision = new CompletableFuture<>();
+      enqueueTask(() -> idleDecisions.add(decision));
+      if (decision.join()) {
+        current.join();
+      }
+    }
   }
 
   /** Returns the network whose handlers run on this loop. Use it on the loop only. */
@@ -130,7 +166,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   public boolean isInEventLoop() {
-    return ioLoop.inEventLoop();
+    return Thread.currentThread() == thread;
   }
 
   @Override
@@ -229,7 +265,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Like {@link #execute}, but drops {@code task} if the loop has stopped. */
   void enqueueTask(Runnable task) {
     tasks.add(task);
-    ioLoop.wakeup();
+    LoopThread current = thread;
+    (current != null ? current : startThreadIfAbsent()).ioLoop.wakeup();
+  }
+
+  /** Adds {@code channel} to the poller. Call it on the loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
+  void registerChannel(Channel channel) {
+    openChannelCount.incrementAndGet();
+    channel.closeFuture().addListener(result -> openChannelCount.decrementAndGet());
+    Objects.requireNonNull(thread).ioLoop.register(channel);
   }
 
   /** Runs {@code task} now, under the exception policy. */
@@ -269,7 +314,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (!isInEventLoop()) {
       throw new IllegalStateException(
           "thread '%s' called a method that is confined to event loop '%s'"
-              .formatted(Thread.currentThread().getName(), thread.getName()));
+              .formatted(Thread.currentThread().getName(), threadName));
     }
   }
 
@@ -278,32 +323,82 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private RejectedExecutionException createRejection() {
-    return new RejectedExecutionException(
-        "event loop '%s' has stopped".formatted(thread.getName()));
+    return new RejectedExecutionException("event loop '%s' has stopped".formatted(threadName));
   }
 
-  private void runUntilStopped() {
+  private synchronized LoopThread startThreadIfAbsent() {
+    LoopThread current = thread;
+    if (current == null) {
+      current = new LoopThread(threadName, this::runThread, backend, tasks::isEmpty, onDemand);
+      current.start();
+      thread = current;
+    }
+    return current;
+  }
+
+  private void runThread() {
+    LoopThread current = startThreadIfAbsent(); // Waits until the starter has published it.
+    HelperThreads.addRunningLoops(1);
     try {
-      while (!stopped && !closing) {
+      runUntilStoppedOrIdle(current);
+    } finally {
+      HelperThreads.addRunningLoops(-1);
+    }
+  }
+
+  private boolean isIdle() {
+    return openChannelCount.get() == 0
+        && timers.isEmpty()
+        && deferredTasks.isEmpty()
+        && batchTasks.isEmpty();
+  }
+
+  /** Gives up the loop if it is idle. The next task then starts another thread. */
+  private boolean detachIfIdle(LoopThread current) {
+    // The poller may still hold the last events of a closed channel.
+    while (isIdle() && current.ioLoop.runNow() > 0) {}
+    if (!isIdle() && idleDecisions.isEmpty()) {
+      return false;
+    }
+    synchronized (this) {
+      if (isIdle()) {
+        // A producer adds its task before it reads the thread, so one of the two sees the other.
+        thread = null;
+        thread = tasks.isEmpty() ? null : current;
+      }
+      idleDecisions.forEach(decision -> decision.complete(thread == null));
+      idleDecisions.clear();
+      return thread == null;
+    }
+  }
+
+  private void runUntilStoppedOrIdle(LoopThread current) {
+    boolean detached = false;
+    try {
+      while (!detached && !stopped && !closing) {
         try {
-          runIteration();
+          runIteration(current.ioLoop);
+          detached = onDemand && !closing && detachIfIdle(current);
         } catch (Throwable exception) {
           reportException(exception);
         }
       }
-      stopped = true;
-      var unused = ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-      while (!ioLoop.isTerminated()) {
-        ioLoop.runNow();
+      if (detached) {
+        current.closePoller();
+        return;
       }
+      stopped = true;
+      current.closePoller();
       offloadLoop.close();
     } finally {
-      termination.complete(null);
-      rejectPendingResults();
+      if (!detached) {
+        termination.complete(null);
+        rejectPendingResults();
+      }
     }
   }
 
-  private void runIteration() {
+  private void runIteration(ManualIoEventLoop ioLoop) {
     long pollStartNanos = getNanos();
     long timerDelayNanos = timers.getNextDeadlineNanos() - pollStartNanos;
     boolean timerDue = timerDelayNanos <= 0;

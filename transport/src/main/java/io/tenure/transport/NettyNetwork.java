@@ -7,11 +7,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -27,7 +25,6 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -46,12 +43,7 @@ final class NettyNetwork implements Network {
 
   private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
-  /** Host name lookups and certificate reloads block, so they run off the loop. */
-  private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("tenure-resolver", true));
-
   private final NettyEventLoop loop;
-  private final EventLoopGroup ioLoop;
   private final IoBackend backend;
   private final SharedBuffers buffers;
   private final ArrayDeque<NettyConnection> unflushedConnections;
@@ -62,9 +54,8 @@ final class NettyNetwork implements Network {
   private final @Nullable TlsContexts tls;
   private final ServerVerifier serverVerifier;
 
-  NettyNetwork(NettyEventLoop loop, EventLoopGroup ioLoop, IoBackend backend) {
+  NettyNetwork(NettyEventLoop loop, IoBackend backend) {
     this.loop = loop;
-    this.ioLoop = ioLoop;
     this.backend = backend;
     buffers = new SharedBuffers();
     unflushedConnections = new ArrayDeque<>();
@@ -79,7 +70,6 @@ final class NettyNetwork implements Network {
   /** Creates a TLS network that shares the buffers and queues of {@code base}. */
   NettyNetwork(NettyNetwork base, TlsContexts tls, ServerVerifier serverVerifier) {
     loop = base.loop;
-    ioLoop = base.ioLoop;
     backend = base.backend;
     buffers = base.buffers;
     unflushedConnections = base.unflushedConnections;
@@ -99,7 +89,7 @@ final class NettyNetwork implements Network {
     Executor resolver =
         staleContexts == null && NetUtil.isValidIpV4Address(address.host())
             ? Runnable::run
-            : RESOLVER;
+            : HelperThreads.getResolverExecutor();
     resolver.execute(
         () -> {
           if (staleContexts != null) {
@@ -136,7 +126,7 @@ final class NettyNetwork implements Network {
         .pipeline()
         .addLast(new AcceptHandler(acceptor, new UnauthenticatedConnections(loop, serverChannel)));
     // On the loop, both operations complete before they return.
-    ioLoop.register(serverChannel);
+    loop.registerChannel(serverChannel);
     ChannelFuture binding = serverChannel.bind(socketAddress);
     if (!binding.isSuccess()) {
       serverChannel.close();
@@ -284,7 +274,7 @@ final class NettyNetwork implements Network {
                 ? buffers.createReceiveAllocator(loop)
                 : new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, SharedBuffers.READ_BYTES));
     connection.attachChannel(channel, tls != null);
-    ioLoop.register(channel);
+    loop.registerChannel(channel);
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {

@@ -15,6 +15,10 @@ final class TimerQueue {
     return timer;
   }
 
+  boolean isEmpty() {
+    return timers.isEmpty();
+  }
+
   /** Returns the earliest deadline, or {@link Long#MAX_VALUE} if no timer is pending. */
   long getNextDeadlineNanos() {
     return timers.isEmpty() ? Long.MAX_VALUE : timers.first().deadlineNanos;

@@ -1,6 +1,8 @@
 package io.tenure.transport;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -19,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import javax.security.auth.x500.X500Principal;
@@ -75,9 +78,18 @@ public final class TlsContexts {
    * Returns the context for the next accepted connection. It verifies a client's certificate, but
    * requires none.
    */
-  public SslContext getServerContext() {
-    return Objects.requireNonNull(
-        files.getValue().server, "a client's contexts cannot accept connections");
+  public OpenSslContext getServerContext() {
+    return (OpenSslContext)
+        Objects.requireNonNull(
+            files.getValue().server, "a client's contexts cannot accept connections");
+  }
+
+  /**
+   * Creates an engine of {@link #getServerContext} for another module, which cannot name this
+   * module's Netty types: the installed artifact relocates them.
+   */
+  public SSLEngine createServerEngine() {
+    return getServerContext().newEngine(ByteBufAllocator.DEFAULT);
   }
 
   /** Returns when the loaded certificate expires. */

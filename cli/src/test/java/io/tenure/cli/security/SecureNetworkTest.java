@@ -5,8 +5,6 @@ import static io.tenure.cli.security.SecureCluster.exchangeFrames;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.tenure.client.Credentials;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.FrameTypes;
@@ -132,11 +130,12 @@ class SecureNetworkTest {
   }
 
   @Test
+  @SuppressWarnings(
+      "deprecation") // The replacement's parameter type is relocated by `mvn install`.
   void resumesTheSessionOfAnEarlierConnection() throws Exception {
-    var sessions =
-        (OpenSslSessionContext) serverSecurity.getTlsContexts().getServerContext().sessionContext();
+    var sessions = serverSecurity.getTlsContexts().getServerContext().sessionContext();
     // Resumptions are counted only for an explicit key.
-    sessions.setTicketKeys(new OpenSslSessionTicketKey(new byte[16], new byte[16], new byte[16]));
+    sessions.setTicketKeys(new byte[48]);
     for (int i = 0; i < 3; i++) {
       assertThat(exchangeFrames(address, admin, HELLO)).isEqualTo(ECHOED);
     }

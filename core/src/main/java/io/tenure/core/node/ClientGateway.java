@@ -167,19 +167,13 @@ final class ClientGateway implements Acceptor.Service {
               .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS));
     }
     if (map.getMode().featureLevel() < ClusterMode.INCREMENT_LEVEL
-        && hasIncrement(request.operation())) {
+        && request.operation().hasPart(Mutation.Increment.class::isInstance)) {
       return new Result.Failure(
           ErrorCode.UNAVAILABLE,
           "increment needs feature level %d, which the cluster reaches once every server is upgraded"
               .formatted(ClusterMode.INCREMENT_LEVEL));
     }
     return null;
-  }
-
-  private static boolean hasIncrement(Operation operation) {
-    return operation instanceof Operation.Transaction transaction
-        ? transaction.mutations().stream().anyMatch(ClientGateway::hasIncrement)
-        : operation instanceof Mutation.Increment;
   }
 
   private void routeCall(PendingCall call) {

@@ -67,13 +67,22 @@ public final class LockApi {
   }
 
   private void acquireLock(Exchange exchange) {
-    Parameters body = exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease");
+    Parameters body =
+        exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease", "keep_queued", "wait_id");
     long waitMillis = body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0);
     Mutation.Acquire acquire =
         createAcquire(encodeName(exchange), body, waitMillis > 0, LeaseApi.getSecret(exchange));
+    LockRequest request =
+        new LockRequest(
+            exchange,
+            clients.getOperationClient(exchange),
+            acquire,
+            waitMillis,
+            body.getBoolean("keep_queued"));
     exchange.sendJson(
-        new LockRequest(exchange, clients.getOperationClient(exchange), acquire, waitMillis)
-            .acquireLock());
+        body.hasField("wait_id")
+            ? request.continueWait(body.getText("wait_id"))
+            : request.acquireLock());
   }
 
   private void getLock(Exchange exchange) {

@@ -19,6 +19,8 @@ import io.tenure.server.process.BootClock;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * leaves the queue.
  */
 final class LockRequest {
+  private static final Pattern WAIT_ID = Pattern.compile("([1-9][0-9]{0,18})-([1-9][0-9]{0,18})");
   private static final long MAX_POLL_MILLIS = 5_000;
   private static final long MAX_STEP_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS);
@@ -37,6 +40,7 @@ final class LockRequest {
   private final OperationClient client;
   private final Mutation.Acquire acquire;
   private final long waitMillis;
+  private final boolean keepQueued;
   private final @Nullable IdempotencyKey idempotencyKey;
   private final boolean createsLease;
 
@@ -44,8 +48,13 @@ final class LockRequest {
   private final long startNanos = BootClock.getNanos();
 
   LockRequest(
-      Exchange exchange, OperationClient client, Mutation.Acquire acquire, long waitMillis) {
+      Exchange exchange,
+      OperationClient client,
+      Mutation.Acquire acquire,
+      long waitMillis,
+      boolean keepQueued) {
     this.exchange = exchange;
+    this.keepQueued = keepQueued;
     this.client = client;
     this.acquire = acquire;
     this.waitMillis = waitMillis;
@@ -55,7 +64,28 @@ final class LockRequest {
 
   /** Blocks until the lock is granted, and returns the response. */
   ObjectNode acquireLock() {
-    Result result = client.submitOperation(acquire, idempotencyKey).join();
+    return completeAcquisition(client.submitOperation(acquire, idempotencyKey).join());
+  }
+
+  /** Like {@link #acquireLock}, from the queue position that an earlier request has kept. */
+  ObjectNode continueWait(String waitId) {
+    Matcher ids = WAIT_ID.matcher(waitId);
+    if (!ids.matches()) {
+      throw new IllegalArgumentException(
+          "wait_id is '%.100s'; expected the wait_id of a lock_held error".formatted(waitId));
+    }
+    if (idempotencyKey == null) {
+      throw new IllegalArgumentException("wait_id needs an Idempotency-Key");
+    }
+    long leaseId = Long.parseLong(ids.group(1));
+    if (!createsLease && leaseId != acquire.leaseId()) {
+      throw new IllegalArgumentException(
+          "wait_id belongs to lease %d, but lease is %d".formatted(leaseId, acquire.leaseId()));
+    }
+    return completeAcquisition(new Result.Queued(leaseId, Long.parseLong(ids.group(2)), 0));
+  }
+
+  private ObjectNode completeAcquisition(Result result) {
     Result finalResult = result instanceof Result.Queued queued ? awaitGrant(queued) : result;
     if (createsLease
         && finalResult instanceof Result.Failure failure
@@ -118,6 +148,15 @@ final class LockRequest {
       // The polls of two copies of a request replace each other, which must not become a busy loop.
       CompletableFuture.anyOf(timeout, exchange.getDisconnection(), exchange.getStopRequest())
           .join();
+    }
+    if (keepQueued && !isDisconnected()) {
+      ApiException failure =
+          new ApiException(
+              ApiError.LOCK_HELD,
+              "lock %s is not granted yet; repeat the request with wait_id"
+                  .formatted(Keys.formatKey(acquire.name())));
+      failure.getBody().put("wait_id", leaseId + "-" + queued.claimId());
+      throw failure;
     }
     return leaveQueue(leaseId, queued.claimId());
   }

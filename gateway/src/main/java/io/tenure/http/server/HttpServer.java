@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ProcessLimits;
@@ -275,7 +276,7 @@ public final class HttpServer {
           .pipeline()
           .addLast(
               connection.createHandshakeHandler(),
-              security.getTlsContexts().getServerContext().newHandler(channel.alloc()));
+              new SslHandler(security.getTlsContexts().createServerEngine()));
     }
     int headerBytes = maxHeaderBytes.getAsInt();
     channel

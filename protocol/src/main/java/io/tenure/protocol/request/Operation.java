@@ -5,6 +5,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What a request asks of one partition. A {@link Mutation} by itself is the small form of a
@@ -43,6 +44,19 @@ public sealed interface Operation
         || this instanceof ShowLock
         || this instanceof ListLocks
         || this instanceof ShowTraffic);
+  }
+
+  /** Tests each mutation of a transaction, and any other operation as a whole. */
+  default boolean hasPart(Predicate<Operation> predicate) {
+    if (!(this instanceof Transaction transaction)) {
+      return predicate.test(this);
+    }
+    for (int i = 0; i < transaction.mutations().size(); i++) {
+      if (predicate.test(transaction.mutations().get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether this operation keeps or ends a hold. */

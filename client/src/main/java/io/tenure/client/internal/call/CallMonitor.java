@@ -8,10 +8,12 @@ import io.tenure.client.internal.link.ProbePriority;
 import io.tenure.client.internal.route.MapWatcher;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
+import io.tenure.runtime.ScheduledTask;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the incomplete calls at each tick, so that a call needs no timer: for timeouts, silent
@@ -31,7 +33,7 @@ final class CallMonitor {
   private final Runnable tickTask = this::runTick;
   private final List<Call> checkedCalls = new ArrayList<>(0);
   private long tick;
-  private boolean tickScheduled;
+  private @Nullable ScheduledTask tickTimer;
   private boolean stopped;
 
   CallMonitor(
@@ -48,14 +50,16 @@ final class CallMonitor {
   }
 
   void scheduleTick() {
-    if (!tickScheduled) {
-      tickScheduled = true;
-      loop.schedule(TICK_NANOS, tickTask);
+    if (tickTimer == null && !stopped) {
+      tickTimer = loop.schedule(TICK_NANOS, tickTask);
     }
   }
 
   void stop() {
     stopped = true;
+    if (tickTimer != null) {
+      tickTimer.cancel();
+    }
   }
 
   /**
@@ -110,7 +114,7 @@ final class CallMonitor {
     if (stopped) {
       return;
     }
-    tickScheduled = false;
+    tickTimer = null;
     tick++;
     long nowNanos = loop.getNanos();
     Map<NodeLink, ProbePriority> priorities = new LinkedHashMap<>();

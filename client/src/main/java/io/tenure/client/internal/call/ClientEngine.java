@@ -148,6 +148,17 @@ public final class ClientEngine {
     closeListeners.add(listener);
   }
 
+  /** Runs {@code abort} if closing has started, or starts before {@code future} completes. */
+  public void abortOnClose(CompletableFuture<?> future, Runnable abort) {
+    if (closing) {
+      abort.run();
+      return;
+    }
+    closeListeners.add(abort);
+    var unused =
+        future.whenComplete((value, failure) -> loop.execute(() -> closeListeners.remove(abort)));
+  }
+
   public void removeCloseListener(Runnable listener) {
     closeListeners.remove(listener);
   }

@@ -49,6 +49,7 @@ import io.tenure.client.internal.keys.Writes;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
+import io.tenure.client.internal.support.SharedRuntimes;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -377,6 +378,7 @@ final class DefaultClient implements TenureClient {
     CompletableFuture<Void> closed = engine.close();
     Futures.checkBlockingAllowed();
     closed.join(); // Bounded, and not interruptible: the releases must still be sent.
+    SharedRuntimes.awaitIdleStop(engine.getRuntime());
   }
 
   @Override

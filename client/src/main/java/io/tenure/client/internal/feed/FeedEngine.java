@@ -14,6 +14,7 @@ import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Message;
+import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,7 @@ public final class FeedEngine implements FollowerHost {
   private int unreachedTargetCount;
   private long tickCount;
   private boolean reading = true;
+  private @Nullable ScheduledTask tickTimer;
   private boolean stopped;
   private boolean dispatchDeferred;
   private int dispatchCount;
@@ -194,7 +196,8 @@ public final class FeedEngine implements FollowerHost {
   }
 
   private void scheduleTick() {
-    client.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::runTick);
+    tickTimer =
+        client.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::runTick);
   }
 
   private void runTick() {
@@ -290,6 +293,9 @@ public final class FeedEngine implements FollowerHost {
       return;
     }
     stopped = true;
+    if (tickTimer != null) {
+      tickTimer.cancel();
+    }
     client.removeCloseListener(closeListener);
     streamsByNodeId.values().forEach(NodeStream::closeConnection);
     reader.endDeliveries(failure);

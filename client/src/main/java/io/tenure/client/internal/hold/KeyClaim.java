@@ -64,19 +64,12 @@ public final class KeyClaim {
 
   public void start() {
     startNanos = engine.getLoop().getNanos();
-    Runnable closeListener =
+    engine.abortOnClose(
+        future,
         () ->
             future.completeExceptionally(
                 new OutcomeUnknownException(
-                    "the client was closed during a claim under " + Keys.formatKey(prefix)));
-    engine.addCloseListener(closeListener);
-    var unused =
-        future.whenComplete(
-            (value, failure) ->
-                engine.getLoop().execute(() -> engine.removeCloseListener(closeListener)));
-    if (engine.isClosing()) {
-      closeListener.run();
-    }
+                    "the client was closed during a claim under " + Keys.formatKey(prefix))));
     sendPoll();
   }
 
@@ -143,15 +136,7 @@ public final class KeyClaim {
 
   private void deliverClaim(LeaseRenewer renewer, Result.Claimed claimed) {
     KeyValue entry = Results.toEntry(claimed.row());
-    LockHold lock =
-        new LockHold(
-            engine, renewer, new Fence(entry.key(), claimed.grant().token()), null, heldLocks);
-    lock.attachHold();
-    if (options.getLeaseOptions().isRenewed()) {
-      renewer.startRenewing();
-    }
-    if (!future.complete(Optional.of(new ClaimedKey(entry, lock)))) {
-      lock.releaseInBackground();
-    }
+    new LockHold(engine, renewer, new Fence(entry.key(), claimed.grant().token()), null, heldLocks)
+        .deliverHold(options, lock -> future.complete(Optional.of(new ClaimedKey(entry, lock))));
   }
 }

@@ -48,7 +48,6 @@ public final class LockAcquisition {
 
   private final int partition;
   private final CompletableFuture<Lock> future = new CompletableFuture<>();
-  private final Runnable closeListener = this::failAsClosed;
 
   /** Gets its secret on the event loop, which owns the random generator. */
   private Mutation.Acquire acquire;
@@ -100,13 +99,9 @@ public final class LockAcquisition {
 
   public void start() {
     startNanos = loop.getNanos();
-    engine.addCloseListener(closeListener);
     Futures.addCallbacks(future, unused -> {}, failure -> loop.execute(this::withdrawClaim));
-    if (engine.isClosing()) {
-      failAsClosed();
-    } else {
-      reserveName();
-    }
+    engine.abortOnClose(future, this::failAsClosed);
+    reserveName();
   }
 
   private void reserveName() {
@@ -321,17 +316,8 @@ public final class LockAcquisition {
     }
     candidate = null;
     nameReserved = false;
-    engine.removeCloseListener(closeListener);
-    LockHold lock = new LockHold(engine, renewer, new Fence(name, token), sharedLease, heldLocks);
-    lock.attachHold();
-    if (sharedLease == null && options.getLeaseOptions().isRenewed()) {
-      renewer.startRenewing();
-    } else if (sharedLease == null) {
-      renewer.stopRenewing();
-    }
-    if (!future.complete(lock)) {
-      lock.releaseInBackground();
-    }
+    new LockHold(engine, renewer, new Fence(name, token), sharedLease, heldLocks)
+        .deliverHold(options, future::complete);
   }
 
   private void failAsClosed() {
@@ -349,7 +335,6 @@ public final class LockAcquisition {
    * Undoes the acquisition as far as it has got. Runs again when a request in flight is answered.
    */
   private void withdrawClaim() {
-    engine.removeCloseListener(closeListener);
     cancelCandidate();
     if (sharedLease != null && nameReserved && !acquireInFlight) {
       nameReserved = false;

@@ -2,12 +2,15 @@ package io.tenure.client.internal.hold;
 
 import io.tenure.client.Fence;
 import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
+import io.tenure.runtime.ScheduledTask;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A lock grant, under its own lease or under one that the user created. */
@@ -16,6 +19,8 @@ public final class LockHold extends LocalHold implements Lock {
   private final @Nullable LeaseHold sharedLease;
   private final Map<Fence, LockHold> heldLocks;
 
+  private @Nullable Runnable closeListener;
+  private @Nullable ScheduledTask expiryTimer;
   private boolean detached;
 
   LockHold(
@@ -30,9 +35,21 @@ public final class LockHold extends LocalHold implements Lock {
     this.heldLocks = heldLocks;
   }
 
-  void attachHold() {
+  /**
+   * Starts the hold and its renewal, and passes it to {@code receiver}. If that returns false,
+   * nobody waits for the grant, and it is released (R13).
+   */
+  void deliverHold(LockOptions options, Predicate<Lock> receiver) {
     heldLocks.put(grant, this);
     renewer.addHold(this);
+    if (sharedLease == null && options.getLeaseOptions().isRenewed()) {
+      renewer.startRenewing();
+    } else if (sharedLease == null) {
+      renewer.stopRenewing();
+    }
+    if (!receiver.test(this)) {
+      releaseInBackground();
+    }
   }
 
   @Override
@@ -58,11 +75,13 @@ public final class LockHold extends LocalHold implements Lock {
 
   @Override
   void detachHold() {
-    if (isReleased() || renewer.getSecret().equals(ReleaseSecret.NONE)) {
-      heldLocks.remove(grant);
+    if (isReleased() || renewer.getSecret().equals(ReleaseSecret.NONE) || engine.isClosing()) {
+      removeGrant();
     } else if (!detached) {
       // A lost grant outlasts the local deadline, and a release by its token needs the secret.
-      engine.getLoop().schedule(renewer.getExpiryBoundNanos(), () -> heldLocks.remove(grant));
+      expiryTimer = engine.getLoop().schedule(renewer.getExpiryBoundNanos(), this::removeGrant);
+      closeListener = this::removeGrant;
+      engine.addCloseListener(closeListener);
     }
     if (detached) {
       return;
@@ -73,6 +92,14 @@ public final class LockHold extends LocalHold implements Lock {
     } else {
       renewer.removeHold(this);
       sharedLease.reservedLockNames.remove(name());
+    }
+  }
+
+  private void removeGrant() {
+    heldLocks.remove(grant);
+    if (expiryTimer != null && closeListener != null) {
+      expiryTimer.cancel();
+      engine.removeCloseListener(closeListener);
     }
   }
 

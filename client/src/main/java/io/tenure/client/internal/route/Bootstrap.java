@@ -5,12 +5,14 @@ import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.ScheduledTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the endpoints for the first map. It adds one endpoint at a time, in their order, so that a
@@ -26,6 +28,7 @@ public final class Bootstrap {
   private final Consumer<TenureException> onFailure;
   private int startedCount;
   private boolean wasQueued;
+  private @Nullable ScheduledTask stepTimer;
   private boolean stopped;
 
   public Bootstrap(
@@ -55,7 +58,7 @@ public final class Bootstrap {
       requestMaps();
     }
     wasQueued = queued;
-    loop.schedule(Math.min(STEP_NANOS, deadlineNanos - nowNanos), this::runStep);
+    stepTimer = loop.schedule(Math.min(STEP_NANOS, deadlineNanos - nowNanos), this::runStep);
   }
 
   /** Fails at once if no endpoint is left that may be starting or slow. */
@@ -73,6 +76,9 @@ public final class Bootstrap {
 
   public void stop() {
     stopped = true;
+    if (stepTimer != null) {
+      stepTimer.cancel();
+    }
   }
 
   private void requestMaps() {

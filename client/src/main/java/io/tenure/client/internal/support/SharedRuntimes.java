@@ -1,19 +1,19 @@
 package io.tenure.client.internal.support;
 
 import io.tenure.client.ClientOptions;
+import io.tenure.transport.HelperThreads;
 import io.tenure.transport.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The daemon threads that all clients of a JVM share. An event loop starts when its first client
- * does.
+ * The event loops that all clients of a JVM share. Each has a daemon thread only while a client has
+ * work for it.
  */
 public final class SharedRuntimes {
   private static final Logger LOG = LoggerFactory.getLogger(SharedRuntimes.class);
@@ -24,12 +24,10 @@ public final class SharedRuntimes {
           Integer.getInteger(
               "tenure.client.eventLoops",
               Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
-  private static final Executor CALLBACK_THREADS =
-      Executors.newCachedThreadPool(SharedRuntimes::createCallbackThread);
+  private static final Executor CALLBACK_THREADS = HelperThreads.getCallbackExecutor();
 
   private static final ScanMemory SCAN_MEMORY =
       new ScanMemory(Runtime.getRuntime().maxMemory() / 8);
-  private static final ThreadLocal<Boolean> ON_EVENT_LOOP = ThreadLocal.withInitial(() -> false);
   private static final LoopGroup DEFAULT_LOOPS = new LoopGroup("tenure-client-", false);
 
   /** Separate, so that a blocking inline callback cannot delay another kind of client. */
@@ -43,7 +41,18 @@ public final class SharedRuntimes {
 
   /** Returns whether this thread is an event loop, which inline callbacks must not block. */
   static boolean isOnEventLoop() {
-    return ON_EVENT_LOOP.get();
+    return NettyEventLoop.isInOnDemandLoop();
+  }
+
+  /** Waits for the end of the runtime's thread if a closed client was the last to use it. */
+  public static void awaitIdleStop(ClientRuntime runtime) {
+    try {
+      if (runtime.loop() instanceof NettyEventLoop loop) {
+        loop.joinThreadIfIdle();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Returns the runtimes in rotation. */
@@ -52,12 +61,6 @@ public final class SharedRuntimes {
         (options.hasInlineCallbacks() ? INLINE_LOOPS : DEFAULT_LOOPS).selectRuntime();
     return shared.withNetwork(
         TlsCredentials.createNetwork((NettyEventLoop) shared.loop(), options.getCredentials()));
-  }
-
-  private static Thread createCallbackThread(Runnable task) {
-    Thread thread = new Thread(task, "tenure-callback");
-    thread.setDaemon(true);
-    return thread;
   }
 
   private static final class LoopGroup {
@@ -73,20 +76,26 @@ public final class SharedRuntimes {
 
     synchronized ClientRuntime selectRuntime() {
       int index = nextIndex;
-      nextIndex = (index + 1) % LOOP_COUNT;
       if (index == runtimes.size()) {
-        runtimes.add(startRuntime(threadNamePrefix + index));
+        try {
+          runtimes.add(createRuntime(threadNamePrefix + index));
+        } catch (NoClassDefFoundError | IncompatibleClassChangeError error) {
+          throw new IllegalStateException(
+              "the jars of a server build need Netty 4.2 on the class path; the tenure-client from"
+                  + " `mvn install` includes its own Netty",
+              error);
+        }
       }
+      nextIndex = (index + 1) % LOOP_COUNT;
       return runtimes.get(index);
     }
 
-    private ClientRuntime startRuntime(String threadName) {
+    private ClientRuntime createRuntime(String threadName) {
       NettyEventLoop loop =
-          NettyEventLoop.start(
+          NettyEventLoop.createOnDemand(
               threadName,
               CLOCK::getNanos,
               exception -> LOG.error("Uncaught exception on event loop {}", threadName, exception));
-      loop.execute(() -> ON_EVENT_LOOP.set(true));
       return new ClientRuntime(
           loop,
           loop.getNetwork(),

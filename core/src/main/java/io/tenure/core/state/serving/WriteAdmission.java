@@ -14,7 +14,6 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WriteOrder;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,15 +185,14 @@ final class WriteAdmission {
   private @Nullable Result checkCapacity(ClientCall call, @Nullable DeduplicationSession session) {
     Operation operation = call.getRequest().operation();
     MemoryAccount account = call.getCaller().retained();
-    if (!hasPart(operation, WriteAdmission::isBulkWrite)) {
+    if (!operation.hasPart(WriteAdmission::isBulkWrite)) {
       return account.canChargeReserve(WRITE_BYTES) || !growsRequestTable(call.getRequest(), session)
           ? null
           : createMemoryRefusal(call, "a request id");
     }
     ErrorCode code = log.checkAdmission();
     if (code == ErrorCode.DISK_FULL
-        && hasPart(
-            operation,
+        && operation.hasPart(
             part -> part instanceof Mutation.Put || part instanceof Mutation.Increment)) {
       return new Result.Failure(
           code, "node's disk is nearly full; puts are refused until space is freed");
@@ -205,7 +203,7 @@ final class WriteAdmission {
     if (account.canCharge(WRITE_BYTES)) {
       return null;
     }
-    if (hasPart(operation, WriteAdmission::growsLeaseTable)) {
+    if (operation.hasPart(WriteAdmission::growsLeaseTable)) {
       return createMemoryRefusal(call, "more leases and locks");
     }
     return growsRequestTable(call.getRequest(), session)
@@ -217,18 +215,6 @@ final class WriteAdmission {
   private boolean growsRequestTable(Request request, @Nullable DeduplicationSession session) {
     return (session == null || session.growsWithResult(request.firstIncompleteSequence()))
         && !requests.isExpiryDue(log.getTimeMicros());
-  }
-
-  private static boolean hasPart(Operation operation, Predicate<Operation> predicate) {
-    if (!(operation instanceof Operation.Transaction transaction)) {
-      return predicate.test(operation);
-    }
-    for (int i = 0; i < transaction.mutations().size(); i++) {
-      if (predicate.test(transaction.mutations().get(i))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean isBulkWrite(Operation part) {

@@ -1,0 +1,34 @@
+package io.tenure.transport;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** A daemon thread of a {@link NettyEventLoop}, with the poller that it owns. */
+final class LoopThread extends FastThreadLocalThread {
+  final ManualIoEventLoop ioLoop;
+  final boolean onDemand;
+
+  LoopThread(
+      String name, Runnable task, IoBackend backend, BooleanSupplier canBlock, boolean onDemand) {
+    super(task, name);
+    this.onDemand = onDemand;
+    setDaemon(true);
+    ioLoop =
+        new ManualIoEventLoop(this, backend.createHandlerFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return canBlock.getAsBoolean();
+          }
+        };
+  }
+
+  /** Closes the poller and its sockets. Call it on this thread. */
+  void closePoller() {
+    var unused = ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!ioLoop.isTerminated()) {
+      ioLoop.runNow();
+    }
+  }
+}
