@@ -141,7 +141,15 @@ public final class MergedScan<T> {
     }
     this.cursorCount = unreadCursors.size();
     this.maxFetchSize =
-        (int) Math.min(pageSize, 4 + Math.min(remainingCount, MAX_BUFFERED_ROWS) / cursorCount);
+        (int)
+            Math.min(
+                pageSize,
+                getSpareRowCount() + Math.min(remainingCount, MAX_BUFFERED_ROWS) / cursorCount);
+  }
+
+  /** Few partitions have even one of the rows of a scan whose limit is far below their count. */
+  private int getSpareRowCount() {
+    return remainingCount <= cursorCount / 16 ? 2 : 4;
   }
 
   /** Leaves out the partitions that {@code filter} rejects. Call it before the first read. */

@@ -26,7 +26,7 @@ public final class ScanQueue {
   }
 
   private static final int SCANNER_COUNT = 2;
-  private static final int MAX_PAGES_PER_TURN = 32;
+  private static final int MAX_PAGES_PER_TURN = 64;
   private static final int LARGE_PAGE_BYTES = 64 << 10;
 
   /** It exists while a caller has tasks, and is in {@link #readyLanes} unless it has a turn. */
@@ -84,7 +84,8 @@ public final class ScanQueue {
     disk = context.admission().disk();
     job = context.admission().scheduler().createJob(WorkClass.BACKGROUND, this::startNextTask);
     for (int i = 0; i < SCANNER_COUNT; i++) {
-      idleScanners.add(context.workers().createWorker("state-scanner-" + i));
+      idleScanners.add(
+          new CoalescingWorker(loop, context.workers().createWorker("state-scanner-" + i)));
     }
   }
 

@@ -35,6 +35,10 @@ public final class StoreWriter {
   private final StateStore store;
   private final RowCache cache;
   private final Worker writer;
+
+  /** Runs on {@link #writer}. Flush it before each batch, which its views must not include. */
+  private final CoalescingWorker viewOpener;
+
   private final Worker flusher;
   private final long targetDirtyBytes;
   private final long backlogBytes;
@@ -61,6 +65,7 @@ public final class StoreWriter {
     this.store = store;
     this.cache = cache;
     this.writer = context.workers().createWorker("state-writer");
+    this.viewOpener = new CoalescingWorker(context.loop(), writer);
     this.flusher = context.workers().createWorker("state-flusher");
     this.targetDirtyBytes = context.settings().rowCacheBytes / 2;
     this.backlogBytes = Math.max(context.settings().rowCacheBytes, 4L * TARGET_BATCH_BYTES);
@@ -122,7 +127,7 @@ public final class StoreWriter {
 
   /** Opens a view of the batches submitted so far. */
   void openWrittenView(Keyspace keyspace, Consumer<StateStore.View> callback) {
-    writer.submit(
+    viewOpener.submit(
         () ->
             store.openView(
                 keyspace.getSectionStart(0), keyspace.getSectionStart(Keyspace.SECTION_COUNT)),
@@ -216,6 +221,7 @@ public final class StoreWriter {
   private void submitBatch(StoreBatch batch) {
     submittedBatchCount++;
     submittedBytes += batch.getByteCount();
+    viewOpener.flushTasks();
     writer.run(
         () -> store.writeBatch(batch::applyChanges),
         () -> {
