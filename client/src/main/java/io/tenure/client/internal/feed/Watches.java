@@ -100,6 +100,10 @@ public final class Watches implements PushListener {
 
   void removeWatch(WatchEngine watch) {
     watches.remove(watch);
+    if (watches.isEmpty() && timer != null) {
+      timer.cancel();
+      timer = null;
+    }
   }
 
   int addStream(WatchEngine watch) {
