@@ -1,17 +1,26 @@
 """A `tenure dev` cluster with TLS, three nodes and two gateways."""
 
 import os
+import re
+import signal
 import ssl
 import subprocess
 import time
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.request import Request, urlopen
 
-import psutil
 import tenure
 
 LAUNCHER = Path(__file__).parents[2] / "tenure"
 BASE_PORT = int(os.environ.get("TENURE_CONFORMANCE_PORT", "8400"))
+JAVA_COMMAND = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dslf4j.internal.verbosity=ERROR"]
+JAVA_COMMAND += [
+    "--enable-native-access=ALL-UNNAMED",
+    "--sun-misc-unsafe-memory-access=allow",
+    "-Dstdin.encoding=UTF-8",
+]
+JAVA_COMMAND += ["-Dstdout.encoding=UTF-8"]
 
 
 def wait_until(condition, timeout=60):
@@ -25,9 +34,17 @@ def build_urls(addresses):
     return [f"https://127.0.0.1:{int(address.rpartition(':')[2]) + 500}" for address in addresses.split(",")]
 
 
+def get_endpoint(language, url):
+    return f"127.0.0.1:{int(url.rpartition(':')[2]) - 500}" if language == "java" else url
+
+
+def read_status(client):
+    return client._transport.call("GET", "/v1/status", repeatable=True)
+
+
 class Cluster:
-    def __init__(self, process, directory, ready_line):
-        self.process = psutil.Process(process.pid)
+    def __init__(self, directory, ready_line):
+        self.directory = directory
         properties = dict(item.split("=") for item in ready_line.split()[1:])
         self.node_urls = build_urls(properties["endpoints"])
         self.gateway_urls = build_urls(properties["gateways"])
@@ -51,20 +68,32 @@ class Cluster:
                     raise
                 return False
 
-    def find_primary_url(self, client, prefix):
+    def find_primary(self, client, prefix):
         partition = next(change.partition for batch in client.watch(prefix=prefix) for change in batch.changes)
-        status = client._transport.call("GET", "/v1/status", repeatable=True)
-        return self.node_urls[int(status["partition_details"][partition]["primary"][-1])]
+        return read_status(client)["partition_details"][partition]["primary"]
 
-    def kill_server(self, url):
-        port = int(url.rpartition(":")[2])
-        (server,) = (
-            child
-            for child in self.process.children(recursive=True)
-            if any(item.status == psutil.CONN_LISTEN and item.laddr.port == port for item in child.net_connections())
-        )
-        server.kill()
-        server.wait(30)
+    def count_calls(self):
+        """Returns the number of calls that have reached any node as a primary."""
+        context = ssl.create_default_context(cafile=self.ca_file)
+        call_count = 0
+        for url in self.node_urls:
+            request = Request(f"{url}/metrics", headers={"Authorization": f"Bearer {self.token}"})
+            with urlopen(request, context=context) as response:
+                call_count += float(re.search(rb"^tenure_requests_total\S* (\S+)", response.read(), re.MULTILINE)[1])
+        return call_count
+
+    def kill_server(self, name):
+        os.kill(int((self.directory / name / "pid").read_text()), signal.SIGKILL)
+
+    @contextmanager
+    def restart_node(self, name, client):
+        """Enters once the node is in sync in every partition."""
+        with subprocess.Popen([self.directory / name / "command"], stderr=subprocess.DEVNULL) as process:
+            try:
+                wait_until(lambda: all(name in item["in_sync"] for item in read_status(client)["partition_details"]))
+                yield
+            finally:
+                process.kill()
 
 
 @contextmanager
@@ -76,7 +105,7 @@ def run_cluster(directory):
         try:
             ready_line = process.stdout.readline()
             assert ready_line.startswith("ready ")
-            cluster = Cluster(process, directory, ready_line)
+            cluster = Cluster(directory, ready_line)
             wait_until(lambda: all(map(cluster.is_token_accepted, cluster.node_urls + cluster.gateway_urls)))
             yield cluster
         finally:

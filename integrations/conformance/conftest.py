@@ -1,4 +1,4 @@
-"""Fixtures that run each test once per language. `.ci/check-clients` builds the Go programs."""
+"""Fixtures that run each test once per language. `.ci/check-clients` builds the Java and Go programs."""
 
 import json
 import subprocess
@@ -10,10 +10,11 @@ from tempfile import TemporaryDirectory
 
 import pytest
 import tenure
-from cluster import run_cluster
+from cluster import JAVA_COMMAND, get_endpoint, run_cluster
 from fault_proxy import FaultProxy
 
 ADAPTER_COMMANDS = {
+    "java": [*JAVA_COMMAND, "JavaAdapter"],
     "python": [sys.executable, Path(__file__).with_name("python_adapter.py")],
     "go": ["tenure-go-adapter"],
 }
@@ -46,9 +47,21 @@ def observer(cluster):
         yield client
 
 
+@pytest.fixture(params=ADAPTER_COMMANDS)
+def language(request):
+    return request.param
+
+
 @pytest.fixture
-def proxy(cluster):
-    with FaultProxy(cluster.node_urls[1]) as proxy:
+def endpoints(cluster, language):
+    """Java uses gateways, because it would otherwise call each primary directly and bypass the proxy."""
+    urls = cluster.gateway_urls if language == "java" else cluster.node_urls[1:]
+    return [get_endpoint(language, url) for url in urls]
+
+
+@pytest.fixture
+def proxy(endpoints):
+    with FaultProxy(endpoints[0]) as proxy:
         yield proxy
 
 
@@ -69,15 +82,15 @@ def start_process():
         yield start_process
 
 
-@pytest.fixture(params=ADAPTER_COMMANDS)
-def connect_client(request, cluster, proxy, start_process):
+@pytest.fixture
+def connect_client(language, endpoints, cluster, proxy, start_process):
     def connect_client(**overrides):
-        command = ADAPTER_COMMANDS[request.param]
+        command = ADAPTER_COMMANDS[language]
         client = AdapterProcess(start_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"))
         defaults = {
-            "endpoints": [proxy.url, cluster.node_urls[2]],
+            "endpoints": [proxy.endpoint, endpoints[1]],
             "token": cluster.token,
-            "authority": cluster.ca_file.read_text(),
+            "ca_file": str(cluster.ca_file),
             "timeout": 30,
         }
         client.call("connect", **defaults | overrides)
@@ -90,5 +103,5 @@ def connect_client(request, cluster, proxy, start_process):
 
 @pytest.fixture
 def client(connect_client):
-    """The client under test, with the proxy as its first endpoint and another node as its second."""
+    """The client under test, with the proxy as its first endpoint and another server as its second."""
     return connect_client()

@@ -5,7 +5,6 @@ import socket
 import socketserver
 import threading
 from contextlib import suppress
-from urllib.parse import urlsplit
 
 
 class FaultProxy(socketserver.ThreadingTCPServer):
@@ -13,10 +12,11 @@ class FaultProxy(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, target_url):
+    def __init__(self, target_endpoint):
         super().__init__(("127.0.0.1", 0), ConnectionHandler)
-        self.target_address = ("127.0.0.1", urlsplit(target_url).port)
-        self.url = f"https://127.0.0.1:{self.server_address[1]}"
+        scheme_and_host, _, port = target_endpoint.rpartition(":")
+        self.target_address = ("127.0.0.1", int(port))
+        self.endpoint = f"{scheme_and_host}:{self.server_address[1]}"
         self.mode = "forward"
         self.delay = 0
         self.discard_requests = False

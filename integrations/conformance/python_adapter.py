@@ -25,7 +25,7 @@ class Adapter:
         }
         match command["operation"]:
             case "connect":
-                context = ssl.create_default_context(cadata=command["authority"] or None)
+                context = ssl.create_default_context(cafile=command["ca_file"])
                 self.client = tenure.Client(
                     command["endpoints"], access_token=command["token"], ssl_context=context, timeout=command["timeout"]
                 )
@@ -40,7 +40,10 @@ class Adapter:
             case "increment":
                 return self.client.increment(key, fence=fence)
             case "scan":
-                return [entry.key for entry in self.client.scan(key)]
+                options = {name: command[name] for name in ("end_before", "reverse", "limit") if name in command}
+                return [entry.key for entry in self.client.scan(key, **options)]
+            case "delete_prefix":
+                return self.client.delete_prefix(key)
             case "acquire":
                 self.lost = threading.Event()
                 self.lock = self.client.acquire_lock(key, on_lost=self.lost.set, **lock_options)

@@ -1,3 +1,3 @@
-module tenure.invalid/tenure.git/integrations/go
+module tenure.internal/tenure.git/integrations/go
 
 go 1.24

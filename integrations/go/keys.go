@@ -1,10 +1,14 @@
 package tenure
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"math"
 	"time"
 )
+
+const maxPageSize = 1000
 
 // Entry is a key with its value and version.
 type Entry struct {
@@ -107,11 +111,39 @@ func (c *Client) Increment(ctx context.Context, key string, delta int64, options
 	return response.Value, err
 }
 
+// ScanOptions selects a range of keys. The bounds apply in the scan's direction.
+type ScanOptions struct {
+	StartAfter, EndBefore string
+	Reverse               bool
+	Limit                 int // 0 means no limit.
+}
+
+// DeletePrefix deletes the keys with prefix, not atomically. The returned count omits those of a failed attempt.
+func (c *Client) DeletePrefix(ctx context.Context, prefix string) (deletedCount int64, err error) {
+	query := fields{"prefix": prefix}
+	for {
+		var page struct {
+			Deleted        int64
+			NextStartAfter string `json:"next_start_after"`
+		}
+		target := "/v1/keys" + query.encodeQuery()
+		err = c.call(ctx, request{method: "DELETE", target: target, repeatable: true, attemptTimeout: retryWindow / 4}, &page)
+		deletedCount += page.Deleted
+		if err != nil || page.NextStartAfter == "" {
+			return deletedCount, err
+		}
+		query["start_after"] = page.NextStartAfter
+	}
+}
+
 // Scan yields the keys with prefix in order, and ends after an error. The listing is not a snapshot.
-func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+func (c *Client) Scan(ctx context.Context, prefix string, options ScanOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		query := fields{"prefix": prefix, "limit": 1000}
-		for {
+		query := fields{"prefix": prefix, "reverse": options.Reverse}
+		query.setIfNotEmpty("start_after", options.StartAfter)
+		query.setIfNotEmpty("end_before", options.EndBefore)
+		for remainingCount := cmp.Or(options.Limit, math.MaxInt); remainingCount != 0; {
+			query["limit"] = min(remainingCount, maxPageSize)
 			var page struct {
 				Keys           []encodedEntry
 				NextStartAfter string `json:"next_start_after"`
@@ -128,6 +160,7 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Entry, error
 			if page.NextStartAfter == "" {
 				return
 			}
+			remainingCount -= len(page.Keys)
 			query["start_after"] = page.NextStartAfter
 		}
 	}

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+const claimsPath = "/v1/claims"
 
 // ErrReleased is the cause of a [Lock.Context] that ended by the holder's own release.
 var ErrReleased = errors.New("the lock was released")
@@ -32,7 +35,7 @@ type Lock struct {
 	cancel   context.CancelCauseFunc
 	released atomic.Bool
 	mutex    sync.Mutex
-	deadline time.Time
+	deadline time.Duration // On the scale of readClock.
 }
 
 // Job is a claimed key, and the lock of the same name.
@@ -48,8 +51,9 @@ type grant struct {
 	ValidForMillis int64 `json:"valid_for_ms"`
 }
 
-func (g grant) computeDeadline(firstSendTime time.Time) time.Time {
-	return firstSendTime.Add(time.Duration(g.ValidForMillis) * time.Millisecond)
+// computeDeadline needs no margin: the server has subtracted 12% for a slewed clock.
+func (g grant) computeDeadline(firstSendTime time.Duration) time.Duration {
+	return firstSendTime + time.Duration(g.ValidForMillis)*time.Millisecond
 }
 
 // AcquireLock fails with "lock_held" after options.Wait. ctx limits only the acquisition.
@@ -66,7 +70,7 @@ func (c *Client) ClaimNext(ctx context.Context, prefix string, options LockOptio
 	if err := checkUTF8(prefix); err != nil {
 		return nil, err
 	}
-	job, err := c.requestGrant(ctx, "/v1/claims", fields{"prefix": prefix}, options)
+	job, err := c.requestGrant(ctx, claimsPath, fields{"prefix": prefix}, options)
 	if HasCode(err, "not_found") {
 		return nil, nil
 	}
@@ -80,11 +84,15 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 	ttl := cmp.Or(options.TTL, 10*time.Second)
 	body["ttl_ms"] = ttl.Milliseconds()
 	body.setIfNotEmpty("holder", options.Holder)
-	waitDeadline := time.Now().Add(options.Wait)
+	waitDeadline := readClock() + min(options.Wait, math.MaxInt64/2)
 	for {
-		firstSendTime := time.Now()
-		// Half of the retry window remains for the retries of each request.
-		wait := min(max(0, waitDeadline.Sub(firstSendTime)), retryWindow/2)
+		firstSendTime := readClock()
+		remainingWait := max(0, waitDeadline-firstSendTime)
+		// Short requests detect an unresponsive endpoint, and leave half of the retry window for their retries.
+		wait := min(remainingWait, ttl/2, retryWindow/2)
+		if path != claimsPath {
+			body["keep_queued"] = wait < remainingWait
+		}
 		body["wait_ms"] = wait.Milliseconds()
 		var response grant
 		err := c.call(ctx, request{method: "POST", target: path, body: body.encodeJSON(), wait: wait}, &response)
@@ -94,9 +102,15 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 				return &Job{response.decodeEntry(), lock}, nil
 			}
 		}
+		// After the deadline, a request with wait_id leaves the queue.
+		if failure := new(Error); errors.As(err, &failure) && failure.WaitID != "" {
+			body["wait_id"] = failure.WaitID
+			continue
+		}
+		delete(body, "wait_id")
 		// A grant that was never returned has no holder, and expires with its lease.
 		retryable := HasCode(err, "lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown")
-		if !retryable || ctx.Err() != nil || !time.Now().Before(waitDeadline) {
+		if !retryable || ctx.Err() != nil || readClock() >= waitDeadline {
 			return nil, err
 		}
 	}
@@ -113,7 +127,7 @@ func (l *Lock) TimeLeft() time.Duration {
 	if l.lifetime.Err() != nil {
 		return 0
 	}
-	return max(0, time.Until(l.deadline))
+	return max(0, getTimeUntil(l.deadline))
 }
 
 // IsHeld reads the clock, so it is correct immediately after a pause. Once false, it stays false.
@@ -155,13 +169,13 @@ func (l *Lock) checkHeld() error {
 	return nil
 }
 
-func (l *Lock) startRenewal(ctx context.Context, response grant, firstSendTime time.Time) (err error) {
+func (l *Lock) startRenewal(ctx context.Context, response grant, firstSendTime time.Duration) (err error) {
 	if response.ValidForMillis == 0 {
 		return l.newLossError()
 	}
 	l.deadline = response.computeDeadline(firstSendTime)
 	// A wait or a retry can consume the period before the holder has started.
-	for time.Until(l.deadline) < l.ttl/2 {
+	for getTimeUntil(l.deadline) < l.ttl/2 {
 		if l.deadline, err = l.renewLease(ctx); err != nil {
 			return err
 		}
@@ -172,8 +186,8 @@ func (l *Lock) startRenewal(ctx context.Context, response grant, firstSendTime t
 	return nil
 }
 
-func (l *Lock) renewLease(ctx context.Context) (time.Time, error) {
-	firstSendTime := time.Now()
+func (l *Lock) renewLease(ctx context.Context) (time.Duration, error) {
+	firstSendTime := readClock()
 	var response grant
 	err := l.client.call(ctx, request{
 		method:         "POST",
@@ -193,7 +207,7 @@ func (l *Lock) renewUntilStopped() {
 			l.cancel(l.newLossError())
 		}
 		l.mutex.Lock()
-		if err == nil && time.Now().Before(l.deadline) && deadline.After(l.deadline) {
+		if err == nil && readClock() < l.deadline && deadline > l.deadline {
 			l.deadline = deadline
 		}
 		l.mutex.Unlock()
@@ -202,7 +216,7 @@ func (l *Lock) renewUntilStopped() {
 
 func (l *Lock) enforceDeadline() {
 	for l.IsHeld() {
-		sleepFor(l.lifetime, l.TimeLeft())
+		sleepFor(l.lifetime, min(l.TimeLeft(), maxSleep))
 	}
 	l.cancel(l.newLossError())
 }

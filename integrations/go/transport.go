@@ -30,6 +30,7 @@ type Error struct {
 	Code           string `json:"error"`
 	Message        string `json:"message"`
 	CurrentVersion int64  `json:"current_version"`
+	WaitID         string `json:"wait_id"`
 	cause          error
 }
 
@@ -102,9 +103,10 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 	if !r.repeatable {
 		r.idempotencyKey = rand.Text()
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(c.timeout+r.wait, retryWindow))
+	timeout := min(c.timeout+r.wait, retryWindow)
+	deadline := readClock() + timeout
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	deadline, _ := ctx.Deadline()
 	ambiguous := false
 	for failureCount := 1; ; failureCount++ {
 		index := c.endpointIndex.Load()
@@ -123,8 +125,8 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 			err = wrapError("unavailable", err)
 		}
 		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
-		// After a pause, the clock shows the deadline before the context's timer fires.
-		if isRetryable(err) && c.failOver(ctx, index, failureCount) && time.Now().Before(deadline) {
+		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
+		if isRetryable(err) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
 			continue
 		}
 		if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {

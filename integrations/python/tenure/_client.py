@@ -1,14 +1,16 @@
 """The client's calls."""
 
+import json
+import math
 import ssl
 import threading
-import time
 import weakref
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Self
 
+from ._clock import read_clock
 from ._lock import Lock
 from ._model import (
     Batch,
@@ -23,6 +25,11 @@ from ._model import (
 )
 from ._transaction import Transaction
 from ._transport import RETRY_WINDOW, Transport, add_query, build_path
+
+CLAIMS_PATH = "/v1/claims"
+MAX_PAGE_SIZE = 1000
+# A grant that was never returned has no holder, and expires with its lease.
+REPEATED_WAIT_CODES = {"lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown"}
 
 
 @dataclass(frozen=True)
@@ -97,14 +104,41 @@ class Client:
         body = {"delta": delta} | encode_fence(fence)
         return int(self._transport.call("POST", build_path("counters", key), body)["value"])
 
-    def scan(self, prefix: str) -> Iterator[Entry]:
-        """Yields the keys with `prefix` in order. The listing is not a snapshot."""
-        query: Json = {"prefix": prefix, "limit": 1000}
-        while True:
+    def scan(
+        self,
+        prefix: str,
+        *,
+        start_after: str | None = None,
+        end_before: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> Iterator[Entry]:
+        """Yields the keys with `prefix` in order. The bounds apply in that direction. The listing is not a snapshot."""
+        if limit is not None and limit < 0:
+            raise ValueError(f"limit must be at least 0, but is {limit}")
+        query: Json = {"prefix": prefix, "start_after": start_after, "end_before": end_before}
+        query["reverse"] = json.dumps(reverse)
+        remaining_count = math.inf if limit is None else limit
+        while remaining_count > 0:
+            query["limit"] = min(remaining_count, MAX_PAGE_SIZE)
             page = self._transport.call("GET", add_query("/v1/keys", query), repeatable=True)
             yield from map(decode_entry, page["keys"])
             if "next_start_after" not in page:
                 return
+            remaining_count -= len(page["keys"])
+            query["start_after"] = page["next_start_after"]
+
+    def delete_prefix(self, prefix: str) -> int:
+        """Deletes the keys with `prefix`, not atomically. The returned count omits those of a failed attempt."""
+        query: Json = {"prefix": prefix}
+        deleted_count = 0
+        while True:
+            page = self._transport.call(
+                "DELETE", add_query("/v1/keys", query), repeatable=True, attempt_timeout=RETRY_WINDOW / 4
+            )
+            deleted_count += int(page["deleted"])
+            if "next_start_after" not in page:
+                return deleted_count
             query["start_after"] = page["next_start_after"]
 
     def begin_transaction(self) -> Transaction:
@@ -134,7 +168,7 @@ class Client:
     ) -> Job | None:
         """Locks the first unlocked key with the hash-tagged `prefix`, or returns None after `wait`."""
         try:
-            lock, grant = self._request_grant("/v1/claims", {"prefix": prefix, "holder": holder}, ttl, wait, on_lost)
+            lock, grant = self._request_grant(CLAIMS_PATH, {"prefix": prefix, "holder": holder}, ttl, wait, on_lost)
         except TenureError as error:
             if error.code == "not_found":
                 return None
@@ -197,25 +231,23 @@ class Client:
     ) -> tuple[Lock, Json]:
         if not wait >= 0:
             raise ValueError(f"wait must be at least 0, but is {wait}")
-        wait_deadline = time.monotonic() + wait
+        wait_deadline = read_clock() + wait
+        wait_id = None
         while True:
-            first_send_time = time.monotonic()
-            # Half of the retry window remains for the retries of each request.
-            request_wait = min(max(0, wait_deadline - first_send_time), RETRY_WINDOW / 2)
+            first_send_time = read_clock()
+            remaining_wait = max(0, wait_deadline - first_send_time)
+            # Short requests detect an unresponsive endpoint, and leave half of the retry window for their retries.
+            request_wait = min(remaining_wait, ttl / 2, RETRY_WINDOW / 2)
             body = parameters | {"ttl_ms": to_milliseconds(ttl), "wait_ms": to_milliseconds(request_wait)}
+            if path != CLAIMS_PATH:
+                body |= {"keep_queued": request_wait < remaining_wait, "wait_id": wait_id}
             try:
                 grant = self._transport.call("POST", path, body, wait=request_wait)
                 lock = Lock(self._transport, grant, first_send_time, ttl, on_lost)
             except TenureError as error:
-                # A grant that was never returned has no holder, and expires with its lease.
-                retryable = error.code in (
-                    "lock_held",
-                    "not_found",
-                    "stale_token",
-                    "lease_not_found",
-                    "outcome_unknown",
-                )
-                if not retryable or time.monotonic() >= wait_deadline:
+                # After the deadline, a request with wait_id leaves the queue.
+                wait_id = error.wait_id
+                if not wait_id and (error.code not in REPEATED_WAIT_CODES or read_clock() >= wait_deadline):
                     raise
             else:
                 with self._mutex:

@@ -1,15 +1,16 @@
 """A held lock: its renewal and the holder's deadline."""
 
 import threading
-import time
 from collections.abc import Callable
 from typing import Self
 
+from ._clock import MAX_WAIT_SECONDS, read_clock
 from ._model import Json, TenureError
 from ._transport import ATTEMPT_TIMEOUT, Transport, add_query, build_path
 
 
 def compute_deadline(first_send_time: float, response: Json) -> float:
+    """The server has subtracted 12% from `valid_for_ms` for a slewed clock."""
     return first_send_time + float(response["valid_for_ms"]) / 1000
 
 
@@ -57,7 +58,7 @@ class Lock:
     def get_time_left(self) -> float:
         """Returns the seconds until the holder's deadline, or 0 after a loss or release."""
         with self._mutex:
-            return 0 if self._stopped.is_set() else max(0, self._deadline - time.monotonic())
+            return 0 if self._stopped.is_set() else max(0, self._deadline - read_clock())
 
     def is_held(self) -> bool:
         """Reads the clock, so it is correct immediately after a pause. Once false, it stays false."""
@@ -82,12 +83,12 @@ class Lock:
 
     def _stop_renewal(self, *, lost: bool) -> None:
         with self._mutex:
-            if not self._stopped.is_set() and (lost or time.monotonic() >= self._deadline):
+            if not self._stopped.is_set() and (lost or read_clock() >= self._deadline):
                 self.lost.set()
             self._stopped.set()
 
     def _renew_lease(self, timeout: float | None) -> float:
-        first_send_time = time.monotonic()
+        first_send_time = read_clock()
         response = self._transport.call(
             "POST",
             f"/v1/leases/{self.lease}/renew",
@@ -110,12 +111,12 @@ class Lock:
                     self._stop_renewal(lost=True)
                 continue
             with self._mutex:
-                if time.monotonic() < self._deadline:
+                if read_clock() < self._deadline:
                     self._deadline = max(self._deadline, deadline)
 
     def _enforce_deadline(self) -> None:
         while (time_left := self.get_time_left()) > 0:
-            self._stopped.wait(time_left)
+            self._stopped.wait(min(time_left, MAX_WAIT_SECONDS))
         self._stop_renewal(lost=True)
         if self.lost.is_set() and self._on_lost:
             self._on_lost()

@@ -11,11 +11,12 @@ Json = dict[str, Any]
 class TenureError(Exception):
     """A failed call. `code` is the HTTP API's `error`; only `outcome_unknown` may have had an effect."""
 
-    def __init__(self, code: str, message: str, current_version: int | None = None) -> None:
+    def __init__(self, code: str, message: str, current_version: int | None = None, wait_id: str | None = None) -> None:
         super().__init__(code, message, current_version)
         self.code = code
         self.message = message
         self.current_version = current_version
+        self.wait_id = wait_id
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -89,7 +90,7 @@ def decode_entry(fields: Json) -> Entry:
 
 
 def decode_error(fields: Json) -> TenureError:
-    return TenureError(fields["error"], fields["message"], fields.get("current_version"))
+    return TenureError(fields["error"], fields["message"], fields.get("current_version"), fields.get("wait_id"))
 
 
 def decode_batch(fields: Json, cursor: str) -> Batch:

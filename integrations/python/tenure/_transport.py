@@ -5,12 +5,12 @@ import random
 import secrets
 import ssl
 import threading
-import time
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import quote, urlencode, urlsplit
 
+from ._clock import read_clock
 from ._model import Json, TenureError, decode_error, omit_none
 
 # Servers deduplicate the attempts that are sent within this time of the first.
@@ -102,16 +102,16 @@ class Transport:
     ) -> Json:
         """Retries a request until `timeout` plus `wait`, under one idempotency key unless it is `repeatable`."""
         headers = self._headers if repeatable else self._headers | {"Idempotency-Key": secrets.token_hex(16)}
-        deadline = time.monotonic() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
+        deadline = read_clock() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
         ambiguous = False
         failure_count = 0
         error = TenureError("unavailable", "the timeout expired before the first attempt")
-        while (time_left := deadline - time.monotonic()) > 0:
+        while (time_left := deadline - read_clock()) > 0:
             index, connection = self._take_connection()
             connected = False
             try:
                 self._connect(connection, min(time_left, attempt_timeout))
-                time_left = deadline - time.monotonic()
+                time_left = deadline - read_clock()
                 if time_left <= 0:
                     raise TimeoutError("the timeout expired while connecting")
                 connected = True
@@ -173,10 +173,10 @@ class Transport:
             except TenureError as cause:
                 error = cause
             if failure_count == 0:
-                deadline = time.monotonic() + self._timeout
+                deadline = read_clock() + self._timeout
             # These two codes end one instance of a named consumer. The next request starts another.
             resumable = error.code in RETRYABLE_CODES | {"stale_token", "lease_not_found"}
-            if not resumable or time.monotonic() >= deadline:
+            if not resumable or read_clock() >= deadline:
                 raise error
             failure_count += 1
             self._fail_over(index, failure_count)

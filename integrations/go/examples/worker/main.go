@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	tenure "tenure.invalid/tenure.git/integrations/go"
+	tenure "tenure.internal/tenure.git/integrations/go"
 )
 
 func finishNextJob(ctx context.Context, client *tenure.Client) error {

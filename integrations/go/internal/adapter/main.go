@@ -13,15 +13,18 @@ import (
 	"os"
 	"time"
 
-	tenure "tenure.invalid/tenure.git/integrations/go"
+	tenure "tenure.internal/tenure.git/integrations/go"
 )
 
 type command struct {
-	Operation, Key, Value, Cursor, Start, Consumer, Token, Authority string
-	Endpoints                                                        []string
-	Timeout, TTL, Wait                                               float64
-	Version                                                          *int64
-	Fenced, Finite                                                   bool
+	Operation, Key, Value, Cursor, Start, Consumer, Token string
+	CAFile                                                string `json:"ca_file"`
+	EndBefore                                             string `json:"end_before"`
+	Limit                                                 int
+	Endpoints                                             []string
+	Timeout, TTL, Wait                                    float64
+	Version                                               *int64
+	Fenced, Finite, Reverse                               bool
 }
 
 type object = map[string]any
@@ -58,7 +61,11 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	switch c.Operation {
 	case "connect":
 		roots := x509.NewCertPool()
-		roots.AppendCertsFromPEM([]byte(c.Authority))
+		authority, readErr := os.ReadFile(c.CAFile)
+		if readErr != nil {
+			return nil, readErr
+		}
+		roots.AppendCertsFromPEM(authority)
 		a.client, err = tenure.NewClient(tenure.Config{
 			Endpoints: c.Endpoints, AccessToken: c.Token, TLS: &tls.Config{RootCAs: roots}, Timeout: toDuration(c.Timeout),
 		})
@@ -78,13 +85,15 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		return a.client.Increment(ctx, c.Key, 1, options...)
 	case "scan":
 		keys := []string{}
-		for entry, err := range a.client.Scan(ctx, c.Key) {
+		for entry, err := range a.client.Scan(ctx, c.Key, tenure.ScanOptions{EndBefore: c.EndBefore, Reverse: c.Reverse, Limit: c.Limit}) {
 			if err != nil {
 				return nil, err
 			}
 			keys = append(keys, entry.Key)
 		}
 		return keys, nil
+	case "delete_prefix":
+		return a.client.DeletePrefix(ctx, c.Key)
 	case "acquire":
 		if a.lock, err = a.client.AcquireLock(ctx, c.Key, lockOptions); err == nil {
 			return a.lock.Token, nil

@@ -1,0 +1,204 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tenure.client.Change;
+import io.tenure.client.ClaimedKey;
+import io.tenure.client.ClientOptions;
+import io.tenure.client.Credentials;
+import io.tenure.client.DeleteOptions;
+import io.tenure.client.FeedBatch;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.KeyValue;
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
+import io.tenure.client.ScanOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
+import io.tenure.client.WatchOptions;
+import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.FeedConsumer;
+
+// Runs the conformance suite's commands, one JSON object per line, on the Java client.
+
+final HexFormat hex = HexFormat.of();
+TenureClient client;
+Lock lock;
+CountDownLatch lost;
+Supplier<Object> batchReader;
+
+void main() throws Exception {
+  ObjectMapper json = new ObjectMapper();
+  for (String line = IO.readln(); line != null; line = IO.readln()) {
+    Map<String, Object> response = new HashMap<>();
+    try {
+      response.put("result", runCommand(json.readTree(line)));
+    } catch (TenureException failure) {
+      response.put(
+          "error", failure.getCode().name().toLowerCase(Locale.ROOT).replace("client_", ""));
+      response.put("message", failure.getMessage());
+    } catch (IllegalArgumentException failure) {
+      response = Map.of("error", "invalid_argument", "message", failure.getMessage());
+    }
+    IO.println(json.writeValueAsString(response));
+  }
+}
+
+Object runCommand(JsonNode command) throws Exception {
+  String key = command.path("key").asText();
+  byte[] value = hex.parseHex(command.path("value").asText());
+  long version = command.path("version").asLong(-1);
+  boolean fenced = command.path("fenced").asBoolean();
+  LockOptions lockOptions =
+      LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
+  switch (command.path("operation").asText()) {
+    case "connect" -> {
+      String endpoints =
+          command
+              .path("endpoints")
+              .valueStream()
+              .map(JsonNode::asText)
+              .collect(Collectors.joining(","));
+      Path caFile = Path.of(command.path("ca_file").asText());
+      client =
+          TenureClient.connect(
+              ClientOptions.endpoints(endpoints)
+                  .credentials(Credentials.token(caFile, command.path("token").asText()))
+                  .connectTimeout(Duration.ofSeconds(30))
+                  .callTimeout(getDuration(command, "timeout", 30)));
+    }
+    case "close" -> client.close();
+    case "get" -> {
+      return client.get(key).map(this::encodeEntry).orElse(null);
+    }
+    case "put" -> {
+      PutOptions options =
+          version < 0 ? PutOptions.defaults() : PutOptions.defaults().ifVersion(version);
+      options = command.has("ttl") ? options.ttl(getDuration(command, "ttl", 0)) : options;
+      return client.put(key, value, fenced ? options.fencedBy(lock) : options);
+    }
+    case "delete" -> {
+      DeleteOptions options =
+          version < 0 ? DeleteOptions.defaults() : DeleteOptions.defaults().ifVersion(version);
+      return client.delete(key, fenced ? options.fencedBy(lock) : options).existed();
+    }
+    case "increment" -> {
+      return fenced
+          ? client
+              .transaction()
+              .fencedBy(lock)
+              .increment(key, 1)
+              .commitWithResult()
+              .counters()
+              .get(key)
+          : client.increment(key, 1).value();
+    }
+    case "scan" -> {
+      ScanOptions options = ScanOptions.defaults().endBefore(command.path("end_before").asText());
+      options = command.path("reverse").asBoolean() ? options.reverse() : options;
+      options = command.has("limit") ? options.limit(command.path("limit").asLong()) : options;
+      return client.scan(key, options).stream().map(KeyValue::key).toList();
+    }
+    case "delete_prefix" -> {
+      return client.deletePrefix(key);
+    }
+    case "acquire" -> {
+      trackLock(client.acquireLock(key, lockOptions));
+      return lock.fencingToken();
+    }
+    case "claim" -> {
+      Optional<ClaimedKey> job = client.claimNext(key, lockOptions);
+      job.map(ClaimedKey::lock).ifPresent(this::trackLock);
+      return job.map(ClaimedKey::entry).map(this::encodeEntry).orElse(null);
+    }
+    case "finish" -> {
+      return client
+          .transaction()
+          .ifVersion(lock.name(), version)
+          .fencedBy(lock)
+          .delete(lock.name())
+          .put(key + "result", value)
+          .increment(key + "count", 1)
+          .release(lock)
+          .commitWithResult()
+          .counters();
+    }
+    case "release" -> lock.release();
+    case "is_held" -> {
+      return lock.isHeld();
+    }
+    case "get_time_left" -> {
+      return lock.timeLeft().toNanos() / 1e9;
+    }
+    case "wait_for_loss" -> {
+      return lost.await(getDuration(command, "wait", 0).toNanos(), TimeUnit.NANOSECONDS);
+    }
+    case "watch" -> batchReader = createBatchReader(client.watch(WatchOptions.key(key)));
+    case "read_feed" ->
+        batchReader = createBatchReader(client.openFeed(createFeedOptions(command)));
+    case "consume_feed" -> {
+      FeedConsumer consumer =
+          new Consumers(client)
+              .openInstance(
+                  command.path("consumer").asText(),
+                  ConsumerOptions.of(createFeedOptions(command)));
+      batchReader = () -> readBatch(consumer);
+    }
+    case "read_batch" -> {
+      return batchReader.get();
+    }
+    default -> throw new AssertionError("unknown operation in " + command);
+  }
+  return null;
+}
+
+Duration getDuration(JsonNode command, String name, double defaultSeconds) {
+  return Duration.ofMillis((long) (command.path(name).asDouble(defaultSeconds) * 1000));
+}
+
+Object encodeEntry(KeyValue entry) {
+  return Map.of(
+      "key", entry.key(), "value", hex.formatHex(entry.value()), "version", entry.version());
+}
+
+List<String> encodeValues(List<Change> changes) {
+  return changes.stream().map(Change::value).map(hex::formatHex).toList();
+}
+
+void trackLock(Lock newLock) {
+  lock = newLock;
+  lost = new CountDownLatch(1);
+  lock.onLost(lost::countDown);
+}
+
+FeedOptions createFeedOptions(JsonNode command) {
+  FeedOptions start =
+      command.has("cursor")
+          ? FeedOptions.from(FeedCursor.parse(command.path("cursor").asText()))
+          : FeedOptions.parseStart(command.path("start").asText("latest"));
+  FeedOptions options = start.prefix(command.path("key").asText());
+  return command.path("finite").asBoolean() ? options.untilCaughtUp() : options;
+}
+
+Supplier<Object> createBatchReader(FeedReader reader) {
+  Iterator<FeedBatch> batches = reader.iterator();
+  return () -> {
+    if (!batches.hasNext()) {
+      return null;
+    }
+    FeedBatch batch = batches.next();
+    return Map.of("values", encodeValues(batch.changes()), "cursor", batch.cursor().toString());
+  };
+}
+
+Object readBatch(FeedConsumer consumer) {
+  if (consumer.isFinished()) {
+    consumer.close();
+    return null;
+  }
+  List<String> values = encodeValues(consumer.poll(Duration.ofSeconds(1)));
+  consumer.acknowledge();
+  return Map.of("values", values);
+}

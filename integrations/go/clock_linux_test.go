@@ -1,0 +1,68 @@
+package tenure
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var simulatedSuspend atomic.Int64
+
+func init() {
+	readClock = func() time.Duration { return readBootClock() + time.Duration(simulatedSuspend.Load()) }
+}
+
+func connectToHandler(t *testing.T, handler http.HandlerFunc) *Client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	client, err := NewClient(Config{Endpoints: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestBootClockMatchesUptime(t *testing.T) {
+	before := readBootClock().Seconds()
+	content, err := os.ReadFile("/proc/uptime")
+	after := readBootClock().Seconds()
+	var uptime float64
+	fmt.Sscan(string(content), &uptime)
+	if err != nil || uptime < before-0.02 || uptime > after {
+		t.Fatalf("uptime is %v (error %v); expected %v to %v", uptime, err, before, after)
+	}
+}
+
+func TestSuspendEndsHold(t *testing.T) {
+	client := connectToHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		io.WriteString(writer, `{"lock": "name", "token": 1, "lease": "1", "valid_for_ms": 3168000}`)
+	})
+	lock, err := client.AcquireLock(t.Context(), "name", LockOptions{TTL: time.Hour})
+	if err != nil || !lock.IsHeld() {
+		t.Fatalf("the lock is not held; error: %v", err)
+	}
+	simulatedSuspend.Add(int64(time.Hour))
+	if lock.IsHeld() {
+		t.Fatal("the lock is held after its deadline")
+	}
+	<-lock.Context().Done()
+}
+
+func TestSuspendEndsRetries(t *testing.T) {
+	var attemptCount atomic.Int32
+	client := connectToHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		attemptCount.Add(1)
+		simulatedSuspend.Add(int64(time.Hour))
+		writer.WriteHeader(http.StatusGatewayTimeout)
+	})
+	_, err := client.Increment(t.Context(), "counter", 1)
+	if !HasCode(err, "outcome_unknown") || attemptCount.Load() != 1 {
+		t.Fatalf("got %v after %d attempts; expected outcome_unknown after 1", err, attemptCount.Load())
+	}
+}
