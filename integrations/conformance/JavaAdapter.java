@@ -1,3 +1,4 @@
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tenure.client.Change;
@@ -31,6 +32,9 @@ Supplier<Object> batchReader;
 
 void main() throws Exception {
   ObjectMapper json = new ObjectMapper();
+  json.getFactory()
+      .setStreamReadConstraints(
+          StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
   for (String line = IO.readln(); line != null; line = IO.readln()) {
     Map<String, Object> response = new HashMap<>();
     try {
@@ -51,8 +55,6 @@ Object runCommand(JsonNode command) throws Exception {
   byte[] value = hex.parseHex(command.path("value").asText());
   long version = command.path("version").asLong(-1);
   boolean fenced = command.path("fenced").asBoolean();
-  LockOptions lockOptions =
-      LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
   switch (command.path("operation").asText()) {
     case "connect" -> {
       String endpoints =
@@ -105,11 +107,11 @@ Object runCommand(JsonNode command) throws Exception {
       return client.deletePrefix(key);
     }
     case "acquire" -> {
-      trackLock(client.acquireLock(key, lockOptions));
+      trackLock(client.acquireLock(key, createLockOptions(command)));
       return lock.fencingToken();
     }
     case "claim" -> {
-      Optional<ClaimedKey> job = client.claimNext(key, lockOptions);
+      Optional<ClaimedKey> job = client.claimNext(key, createLockOptions(command));
       job.map(ClaimedKey::lock).ifPresent(this::trackLock);
       return job.map(ClaimedKey::entry).map(this::encodeEntry).orElse(null);
     }
@@ -171,6 +173,10 @@ void trackLock(Lock newLock) {
   lock = newLock;
   lost = new CountDownLatch(1);
   lock.onLost(lost::countDown);
+}
+
+LockOptions createLockOptions(JsonNode command) {
+  return LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
 }
 
 FeedOptions createFeedOptions(JsonNode command) {

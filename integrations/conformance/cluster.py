@@ -1,5 +1,6 @@
 """A `tenure dev` cluster with TLS, three nodes and two gateways."""
 
+import json
 import os
 import re
 import signal
@@ -38,14 +39,11 @@ def get_endpoint(language, url):
     return f"127.0.0.1:{int(url.rpartition(':')[2]) - 500}" if language == "java" else url
 
 
-def read_status(client):
-    return client._transport.call("GET", "/v1/status", repeatable=True)
-
-
 class Cluster:
     def __init__(self, directory, ready_line):
         self.directory = directory
         properties = dict(item.split("=") for item in ready_line.split()[1:])
+        self.node_endpoints = properties["endpoints"]
         self.node_urls = build_urls(properties["endpoints"])
         self.gateway_urls = build_urls(properties["gateways"])
         self.ca_file = directory / "security/ca.pem"
@@ -68,9 +66,10 @@ class Cluster:
                     raise
                 return False
 
-    def find_primary(self, client, prefix):
-        partition = next(change.partition for batch in client.watch(prefix=prefix) for change in batch.changes)
-        return read_status(client)["partition_details"][partition]["primary"]
+    def show_partition(self, key):
+        command = [LAUNCHER, "partition", "show", key, "--json", "--endpoints", self.node_endpoints]
+        environment = os.environ | {"TENURE_CA_FILE": str(self.ca_file), "TENURE_ACCESS_TOKEN": self.token}
+        return json.loads(subprocess.check_output(command, env=environment))
 
     def count_calls(self):
         """Returns the number of calls that have reached any node as a primary."""
@@ -86,11 +85,11 @@ class Cluster:
         os.kill(int((self.directory / name / "pid").read_text()), signal.SIGKILL)
 
     @contextmanager
-    def restart_node(self, name, client):
-        """Enters once the node is in sync in every partition."""
+    def restart_node(self, name, key):
+        """Enters once the node is in sync in the partition of `key`."""
         with subprocess.Popen([self.directory / name / "command"], stderr=subprocess.DEVNULL) as process:
             try:
-                wait_until(lambda: all(name in item["in_sync"] for item in read_status(client)["partition_details"]))
+                wait_until(lambda: name in self.show_partition(key)["in_sync"])
                 yield
             finally:
                 process.kill()

@@ -66,6 +66,12 @@ def proxy(endpoints):
 
 
 @pytest.fixture
+def fallback_proxy(endpoints):
+    with FaultProxy(endpoints[1]) as proxy:
+        yield proxy
+
+
+@pytest.fixture
 def key():
     return f"{{{uuid.uuid4().hex}}}/"
 
@@ -83,19 +89,22 @@ def start_process():
 
 
 @pytest.fixture
-def connect_client(language, endpoints, cluster, proxy, start_process):
+def connect_client(language, cluster, proxy, fallback_proxy, start_process):
     def connect_client(**overrides):
         command = ADAPTER_COMMANDS[language]
         client = AdapterProcess(start_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"))
         defaults = {
-            "endpoints": [proxy.endpoint, endpoints[1]],
+            "endpoints": [proxy.endpoint, fallback_proxy.endpoint],
             "token": cluster.token,
             "ca_file": str(cluster.ca_file),
             "timeout": 30,
         }
+        # The Java client would use the fallback if that answered first.
+        fallback_proxy.mode = "disconnect"
         client.call("connect", **defaults | overrides)
         # This completes the TLS handshake, so that a later fault affects a request that has been sent.
         client.call("get", "absent")
+        fallback_proxy.mode = "forward"
         return client
 
     return connect_client

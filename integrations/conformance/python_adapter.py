@@ -25,7 +25,7 @@ class Adapter:
         }
         match command["operation"]:
             case "connect":
-                context = ssl.create_default_context(cafile=command["ca_file"])
+                context = ssl.create_default_context(cafile=command["ca_file"]) if "ca_file" in command else None
                 self.client = tenure.Client(
                     command["endpoints"], access_token=command["token"], ssl_context=context, timeout=command["timeout"]
                 )

@@ -103,10 +103,10 @@ def test_each_job_is_finished_once(cluster, observer, start_worker):
     phase_job_count = (JOB_COUNT - dispatcher.submitted_count) // 5
     run_jobs(phase_job_count, kill_workers)
     run_jobs(phase_job_count, lambda: cluster.kill_server("gateway-0"))
-    first_primary = cluster.find_primary(observer, "{jobs}/")
+    first_primary = cluster.show_partition("{jobs}/")["primary"]
     run_jobs(phase_job_count, lambda: cluster.kill_server(first_primary))
-    with cluster.restart_node(first_primary, observer):
-        second_primary = cluster.find_primary(observer, "{jobs}/")
+    with cluster.restart_node(first_primary, "{jobs}/"):
+        second_primary = cluster.show_partition("{jobs}/")["primary"]
         run_jobs(phase_job_count, lambda: cluster.kill_server(second_primary))
         run_jobs(JOB_COUNT - dispatcher.submitted_count, kill_workers)
         dispatcher.check_results()

@@ -7,11 +7,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
 // Times claims, increments, range scans and deletes by prefix on an empty cluster.
-// Usage: java -cp 'LIB/*' tools/bench/JobCalls.java ENDPOINT HTTP_URL
+// Usage: java -cp 'LIB/*' tools/bench/JobCalls.java ENDPOINT HTTP_URL [NAME=COMMAND...]
+// Each COMMAND starts an adapter of integrations/conformance, whose times include its hex encoding.
 
 final LockOptions options = LockOptions.ttl(Duration.ofMinutes(10));
 final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 final Map<String, String> environment = new HashMap<>();
+final Map<String, Process> adaptersByName = new TreeMap<>();
 TenureClient client;
 String url;
 
@@ -19,15 +21,46 @@ void main(String[] arguments) throws Exception {
   environment.put("TENURE_ENDPOINTS", arguments[0]);
   url = arguments[1];
   client = TenureClient.connect(arguments[0]);
+  for (String argument : Arrays.copyOfRange(arguments, 2, arguments.length)) {
+    String[] parts = argument.split("=", 2);
+    adaptersByName.put(parts[0], new ProcessBuilder("sh", "-c", parts[1]).start());
+    callAdapter(
+        parts[0],
+        "connect",
+        "",
+        ", \"endpoints\": [\"%s\"], \"token\": null, \"timeout\": 60".formatted(url));
+  }
   for (int keyCount : new int[] {1_000, 100_000}) {
     measureScans(keyCount);
     measureClaims(keyCount, 100);
   }
-  measureClaims(500, 1 << 20);
+  measureClaims(900, 1 << 20);
   measureCall("increment, Java", 200, () -> client.increment("counter", 1));
   measureCall("increment, HTTP", 200, () -> sendRequest("POST", "counters/counter", "{}"));
   measureCall("increment, CLI", 3, () -> runCommand("increment counter"));
+  measureAdapters("increment, ", 200, "increment", "counter", "");
   client.close();
+  adaptersByName.values().forEach(Process::destroy);
+}
+
+void measureAdapters(String label, int callCount, String operation, String key, String fields)
+    throws Exception {
+  for (String name : adaptersByName.keySet()) {
+    measureCall(label + name, callCount, () -> callAdapter(name, operation, key, fields));
+  }
+}
+
+String callAdapter(String name, String operation, String key, String fields) throws IOException {
+  Process adapter = adaptersByName.get(name);
+  adapter
+      .outputWriter()
+      .append("{\"operation\": \"%s\", \"key\": \"%s\"%s}\n".formatted(operation, key, fields))
+      .flush();
+  String response = adapter.inputReader().readLine();
+  if (response == null || !response.startsWith("{\"result\"")) {
+    throw new IOException(name + " adapter: " + response);
+  }
+  return response;
 }
 
 void measureScans(int keyCount) throws Exception {
@@ -45,11 +78,17 @@ void measureScans(int keyCount) throws Exception {
       20,
       () -> sendRequest("GET", "keys?prefix=scan/&reverse=true", ""));
   measureCall("last 100" + suffix + "CLI", 3, () -> runCommand("scan scan/ --reverse --limit 100"));
+  measureAdapters("last 100" + suffix, 20, "scan", "scan/", ", \"reverse\": true, \"limit\": 100");
   measureCall("delete prefix" + suffix + "Java", 1, () -> client.deletePrefix("scan/"));
   writeKeys("scan/", keyCount, 100);
   measureCall("delete prefix" + suffix + "CLI", 1, () -> runCommand("delete --prefix scan/"));
   writeKeys("scan/", keyCount, 100);
   measureCall("delete prefix" + suffix + "HTTP", 1, this::deleteOverHttp);
+  for (String name : adaptersByName.keySet()) {
+    writeKeys("scan/", keyCount, 100);
+    measureCall(
+        "delete prefix" + suffix + name, 1, () -> callAdapter(name, "delete_prefix", "scan/", ""));
+  }
 }
 
 boolean deleteOverHttp() throws Exception {
@@ -75,6 +114,7 @@ void measureClaims(int jobCount, int valueBytes) throws Exception {
       200,
       () -> sendRequest("POST", "claims", "{\"prefix\": \"%s\"}".formatted(prefix)));
   measureCall("claim" + suffix + "CLI", 3, () -> runCommand("claim " + prefix));
+  measureAdapters("claim" + suffix, 200, "claim", prefix, ", \"ttl\": 600");
 }
 
 ClaimedKey claimJob(String prefix) {

@@ -60,15 +60,16 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	feedOptions := tenure.FeedOptions{Start: c.Start, Cursor: c.Cursor, Prefix: c.Key, UntilCaughtUp: c.Finite}
 	switch c.Operation {
 	case "connect":
-		roots := x509.NewCertPool()
-		authority, readErr := os.ReadFile(c.CAFile)
-		if readErr != nil {
-			return nil, readErr
+		config := tenure.Config{Endpoints: c.Endpoints, AccessToken: c.Token, Timeout: toDuration(c.Timeout)}
+		if c.CAFile != "" {
+			authority, err := os.ReadFile(c.CAFile)
+			if err != nil {
+				return nil, err
+			}
+			config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+			config.TLS.RootCAs.AppendCertsFromPEM(authority)
 		}
-		roots.AppendCertsFromPEM(authority)
-		a.client, err = tenure.NewClient(tenure.Config{
-			Endpoints: c.Endpoints, AccessToken: c.Token, TLS: &tls.Config{RootCAs: roots}, Timeout: toDuration(c.Timeout),
-		})
+		a.client, err = tenure.NewClient(config)
 	case "close":
 		a.client.Close()
 	case "get":

@@ -3,6 +3,7 @@ package io.tenure.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.runtime.ScheduledTask;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,23 @@ class NettyEventLoopTest {
   @AfterEach
   void closeLoop() {
     loop.close();
+  }
+
+  @Test
+  void onDemandLoopEndsItsThreadWhenIdleAndLosesNoTask() throws Exception {
+    NettyEventLoop onDemand =
+        NettyEventLoop.createOnDemand("on-demand", System::nanoTime, events::add);
+    for (int i = 0; i < 500; i++) {
+      // Each task races with the end of the previous one's thread.
+      onDemand.execute(() -> onDemand.defer(() -> events.add(Thread.currentThread())));
+      assertThat(events.take()).isInstanceOf(Thread.class);
+    }
+    ScheduledTask timer = onDemand.submit(() -> onDemand.schedule(Long.MAX_VALUE, () -> {})).get();
+    Thread thread = onDemand.submit(Thread::currentThread).get();
+    onDemand.joinThreadIfIdle();
+    assertThat(onDemand.submit(Thread::currentThread).get()).isSameAs(thread);
+    onDemand.execute(timer::cancel);
+    thread.join();
   }
 
   @Test
