@@ -89,7 +89,7 @@ def start_process():
 
 
 @pytest.fixture
-def connect_client(language, cluster, proxy, fallback_proxy, start_process):
+def connect_client(language, cluster, proxy, fallback_proxy, start_process, key):
     def connect_client(**overrides):
         command = ADAPTER_COMMANDS[language]
         client = AdapterProcess(start_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"))
@@ -102,8 +102,8 @@ def connect_client(language, cluster, proxy, fallback_proxy, start_process):
         # The Java client would use the fallback if that answered first.
         fallback_proxy.mode = "disconnect"
         client.call("connect", **defaults | overrides)
-        # This completes the TLS handshake, so that a later fault affects a request that has been sent.
-        client.call("get", "absent")
+        # This completes the handshakes for the partition of key, so that a later fault affects a request that has been sent.
+        client.call("get", key)
         fallback_proxy.mode = "forward"
         return client
 

@@ -100,11 +100,11 @@ def test_suspend_ends_python_hold(observer, key, monkeypatch):
 
 def test_credentials_and_certificate_are_checked(connect_client, language, proxy, tmp_path):
     with expect_error("not_authorized" if language == "java" else "not_authenticated"):
-        connect_client(token="incorrect")
+        connect_client(endpoints=[proxy.endpoint], token="incorrect")
     other_authority = ssl.DER_cert_to_PEM_cert(ssl.create_default_context().get_ca_certs(binary_form=True)[0])
     (tmp_path / "ca.pem").write_text(other_authority)
     with expect_error("not_authorized" if language == "java" else "unavailable") as failure:
-        connect_client(ca_file=str(tmp_path / "ca.pem"), timeout=1)
+        connect_client(endpoints=[proxy.endpoint], ca_file=str(tmp_path / "ca.pem"), timeout=1)
     assert "certificate" in failure.value.message
     with expect_error("invalid_argument" if language == "java" else "invalid_configuration"):
         connect_client(endpoints=["http://" + proxy.endpoint.removeprefix("https://")])

@@ -44,6 +44,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  static {
+    NettyGlobals.disableRecorderEvents();
+  }
+
   private final LongSupplier clock;
   private final Consumer<Throwable> exceptionHandler;
   private final String threadName;

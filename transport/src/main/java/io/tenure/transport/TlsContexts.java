@@ -37,6 +37,10 @@ public final class TlsContexts {
   private static final String PROTOCOL = "TLSv1.3";
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  static {
+    NettyGlobals.disableRecorderEvents();
+  }
+
   private record Contexts(
       SslContext client,
       @Nullable SslContext server,
@@ -50,7 +54,11 @@ public final class TlsContexts {
 
   private TlsContexts(List<Path> paths, @Nullable Consumer<X509Certificate> serverCheck)
       throws IOException {
-    files = new ReloadingFiles<>(paths, contents -> createContexts(paths, contents, serverCheck));
+    try {
+      files = new ReloadingFiles<>(paths, contents -> createContexts(paths, contents, serverCheck));
+    } finally {
+      NettyGlobals.removeThreadLocals();
+    }
   }
 
   /**
