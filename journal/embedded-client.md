@@ -23,8 +23,8 @@ With the threads gone, a heap dump still showed three paths to the class loader:
 
 | Path | Remedy |
 | --- | --- |
-| Netty's thread-local map on the thread that loaded the credentials | It is removed after the load |
+| Netty's thread-local map on the thread that loaded the credentials | A helper thread loads them. Only removing the map crashed the JVM: that thread then ended after BoringSSL was unloaded, and ran its destructor |
 | Netty's listener for the flight recorder | Its events are off by default |
-| The JDK's one-entry cache of the last record class whose `equals` was linked | None. It holds one class loader at most, and only softly after Java 17 |
+| The JDK's one-entry cache of the last record class whose `equals` was linked | The three records that the client compares have explicit methods |
 
 The wrong guess was JNI: Netty's native libraries hold no global reference to their classes.

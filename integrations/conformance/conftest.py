@@ -102,7 +102,7 @@ def connect_client(language, cluster, proxy, fallback_proxy, start_process, key)
         # The Java client would use the fallback if that answered first.
         fallback_proxy.mode = "disconnect"
         client.call("connect", **defaults | overrides)
-        # This completes the handshakes for the partition of key, so that a later fault affects a request that has been sent.
+        # This completes the handshakes for key, so that a later fault affects a request that has been sent.
         client.call("get", key)
         fallback_proxy.mode = "forward"
         return client

@@ -22,8 +22,6 @@ import java.util.List;
 public final class Redeployment {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  private record CacheEntry() {}
-
   private Redeployment() {}
 
   /** Leaves a lock, a watch and a feed reader to the client's close, and closes it twice. */
@@ -51,10 +49,6 @@ public final class Redeployment {
     List<WeakReference<ClassLoader>> loaders = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       loaders.add(deployApplication());
-    }
-    // The JDK caches the record class whose equals method it linked last. This replaces that entry.
-    if (!new CacheEntry().equals(new CacheEntry())) {
-      throw new AssertionError("records without components differ");
     }
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (loaders.stream().anyMatch(loader -> !loader.refersTo(null))) {

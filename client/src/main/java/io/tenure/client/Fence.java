@@ -18,4 +18,17 @@ public record Fence(String lockName, long fencingToken) {
     }
     return this;
   }
+
+  /** The JDK would cache a generated method, and with it the application's class loader. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Fence that
+        && lockName.equals(that.lockName)
+        && fencingToken == that.fencingToken;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * lockName.hashCode() + Long.hashCode(fencingToken);
+  }
 }

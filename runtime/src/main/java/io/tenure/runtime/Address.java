@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A TCP endpoint. */
 public record Address(String host, int port) {
@@ -34,5 +35,16 @@ public record Address(String host, int port) {
   @Override
   public String toString() {
     return host + ":" + port;
+  }
+
+  /** The JDK would cache a generated method, and with it the application's class loader. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Address that && host.equals(that.host) && port == that.port;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * host.hashCode() + port;
   }
 }

@@ -1,7 +1,8 @@
 package io.tenure.transport;
 
-import io.netty.util.concurrent.FastThreadLocal;
-import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps Netty from retaining the class loader of an application that has been undeployed. */
 final class NettyGlobals {
@@ -12,10 +13,28 @@ final class NettyGlobals {
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
-  /** Call it after using Netty on a thread that may be the application's. */
-  static void removeThreadLocals() {
-    if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
-      FastThreadLocal.removeAll();
+  /**
+   * Keeps {@code task} off the application's thread. Netty's thread-local map would retain the
+   * class loader, and BoringSSL's destructor would crash the JVM if the thread outlived the
+   * library.
+   */
+  static <T> T callOnHelperThread(Callable<T> task) throws IOException {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    HelperThreads.getResolverExecutor()
+        .execute(
+            () -> {
+              try {
+                result.complete(task.call());
+              } catch (Throwable failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    Throwable failure = result.handle((value, cause) -> cause).join();
+    if (failure instanceof IOException exception) {
+      throw exception;
+    } else if (failure instanceof RuntimeException exception) {
+      throw exception;
     }
+    return result.join();
   }
 }

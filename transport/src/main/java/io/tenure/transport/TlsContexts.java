@@ -54,11 +54,7 @@ public final class TlsContexts {
 
   private TlsContexts(List<Path> paths, @Nullable Consumer<X509Certificate> serverCheck)
       throws IOException {
-    try {
-      files = new ReloadingFiles<>(paths, contents -> createContexts(paths, contents, serverCheck));
-    } finally {
-      NettyGlobals.removeThreadLocals();
-    }
+    files = new ReloadingFiles<>(paths, contents -> createContexts(paths, contents, serverCheck));
   }
 
   /**
@@ -66,8 +62,8 @@ public final class TlsContexts {
    */
   public static TlsContexts loadForClient(Path caFile, @Nullable Path certificateFile)
       throws IOException {
-    return new TlsContexts(
-        certificateFile == null ? List.of(caFile) : List.of(caFile, certificateFile), null);
+    List<Path> paths = certificateFile == null ? List.of(caFile) : List.of(caFile, certificateFile);
+    return NettyGlobals.callOnHelperThread(() -> new TlsContexts(paths, null));
   }
 
   /**

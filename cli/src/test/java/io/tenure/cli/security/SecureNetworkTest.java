@@ -28,6 +28,7 @@ import io.tenure.transport.NettyEventLoop;
 import io.tenure.transport.PemFile;
 import io.tenure.transport.TlsContexts;
 import java.io.IOException;
+import java.lang.reflect.Array;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -130,12 +131,15 @@ class SecureNetworkTest {
   }
 
   @Test
-  @SuppressWarnings(
-      "deprecation") // The replacement's parameter type is relocated by `mvn install`.
   void resumesTheSessionOfAnEarlierConnection() throws Exception {
     var sessions = serverSecurity.getTlsContexts().getServerContext().sessionContext();
     // Resumptions are counted only for an explicit key.
-    sessions.setTicketKeys(new byte[48]);
+    // Its class cannot be named, because `mvn install` relocates it.
+    Class<?> keyClass =
+        Class.forName(sessions.getClass().getPackageName() + ".OpenSslSessionTicketKey");
+    Object[] keys = (Object[]) Array.newInstance(keyClass, 1);
+    keys[0] = keyClass.getConstructors()[0].newInstance(new byte[16], new byte[16], new byte[16]);
+    sessions.getClass().getMethod("setTicketKeys", keys.getClass()).invoke(sessions, (Object) keys);
     for (int i = 0; i < 3; i++) {
       assertThat(exchangeFrames(address, admin, HELLO)).isEqualTo(ECHOED);
     }

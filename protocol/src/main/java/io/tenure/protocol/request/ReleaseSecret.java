@@ -6,6 +6,7 @@ import io.tenure.runtime.Sha256;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows that a release comes from a lease's holder (R20). Tokens and lease ids cannot, because they
@@ -45,5 +46,16 @@ public record ReleaseSecret(long value) {
   @Override
   public String toString() {
     return value == 0 ? "none" : "redacted";
+  }
+
+  /** The JDK would cache a generated method, and with it the application's class loader. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ReleaseSecret that && value == that.value;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(value);
   }
 }
