@@ -66,7 +66,7 @@ class ArchitectureTest {
   void determinismRuleRejectsTheTransport() {
     assertThat(createDeterminismRule("transport").evaluate(CLASSES).getFailureReport().toString())
         .contains(
-            "java.lang.System.nanoTime", "java.lang.Thread.start", "SecureRandom", "java.net.");
+            "java.lang.System.nanoTime", "java.lang.Thread.setDaemon", "SecureRandom", "java.net.");
   }
 
   @ParameterizedTest
