@@ -1,6 +1,7 @@
 package io.tenure.core.feed;
 
 import io.tenure.core.store.LogStore;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.feed.FeedConfirm;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.log.LogRecord;
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
  */
 final class TimeSearch {
   private static final int PROBE_BYTES = 16 << 10;
+
+  /** A record has its primary's wall-clock time, but this node dates the history that it lacks. */
+  private static final long MAX_WALL_CLOCK_SKEW_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final CommittedLogs logs;
@@ -85,7 +89,13 @@ final class TimeSearch {
       config = Objects.requireNonNull(logs.getMap().findConfig(partition));
       lowIndex = Math.max(store.getFirstIndex(partition) - 1, config.generationIndex());
       highIndex = logs.getAppliedIndex(partition);
-      covered = lowIndex == 0;
+      long newestMissingMillis =
+          loop.getWallMillis()
+              - Limits.discountDrift(store.getMissingHistoryAge(partition).toMillis())
+              + MAX_WALL_CLOCK_SKEW_MILLIS;
+      covered =
+          lowIndex == 0
+              || (lowIndex > config.generationIndex() && newestMissingMillis < wallMillis);
     }
 
     void probeOrAnswer() {
@@ -141,14 +151,10 @@ final class TimeSearch {
       if (covered) {
         return new FeedNotice(partition, FeedNotice.Kind.TIME_FOUND, lowIndex, lowEpoch, null);
       }
-      FeedNotice.Kind kind;
-      if (lowIndex == config.generationIndex()) {
-        kind = FeedNotice.Kind.HISTORY_REPLACED;
-      } else if (loop.getWallMillis() - wallMillis < store.estimateRetention().toMillis()) {
-        kind = FeedNotice.Kind.TIME_BEFORE_FIRST_RECORD;
-      } else {
-        kind = FeedNotice.Kind.HISTORY_MISSING;
-      }
+      FeedNotice.Kind kind =
+          lowIndex == config.generationIndex()
+              ? FeedNotice.Kind.HISTORY_REPLACED
+              : FeedNotice.Kind.HISTORY_MISSING;
       return new FeedNotice(partition, kind, lowIndex, 0, config);
     }
   }

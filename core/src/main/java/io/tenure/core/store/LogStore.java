@@ -84,6 +84,9 @@ public interface LogStore {
    */
   Duration getAgeBound(int partition, long index);
 
+  /** Returns a lower bound on the age of every record before {@link #getFirstIndex}. */
+  Duration getMissingHistoryAge(int partition);
+
   /**
    * Returns the age at which records are deleted: the setting, or less if the history reaches its
    * byte cap first.

@@ -35,12 +35,7 @@ public record FeedNotice(
     /** Node {@code value} should serve this reader, to balance the load. */
     MOVED,
     /** {@code value} is the last index before the requested time. */
-    TIME_FOUND,
-    /**
-     * Like {@code HISTORY_MISSING}, but the requested time is within the retention, so the records
-     * that retention deleted precede it.
-     */
-    TIME_BEFORE_FIRST_RECORD
+    TIME_FOUND
   }
 
   @Override

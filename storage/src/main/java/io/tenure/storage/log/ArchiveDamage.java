@@ -92,13 +92,14 @@ final class ArchiveDamage {
   }
 
   /** Drops the damaged history that flushed state covers, and returns whether there was any. */
-  boolean dropCheckpointedHistory() {
+  boolean dropCheckpointedHistory(long nowNanos) {
     boolean dropped = false;
     for (int partition : damagedPartitions.stream().toArray()) {
       PartitionLog log = table.getLog(partition);
       if (log.damagedIndex > 0 && log.damagedIndex <= log.checkpointedIndex) {
         // See RecoveredLog.mayLackHistory.
-        log.advanceBase(new LogPosition(0, log.damagedIndex));
+        log.advanceBase(
+            new LogPosition(0, log.damagedIndex), table.clock.getElapsedNanos(nowNanos));
         droppedPartitions.add(partition);
         dropped = true;
       }

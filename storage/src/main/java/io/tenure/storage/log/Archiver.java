@@ -318,7 +318,7 @@ final class Archiver {
   }
 
   private boolean dropDamagedHistory() {
-    if (damage.dropCheckpointedHistory()) {
+    if (damage.dropCheckpointedHistory(context.loop().getNanos())) {
       saveManifest(this::finishJob);
       return true;
     }

@@ -153,7 +153,9 @@ public final class DiskLogStore implements LogStore, Closeable {
   @Override
   public void reset(int partition, LogPosition base, Runnable onDurable) {
     PartitionLog log = table.getLog(partition);
-    log.reset(base);
+    // A replay dates the reset by this entry.
+    saveStoreClock();
+    log.reset(base, table.clock.elapsedNanos);
     base.encode(startEntry(EntryType.RESET, log));
     changedSinceTick = true;
     journal.requestSync(onDurable);
@@ -308,6 +310,14 @@ public final class DiskLogStore implements LogStore, Closeable {
             : retention.getFilesById().get(log.archiveIndex.getExtent(index).firstFileId());
     return Duration.ofNanos(
         file == null ? retention.getOldestAgeNanos() : retention.getAgeNanos(file));
+  }
+
+  @Override
+  public Duration getMissingHistoryAge(int partition) {
+    PartitionLog log = table.getLog(partition);
+    return log.damagedIndex > 0
+        ? Duration.ZERO
+        : Duration.ofNanos(table.clock.getElapsedNanos(context.loop().getNanos()) - log.baseNanos);
   }
 
   @Override

@@ -88,7 +88,7 @@ final class JournalReplay {
           replayRecord(log, record, arrayPosition + reader.getOffset() - record.getSize());
         }
         case TRUNCATE -> decodeLog(reader).truncate(reader.readVarLong());
-        case RESET -> decodeLog(reader).reset(LogPosition.decode(reader));
+        case RESET -> decodeLog(reader).reset(LogPosition.decode(reader), table.clock.elapsedNanos);
         case COMMIT -> decodeLog(reader).commitIndex = reader.readVarLong();
         case CLOCK_SAMPLE -> decodeLog(reader).clockSample = LogTable.decodeSample(reader);
         case MAP_VERSION -> table.mapVersion = reader.readVarLong();

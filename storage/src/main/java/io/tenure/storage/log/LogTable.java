@@ -116,6 +116,7 @@ final class LogTable {
       writer.writeVarInt(log.partition);
       writer.writeVarLong(log.resetCount);
       log.base.encode(writer);
+      writer.writeVarLong(log.baseNanos);
       writer.writeVarLong(log.archivedIndex);
       writer.writeVarInt(log.journalRecords.getCount());
       writer.writeVarLong(log.commitIndex);
@@ -143,6 +144,7 @@ final class LogTable {
       PartitionLog log = getLog(decodePartition(reader));
       log.resetCount = reader.readVarLong();
       log.base = LogPosition.decode(reader);
+      log.baseNanos = formatVersion == 1 ? clock.elapsedNanos : reader.readVarLong();
       log.checkpointedIndex = log.base.index();
       log.archivedIndex = reader.readVarLong();
       int expectedCount = reader.readVarInt();

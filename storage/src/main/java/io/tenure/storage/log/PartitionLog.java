@@ -37,6 +37,9 @@ final class PartitionLog {
   /** The position before the first record on disk. */
   LogPosition base = LogPosition.ORIGIN;
 
+  /** No record up to {@link #base} is newer than this time on the {@link StoreClock}. */
+  long baseNanos;
+
   /**
    * The archived records up to this index are no longer retained because of damage, or 0. Not
    * stored.
@@ -145,10 +148,11 @@ final class PartitionLog {
   }
 
   /** A reset to index 0 deletes the replica, so it also drops the clock sample. */
-  void reset(LogPosition newBase) {
+  void reset(LogPosition newBase, long newBaseNanos) {
     truncate(0);
     pendingHistory.clear();
     resetCount++;
+    baseNanos = newBaseNanos;
     base = newBase;
     archivedIndex = newBase.index();
     commitIndex = newBase.index();
@@ -159,13 +163,14 @@ final class PartitionLog {
   }
 
   /** Removes the records up to {@code newBase}, which are archived and checkpointed. */
-  void advanceBase(LogPosition newBase) {
+  void advanceBase(LogPosition newBase, long newBaseNanos) {
     pendingHistory.clear();
     archiveIndex.removeThrough(newBase.index());
     if (damagedIndex <= newBase.index()) {
       damagedIndex = 0;
     }
     base = newBase;
+    baseNanos = newBaseNanos;
     removalCount++;
   }
 

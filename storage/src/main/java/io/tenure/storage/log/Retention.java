@@ -190,7 +190,8 @@ final class Retention {
         return false;
       }
     }
-    basesByPartition.forEach((partition, base) -> table.getLog(partition).advanceBase(base));
+    basesByPartition.forEach(
+        (partition, base) -> table.getLog(partition).advanceBase(base, file.newestRecordNanos()));
     if (early) {
       context.counters().increment(Counters.Event.EARLY_HISTORY_DELETIONS);
     }

@@ -137,6 +137,11 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public Duration getMissingHistoryAge(int partition) {
+    return store.getMissingHistoryAge(partition);
+  }
+
+  @Override
   public Duration estimateRetention() {
     return store.estimateRetention();
   }

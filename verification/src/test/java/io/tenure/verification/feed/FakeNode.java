@@ -205,7 +205,7 @@ final class FakeNode implements CommittedLogs {
                   case "countRecords" ->
                       cluster.countRecords(
                           (int) arguments[0], (long) arguments[1], (long) arguments[2]);
-                  case "getAgeBound" -> Duration.ZERO;
+                  case "getAgeBound", "getMissingHistoryAge" -> Duration.ZERO;
                   case "estimateRetention" -> Duration.ofDays(1);
                   case "read" -> {
                     readRecords(

@@ -5,6 +5,9 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
@@ -49,6 +52,14 @@ class FixtureGenerator {
     return ("välue-" + index).repeat(index);
   }
 
+  /** The stored consumer has acknowledged the same keys as the saved cursor. */
+  static FeedConsumer openConsumer(TenureClient client) {
+    return new Consumers(client)
+        .openInstance(
+            "billing",
+            ConsumerOptions.of(FeedOptions.fromEarliest().prefix("key/").untilCaughtUp()));
+  }
+
   @Test
   @EnabledIfSystemProperty(named = "fixture.directory", matches = ".+")
   void writeFixture() throws Exception {
@@ -63,6 +74,12 @@ class FixtureGenerator {
         putKeys(client, 0, CURSOR_KEY_COUNT);
         try (FeedReader reader = client.openFeed(FeedOptions.fromLatest())) {
           Files.writeString(directory.resolve("cursor.txt"), reader.cursor().toString());
+        }
+        try (FeedConsumer consumer = openConsumer(client)) {
+          while (!consumer.isFinished()) {
+            consumer.poll(Duration.ofSeconds(1));
+            consumer.acknowledge();
+          }
         }
         client.put(TTL_KEY, "temporary", PutOptions.defaults().ttl(TTL));
         long token =

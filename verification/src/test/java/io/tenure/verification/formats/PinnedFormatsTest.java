@@ -16,9 +16,11 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LockInfo;
 import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.FeedConsumer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +91,7 @@ class PinnedFormatsTest {
   }
 
   @Test
-  void opensValueLogAndCursorOfVersion2() throws Exception {
+  void opensValueLogCursorAndConsumerOfVersion2() throws Exception {
     FixtureCluster.copyTree(FIXTURE_2.resolve("cluster"), directory.resolve("cluster"));
     try (FixtureCluster cluster = startCluster();
         TenureClient client = cluster.connectClient()) {
@@ -97,6 +99,17 @@ class PinnedFormatsTest {
       FeedCursor cursor = FeedCursor.parse(Files.readString(FIXTURE_2.resolve("cursor.txt")));
       assertThat(
               readChanges(client, FeedOptions.from(cursor).prefix("key/")).stream()
+                  .collect(Collectors.toMap(Change::key, Change::valueAsString)))
+          .isEqualTo(createExpectedValues(CURSOR_KEY_COUNT));
+      List<Change> consumedChanges = new ArrayList<>();
+      try (FeedConsumer consumer = FixtureGenerator.openConsumer(client)) {
+        while (!consumer.isFinished()) {
+          consumedChanges.addAll(consumer.poll(Duration.ofSeconds(1)));
+          consumer.acknowledge();
+        }
+      }
+      assertThat(
+              consumedChanges.stream()
                   .collect(Collectors.toMap(Change::key, Change::valueAsString)))
           .isEqualTo(createExpectedValues(CURSOR_KEY_COUNT));
       long token = Long.parseLong(Files.readString(FIXTURE_2.resolve("token.txt")));

@@ -53,7 +53,6 @@ final class PartitionFollower {
   private boolean reading;
   private boolean snapshotIfExpired;
   private Instant startTime = Instant.EPOCH;
-  private boolean startTimeRetained;
   private long targetIndex = Long.MAX_VALUE;
   private int requestNodeId = PartitionConfig.NO_NODE;
   private @Nullable ReplicaSearch search;
@@ -201,8 +200,7 @@ final class PartitionFollower {
         sendRequest();
       }
       case NOT_CURRENT -> tryNextReplica(0);
-      case HISTORY_MISSING, TIME_BEFORE_FIRST_RECORD -> {
-        startTimeRetained |= notice.kind() == FeedNotice.Kind.TIME_BEFORE_FIRST_RECORD;
+      case HISTORY_MISSING -> {
         getSearch().markHistoryMissing(nodeId, notice);
         sendRequest();
       }
@@ -290,13 +288,13 @@ final class PartitionFollower {
   }
 
   private void handleLostHistory(long retainedAfterIndex, long coveredIndex, String reason) {
-    if (phase == Phase.FINDING_TIME && !startTimeRetained) {
+    if (phase == Phase.FINDING_TIME) {
       host.stop(
           Errors.toException(
               ErrorCode.CURSOR_EXPIRED,
               "partition %d: the history does not reach back to %s; start later, from the earliest change or from a snapshot"
                   .formatted(partition, startTime)));
-    } else if (phase == Phase.FINDING_TIME || phase == Phase.FINDING_EARLIEST) {
+    } else if (phase == Phase.FINDING_EARLIEST) {
       position = position.advanceTo(retainedAfterIndex, 0);
       enterPhase(Phase.FINDING_EARLIEST);
     } else if (snapshotIfExpired) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -47,6 +48,39 @@ class FeedTimeTest extends FeedScenario {
 
     assertExpired(FeedOptions.fromTime(deletedTime));
     assertThat(readKeys(recentTime.minusSeconds(30))).containsExactly("recent");
+  }
+
+  @Test
+  void refusesTimeOfDeletedHistoryAfterRetentionIsRaised() {
+    putOrders(1);
+    Instant deletedTime = readChanges(FeedOptions.fromEarliest()).getFirst().time().orElseThrow();
+    expireHistory();
+    // A restart would undo a deletion whose manifest is not written yet.
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getSpec().nodeSettings.retention = Duration.ofDays(1);
+    cluster.getNodes().forEach(node -> node.kill());
+    cluster.getNodes().forEach(node -> node.start());
+    cluster.awaitHealthy();
+    cluster.awaitResult(client.putAsync("recent", "value"));
+
+    assertExpired(FeedOptions.fromTime(deletedTime));
+    assertThat(readKeys(deletedTime.plusSeconds(30))).containsExactly("recent");
+  }
+
+  @Test
+  void refusesTimeOfHistoryThatRebuiltReplicaNeverHad() {
+    putOrders(1);
+    Instant deletedTime = readChanges(FeedOptions.fromEarliest()).getFirst().time().orElseThrow();
+    expireHistory();
+    cluster.getSpec().nodeSettings.retention = Duration.ofDays(1);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      node.wipeDisk();
+      node.start();
+      cluster.awaitHealthy();
+    }
+
+    assertExpired(FeedOptions.fromTime(deletedTime));
   }
 
   private List<String> readKeys(Instant time) {
