@@ -20,7 +20,9 @@ public enum ErrorCode {
   DISK_FULL,
   WRONG_CLUSTER,
   UNSUPPORTED_VERSION,
-  NOT_AUTHORIZED;
+  NOT_AUTHORIZED,
+  /** A node does not accept the credential that a gateway or an HTTP server has forwarded. */
+  NOT_AUTHENTICATED;
 
   private static final ErrorCode[] VALUES = values();
 

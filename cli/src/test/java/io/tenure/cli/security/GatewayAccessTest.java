@@ -6,12 +6,18 @@ import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tenure.cli.local.ClusterLayout;
+import io.tenure.cli.local.LocalProcess;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.gateway.GatewayProcess;
+import io.tenure.http.HttpConfig;
+import io.tenure.http.HttpService;
+import io.tenure.http.server.HttpServer;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Delegation;
@@ -26,6 +32,7 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Network;
+import io.tenure.server.process.SecurityConfig;
 import io.tenure.transport.NettyEventLoop;
 import io.tenure.transport.PemFile;
 import java.io.IOException;
@@ -38,6 +45,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,6 +110,36 @@ class GatewayAccessTest {
     }
   }
 
+  @Test
+  void answers401WhileOnlyTheGatewayKnowsAToken(@TempDir Path directory) throws Exception {
+    SecurityDirectory security = cluster.security;
+    for (Path file :
+        List.of(
+            security.getCaFile(),
+            security.getAccessFile(),
+            security.getCertificateFile("gateway"))) {
+      Files.copy(file, directory.resolve(file.getFileName()));
+    }
+    String token =
+        new SecurityDirectory(directory).createToken("shop", List.of("shop"), DISTANT_EXPIRY);
+    Address address = ClusterLayout.createOnFreePorts(3, 1, 1).listGatewayAddresses(1).getFirst();
+    List<Address> nodes =
+        cluster.processes.getNodes().stream().map(LocalProcess::getAddress).toList();
+    try (HttpClient http = cluster.createHttpClient();
+        GatewayProcess gateway =
+            GatewayProcess.start(address, nodes, new SecurityConfig(directory, false), () -> {})) {
+      HttpServer server =
+          HttpService.serveGateway(
+              new HttpConfig(HttpConfig.getDefaultAddress(address), List.of()), gateway, address);
+      gateway.getClusterId().join();
+
+      assertThat(getStatus(http, address, "/v1/keys/shop/absent", token)).isEqualTo(401);
+      assertThat(getStatus(http, address, "/v1/keys/shop/absent", shopToken)).isEqualTo(404);
+      assertThat(getStatus(http, address, "/v1/keys/bank/balance", shopToken)).isEqualTo(403);
+      server.drain(CompletableFuture.completedFuture(null));
+    }
+  }
+
   /** The test acts as a gateway whose copy of the access file is never updated. */
   @ParameterizedTest(name = "byCertificate={0}")
   @ValueSource(booleans = {true, false})
@@ -117,7 +155,7 @@ class GatewayAccessTest {
       cluster.security.updateAccess(access -> access.principals.remove(name));
 
       assertThat(gateway.takeEvent()).contains("the credential or its permissions changed");
-      assertThat(gateway.openChannel(credential)).startsWith("NOT_AUTHORIZED");
+      assertThat(gateway.openChannel(credential)).startsWith("NOT_AUTHENTICATED");
     }
   }
 
@@ -159,7 +197,7 @@ class GatewayAccessTest {
       assertThat(
               gateway.openChannel(
                   new Authenticate("", Delegation.createUnsigned(readCertificate(admin)))))
-          .startsWith("NOT_AUTHORIZED");
+          .startsWith("NOT_AUTHENTICATED");
       assertThat(gateway.openChannel(signDelegation(admin, "node", Duration.ofHours(1))))
           .contains("the delegation names");
       assertThat(gateway.openChannel(signDelegation(admin, "gateway", Duration.ofSeconds(-1))))
@@ -215,8 +253,12 @@ class GatewayAccessTest {
   }
 
   private static int getStatus(HttpClient http, String target, String token) throws Exception {
-    return SecureCluster.sendGet(http, cluster.processes.getGateways().getFirst(), target, token)
-        .statusCode();
+    return getStatus(http, cluster.processes.getGateways().getFirst().getAddress(), target, token);
+  }
+
+  private static int getStatus(HttpClient http, Address gateway, String target, String token)
+      throws Exception {
+    return SecureCluster.sendGet(http, gateway, target, token).statusCode();
   }
 
   /** One connection to a node with the gateway's certificate, and the events of its channels. */

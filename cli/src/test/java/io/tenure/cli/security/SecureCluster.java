@@ -130,9 +130,14 @@ final class SecureCluster implements AutoCloseable {
 
   static HttpResponse<String> sendGet(
       HttpClient http, LocalProcess server, String target, String token) throws Exception {
+    return sendGet(http, server.getAddress(), target, token);
+  }
+
+  static HttpResponse<String> sendGet(HttpClient http, Address server, String target, String token)
+      throws Exception {
     return http.send(
         HttpRequest.newBuilder(
-                URI.create("https://" + HttpConfig.getDefaultAddress(server.getAddress()) + target))
+                URI.create("https://" + HttpConfig.getDefaultAddress(server) + target))
             .header("Authorization", "Bearer " + token)
             .build(),
         HttpResponse.BodyHandlers.ofString());

@@ -178,7 +178,8 @@ public final class FeedApi {
         throw failure;
       }
       stream.sendEvent("failure", failure.getBody(), "");
-      if (failure.getError() == ApiError.NOT_AUTHORIZED) {
+      if (failure.getError() == ApiError.NOT_AUTHORIZED
+          || failure.getError() == ApiError.NOT_AUTHENTICATED) {
         exchange.closeConnection(); // As if this server had noticed the revocation first.
       }
     }

@@ -1,6 +1,7 @@
 package io.tenure.http.server;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tenure.client.NotAuthenticatedException;
 import io.tenure.client.TenureException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -29,6 +30,8 @@ public final class ApiException extends RuntimeException {
       case ApiException known -> known;
       case CompletionException wrapper when wrapper.getCause() != null ->
           from(Objects.requireNonNull(wrapper.getCause()));
+      case NotAuthenticatedException refusal ->
+          new ApiException(ApiError.NOT_AUTHENTICATED, refusal.getMessage());
       case TenureException refusal ->
           new ApiException(ApiError.fromCodeName(refusal.getCode().name()), refusal.getMessage());
       case IllegalArgumentException invalid ->

@@ -132,7 +132,7 @@ public final class ChannelService implements Acceptor.Service {
               Multiplexer.MAX_CHANNELS);
       if (principal == null) {
         AuditLog.recordRefusedCredential(channel.getPeerAddress(), refusal);
-        channel.send(new Refusal(ErrorCode.NOT_AUTHORIZED, refusal));
+        channel.send(new Refusal(ErrorCode.NOT_AUTHENTICATED, refusal));
         channel.close();
       } else {
         channel.setHandler(acceptor.startHandshake(channel));

@@ -189,7 +189,9 @@ final class WatchEngine implements FollowerHost {
     ErrorCode code = failedLink.getFailureCode();
     if (disconnected
         && failedLink.getFailureCount() > 0
-        && (code == ErrorCode.NOT_AUTHORIZED || code == ErrorCode.WRONG_CLUSTER)) {
+        && (code == ErrorCode.NOT_AUTHORIZED
+            || code == ErrorCode.NOT_AUTHENTICATED
+            || code == ErrorCode.WRONG_CLUSTER)) {
       stop(Errors.toException(code, failedLink.describeFailure()));
     } else if (disconnected || watches.getTickCount() - streamTick >= MIN_STREAM_TICKS) {
       follower.tryNextReplica(1);

@@ -3,6 +3,7 @@ package io.tenure.client.internal.support;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.LeaseNotFoundException;
 import io.tenure.client.LockHeldException;
+import io.tenure.client.NotAuthenticatedException;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.OverloadedException;
 import io.tenure.client.RefusedException;
@@ -30,6 +31,7 @@ public final class Errors {
       case LOCK_HELD -> new LockHeldException(message);
       case STALE_TOKEN -> new StaleTokenException(message);
       case LEASE_NOT_FOUND -> new LeaseNotFoundException(message);
+      case NOT_AUTHENTICATED -> new NotAuthenticatedException(message);
       default -> new RefusedException(TenureException.Code.valueOf(code.name()), message);
     };
   }
