@@ -8,6 +8,8 @@ import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Changes a {@link LeaseIndex} by effects, and tracks what the store lacks. A serving primary
@@ -76,15 +78,17 @@ public final class LeaseTable extends LeaseIndex {
     }
   }
 
-  /** Returns whether the committed records may have a lease that is due at {@code timeMicros}. */
-  public boolean mayHaveCommittedDueLease(long timeMicros) {
-    return getFirstDeadlineMicros() <= timeMicros
-        || uncommittedChanges.stream()
-            .anyMatch(
-                change ->
-                    change.row instanceof Lease lease
-                        && lease.committedDeadlineMicros != 0
-                        && lease.committedDeadlineMicros <= timeMicros);
+  /** Returns the leases that are due at {@code timeMicros} but for their uncommitted changes. */
+  public Set<Long> findChangedDueLeaseIds(long timeMicros) {
+    Set<Long> leaseIds = new HashSet<>();
+    for (Change change : uncommittedChanges) {
+      if (change.row instanceof Lease lease
+          && lease.committedDeadlineMicros != 0
+          && lease.committedDeadlineMicros <= timeMicros) {
+        leaseIds.add(lease.id);
+      }
+    }
+    return leaseIds;
   }
 
   /** Applies an effect of the record at {@code index}, and charges new rows to {@code account}. */

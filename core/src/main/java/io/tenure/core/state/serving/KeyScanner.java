@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Answers scans from the stored state, after the commit of fenced writes (R18). A page that has a
@@ -40,6 +41,7 @@ final class KeyScanner {
     // The state that the view had.
     long readIndex;
     boolean mayHaveDueLease;
+    Set<Long> changedDueLeaseIds = Set.of();
   }
 
   private final SpeculativeState state;
@@ -90,7 +92,10 @@ final class KeyScanner {
             return;
           }
           page.readIndex = committed.header.appliedIndex;
-          page.mayHaveDueLease = state.leases.mayHaveCommittedDueLease(scanCall.arrivalMicros);
+          page.changedDueLeaseIds = state.leases.findChangedDueLeaseIds(scanCall.arrivalMicros);
+          page.mayHaveDueLease =
+              state.leases.getFirstDeadlineMicros() <= scanCall.arrivalMicros
+                  || !page.changedDueLeaseIds.isEmpty();
           long timeMicros = Math.max(scanCall.arrivalMicros, state.readClock());
           committed.readStoredState(
               scanner,
@@ -114,7 +119,10 @@ final class KeyScanner {
           page.dueKeys, responder.createContinuation(call, () -> queueScan(scanCall)));
     } else if (page.mayHaveDueLease
         && page.rows.stream()
-            .anyMatch(row -> state.leases.mayHaveEnded(row.leaseId(), scanCall.arrivalMicros))) {
+            .anyMatch(
+                row ->
+                    page.changedDueLeaseIds.contains(row.leaseId())
+                        || state.leases.mayHaveEnded(row.leaseId(), scanCall.arrivalMicros))) {
       leaseSweeper.awaitExpiry(
           scanCall.arrivalMicros,
           responder.createContinuation(call, () -> scanAfterCommit(scanCall)));
