@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the store with a sorted map under random calls, full disks, kills and power losses at
@@ -54,6 +55,45 @@ final class ValueLogModelTest {
   @MethodSource("generateSeeds")
   void keepsPrefixOfBatchesThatIncludesFlushedOnes(long seed) throws IOException {
     runModel(new SimulatedValueLog(seed));
+  }
+
+  /**
+   * The calls are the same up to the crash, so each disk call of the workload is interrupted once.
+   */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void survivesPowerLossBeforeEveryDiskCall(long seed) throws IOException {
+    int callCount = 0;
+    while (new ValueLogModelTest().crashAfterCalls(seed, callCount)) {
+      callCount++;
+    }
+    assertThat(callCount).isGreaterThan(100);
+  }
+
+  /** Returns false if the workload ended before the crash. */
+  private boolean crashAfterCalls(long seed, int callCount) throws IOException {
+    node = new SimulatedValueLog(seed);
+    random = node.random;
+    keyCount = 16;
+    node.flushProbability = 0.2;
+    node.options = new ValueLogOptions(1 << 20, 2048, 0);
+    states.add(new TreeMap<>(Arrays::compareUnsigned));
+    writeRowsOfFirstRelease();
+    restartStore();
+    node.machine.getDisk().injectFaultAfterCalls(callCount, node.machine::losePower);
+    boolean crashed = false;
+    try {
+      for (int step = 0; step < 60; step++) {
+        runRandomCall();
+      }
+      node.collectAllGarbage();
+    } catch (SimulatedCrashError _) {
+      crashed = true;
+    }
+    restartStore();
+    checkSpaceIsReclaimed();
+    node.closeStore();
+    return crashed;
   }
 
   @Test

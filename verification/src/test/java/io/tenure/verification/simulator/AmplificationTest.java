@@ -144,7 +144,12 @@ class AmplificationTest {
                   Response.decode(new ByteReader(body)).result() instanceof Result.Failure failure
                       && failure.code() == ErrorCode.UNAVAILABLE);
       secondaries.forEach(SimulatedNode::resume);
+      int refusedCount = responses.size();
       cluster.runUntil(() -> responses.size() == pageCount);
+      assertThat(responses.subList(refusedCount, pageCount))
+          .as("the pages that were held")
+          .hasSizeBetween(1, (int) (buffers.getCapacityBytes() / Limits.MAX_VALUE_BYTES))
+          .allMatch(body -> body.length > Limits.MAX_VALUE_BYTES);
       cluster.runFor(Duration.ofSeconds(1));
       assertThat(buffers.getUsedBytes()).isLessThan(Limits.MAX_VALUE_BYTES);
 

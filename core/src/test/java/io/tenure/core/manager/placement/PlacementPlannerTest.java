@@ -221,9 +221,10 @@ final class PlacementPlannerTest {
       fixture.runFor(Duration.ofSeconds(1));
     }
     fixture.observeChange(fixture.cluster.setLifecycle(0, NodeLifecycle.DRAINING));
-    fixture.runFor(Duration.ofSeconds(1));
-    assertThat(fixture.state.getPrimaryCount(0)).isPositive();
+    int primaryCount = fixture.state.getPrimaryCount(0);
     // A drain waits for primaryBalanceDelay, and not for the peers' penalties to decay.
+    fixture.runFor(Duration.ofSeconds(1));
+    assertThat(fixture.state.getPrimaryCount(0)).isPositive().isEqualTo(primaryCount);
     fixture.runFor(Duration.ofSeconds(10));
     assertThat(fixture.state.getPrimaryCount(0)).isZero();
     fixture.runFor(Duration.ofSeconds(50));
