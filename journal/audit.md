@@ -162,14 +162,14 @@ A further model-run audit read the partition clock, expiry in turns, request ids
 ## Reading claims, counters, consumers and starts at a time
 
 A model-run audit read claims, increments, acquiring transactions, deletes by prefix, record metadata, application cursors, reset and skip, several prefixes, relayed gets and the learner's join.
-It reproduced no lost data, no second holder and no repeated write. It reproduced one reader that missed changes, and two findings remain open.
+It reproduced no lost data, no second holder and no repeated write. It reproduced one reader that missed changes, and two more findings were reproduced later.
 
 | Finding | Evidence | Change |
 | --- | --- | --- |
 | **With application cursors and `untilCaughtUp`, an instance finished without delivering its changes.** The cluster's cursors decided that, and were ahead of a restored output until the first read | `RestoredOutputTest` | The application's cursors are committed before the comparison. A shard that no instance has resumed yet is still judged by the cluster's cursor |
 | After a failover, a parked renewal followed one turn of parked writes, 25 of 500 | `CallQueueTest` | The renewals' queue is activated first |
-| **Open.** The join waits only for the drop of an ordered replacement. If the primary is frozen after that one, a commit lowers the learner's time again, and an acknowledgement can report it before it is durable. A join and a crash within that sync could then end a lease early | Reading only | None. Refusing every acknowledgement with an unsynced drop may keep a learner with a fast clock from joining under load |
-| **Open.** A start at a time trusts `estimateRetention` for deleted history. After `retention` or `retention_bytes` is raised, or damaged history is dropped, it can start at the earliest change instead of failing with `CURSOR_EXPIRED` | Reading only | None. It needs the time of the last deleted record |
+| The join waits only for the drop of an ordered replacement. If the primary is frozen after that one, a commit lowers the learner's time again, and an acknowledgement can report it before it is durable. A join and a crash within that sync could then end a lease early | `PartitionClockRulesTest` shows the join | [An acknowledgement waits for the drop](partition-clock.md#a-promoted-replica-that-is-behind) |
+| A start at a time trusts `estimateRetention` for deleted history. After `retention` or `retention_bytes` is raised, or damaged history is dropped, it can start at the earliest change instead of failing with `CURSOR_EXPIRED` | `FeedTimeTest` | [Each log stores a bound on that time](change-times.md) |
 
 Two wrong guesses: a rebalance does not replay from an older application cursor, because opening a reader stores that cursor, and an acquiring transaction is never sent as a second call, because it cannot wait.
 
@@ -180,3 +180,11 @@ Two wrong guesses: a rebalance does not replay from an older application cursor,
 | `EvictionTest` | 570 ms again |
 | `AmplificationTest` | It requires refusals, all `UNAVAILABLE`. A read without memory now waits in its caller's queue, so the stalled partition refuses it, and not the memory budget |
 | `PlacementPlannerTest` | The 30 s were a lower bound from the backoff that the penalty replaced. The primaries now leave in 8 s, and the test requires 11 s |
+
+A second model-run review of changed checks:
+
+| Changed check | Verdict |
+| --- | --- |
+| `0e12966a`: the variant with a repeated claim expects `RequestsTakeEffectOnce` | As strict. No invariant changed; that one sees the second record first, and `ClaimsMatchLog` keeps a variant of its own |
+| `AmplificationTest` | It had lost the exact number of held pages. It now requires that every call that was not refused gets its page, and that those fit in the budget. A read that waits instead of being refused holds only its request |
+| `PlacementPlannerTest` | It required only that one primary stays for a second. It now requires all of them to. A suppressed node still takes no primary; a drain ignores only the penalty of earlier incarnations and of refused handovers |

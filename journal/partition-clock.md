@@ -77,6 +77,25 @@ was too high: in a scenario, a lease of 10 s ended after 8.0 s. An install now s
 My first version of that rule lived in the secondary and ignored reductions under 5 ms. A snapshot whose position the log already held bypassed it, and small reductions could add up. It now lives in `ReplicaLog`, the only caller that can
 lower the clock, and has no threshold: a learner syncs its records anyway.
 
+A join had the same gap, and my first fix covered only replacements that the primary ordered. A commit lowers a learner's time too, and in a scenario the primary proposed a learner whose drop
+of 2 s was not durable. Refusing every acknowledgement during a drop could starve a learner with a fast clock. Now the limit that holds back applying also holds back the acknowledged index. A busy primary
+already pauses its commits for a learner that is nearly caught up, which ends the drops. The special case for ordered replacements is deleted. No scenario has shown the early expiry itself: the managers evict a restarted
+member at once, and the simulated power loss kept the unsynced sample.
+
+## A key's TTL after a freeze
+
+A lease's reply states its time left, but a put's does not. After a freeze of 400 ms, a key with a TTL of 3 s was gone before 2.95 s, and a longer freeze could expire it at its commit.
+
+| Option | Verdict |
+| --- | --- |
+| State the time left | The key still ends early, and every caller would need a loop |
+| Correct the deadline in a second record | It changes the version, and the primary can fail between the two |
+| Add the caller's estimate of the freeze | It misses a freeze before the caller's sample |
+| Evaluate the write as a read is answered: under a read lease, or after a round trip | Chosen. The fence queue keeps the order. A pong that shows a jump of the peer's clock raises the time at once, not within a second |
+
+Such a write costs one more round trip, without a sync, wherever a get would be confirmed: between idle nodes, through a node's HTTP API, or with `read_lease=0`. Its time was not measured. The history checker used to excuse a
+TTL by every freeze, and now by at most the longest read lease.
+
 ## The check had to change
 
 `LeasesExpireOnTime` required a whole period from the record's creation, and 38 of 200 seeds failed, by at most 2 ms. It now requires the time that the primary had left at the commit, also of a primary that

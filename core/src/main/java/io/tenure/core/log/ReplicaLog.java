@@ -95,9 +95,9 @@ public final class ReplicaLog {
   }
 
   /**
-   * Sets the time. The state is flushed independently of the log, and must not get a deadline while
-   * a restart could restore a time that is ahead of it (R11). So later commits are applied only
-   * once a lower time is durable.
+   * Sets the time. Until a lower time is durable, a restart could restore one that is ahead of the
+   * deadlines in uncommitted records (R11). So those records are neither applied nor acknowledged
+   * until then: the state is flushed independently, and an acknowledgement allows a join.
    */
   public void replaceTime(long timeMicros, long nowNanos) {
     if (clock.replaceTime(timeMicros, nowNanos)) {
@@ -106,17 +106,14 @@ public final class ReplicaLog {
           () -> {
             applyLimits.removeFirst();
             applyCommittedRecords();
+            listener.onSynced();
           });
     }
   }
 
-  /** Returns whether a restart could restore a time that {@link #replaceTime} has lowered. */
-  public boolean hasUnsyncedTimeDrop() {
-    return !applyLimits.isEmpty();
-  }
-
-  public void requestSync(Runnable onDurable) {
-    store.requestSync(onDurable);
+  /** Returns the synced index, or less while a reduction of the time is not durable. */
+  public long getAcknowledgeableIndex() {
+    return applyLimits.isEmpty() ? syncedIndex : Math.min(syncedIndex, applyLimits.getFirst());
   }
 
   /**
@@ -320,10 +317,7 @@ public final class ReplicaLog {
   }
 
   private void applyCommittedRecords() {
-    applyRecords(
-        Math.min(
-            syncedIndex,
-            applyLimits.isEmpty() ? commitIndex : Math.min(commitIndex, applyLimits.getFirst())));
+    applyRecords(Math.min(commitIndex, getAcknowledgeableIndex()));
   }
 
   private void applyRecords(long targetIndex) {

@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerLink implements FollowerLink, ConnectionHandler {
   private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The partitions' times are compared at once when the peer's clock has gained this much. */
+  private static final long MAX_CLOCK_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final int RECONNECT_FAILURE_TIMEOUTS = 4;
   private static final long NO_LEASE = Long.MIN_VALUE;
 
@@ -77,6 +81,9 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   private long nextSampleNanos;
   private long lastClockComparisonNanos;
+
+  /** The peer's clock minus this node's, at the last comparison. */
+  private long comparedOffsetNanos;
 
   PeerLink(
       NodeContext node,
@@ -345,7 +352,10 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     long nowNanos = node.loop().getNanos();
     long roundTripNanos = nowNanos - pong.ping().sentNanos();
     sampleDelay(pong, nowNanos);
-    if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS) {
+    long offsetNanos = pong.clockNanos() - nowNanos;
+    if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS
+        || offsetNanos - comparedOffsetNanos > MAX_CLOCK_GAIN_NANOS) {
+      comparedOffsetNanos = offsetNanos;
       lastClockComparisonNanos = pong.ping().sentNanos();
       streams.forEach(stream -> stream.compareClocks(pong.clockNanos(), roundTripNanos));
     }

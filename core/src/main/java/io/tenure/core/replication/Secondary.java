@@ -98,7 +98,7 @@ public final class Secondary {
           transfer.isHistoryIncomplete()
               ? Acknowledgement.Status.SYNCED_WITHOUT_HISTORY
               : Acknowledgement.Status.SYNCED,
-          Math.min(matchedIndex, log.getSyncedIndex()));
+          Math.min(matchedIndex, log.getAcknowledgeableIndex()));
     }
   }
 
@@ -144,27 +144,8 @@ public final class Secondary {
       replica.setLastRecordNanos(nowNanos);
     }
     if (ordered) {
-      countReplacement();
-    }
-  }
-
-  /**
-   * A replacement allows a join, after which the primary adopts this replica's time also from its
-   * next incarnation. So it counts only once no restart can undo it.
-   */
-  private void countReplacement() {
-    if (!log.hasUnsyncedTimeDrop()) {
       replacementCount++;
-      return;
     }
-    long expectedRound = round;
-    log.requestSync(
-        () -> {
-          if (!closed && round == expectedRound) {
-            replacementCount++;
-            acknowledgeRecords();
-          }
-        });
   }
 
   private boolean commitsWithoutThisTime(Append append) {

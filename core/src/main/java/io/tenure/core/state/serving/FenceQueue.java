@@ -2,11 +2,14 @@ package io.tenure.core.state.serving;
 
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.GrantChecker;
+import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.protocol.request.Condition;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the writes that a lock of another partition fences while their grants are checked, and the
- * calls that must not overtake them, in arrival order (R18).
+ * calls that must not overtake them, in arrival order (R18). A write that sets a TTL waits here
+ * too, unless a read lease proves that this primary's time lacks no freeze (R11, R21).
  *
  * <p>A write is queued before its check is sent. If the grant is current after that, every call
  * that starts after the next grant arrives behind the write. See journal/fenced-writes.md.
@@ -51,6 +55,7 @@ final class FenceQueue {
   }
 
   private final SpeculativeState state;
+  private final PrimaryLog log;
   private final LoadQueue loads;
 
   private final WriteAdmission admission;
@@ -67,7 +72,12 @@ final class FenceQueue {
   private boolean advancing;
 
   FenceQueue(
-      SpeculativeState state, WriteAdmission admission, GrantChecker checker, Evaluator evaluator) {
+      SpeculativeState state,
+      PrimaryLog log,
+      WriteAdmission admission,
+      GrantChecker checker,
+      Evaluator evaluator) {
+    this.log = log;
     this.state = state;
     this.loads = state.committed.loads;
 
@@ -79,6 +89,8 @@ final class FenceQueue {
 
   /** Takes over {@code call} and returns true, unless it can be evaluated ahead of the queue. */
   boolean offerCall(ClientCall call) {
+    Request request = call.getRequest();
+    boolean needsTime = setsTtl(request.operation()) && !log.canReply(0, request.clockRange());
     if (call.getRequest().operation() instanceof Operation.Transaction transaction
         && hasRemoteFence(transaction)) {
       if (!conflicts.hasQueuedWrite(call.getRequest().clientId())
@@ -88,14 +100,34 @@ final class FenceQueue {
       }
       QueuedCall queued = addCall(call, /* fenced= */ true);
       sendChecks(queued, transaction.conditions());
-      closeCheck(queued);
+      completeChecks(queued, needsTime);
       return true;
     }
-    if (calls.isEmpty() || !conflicts.hasConflict(call.getRequest())) {
+    if (!needsTime && (calls.isEmpty() || !conflicts.hasConflict(request))) {
       return false;
     }
-    closeCheck(addCall(call, /* fenced= */ false));
+    completeChecks(addCall(call, /* fenced= */ false), needsTime);
     return true;
+  }
+
+  /** The members' confirmations raise the partition time, from which the deadline is counted. */
+  private void completeChecks(QueuedCall queued, boolean needsTime) {
+    if (needsTime) {
+      log.awaitReply(0, queued.call.getRequest().clockRange(), () -> closeCheck(queued));
+    } else {
+      closeCheck(queued);
+    }
+  }
+
+  private static boolean setsTtl(Operation operation) {
+    if (operation instanceof Operation.Transaction transaction) {
+      for (int i = 0; i < transaction.mutations().size(); i++) {
+        if (setsTtl(transaction.mutations().get(i))) {
+          return true;
+        }
+      }
+    }
+    return operation instanceof Mutation.Put put && put.ttlMillis() > 0;
   }
 
   /** Voids the answers of all checks, and adds the calls to {@code unansweredCalls}. */

@@ -55,7 +55,8 @@ public final class PrimaryState {
     announcer = new HoldAnnouncer(state, lifecycle, unclaimedGrants, log);
     responder = new Responder(resources, log, announcer);
     admission = new WriteAdmission(resources, state, log, responder);
-    fenceQueue = new FenceQueue(state, admission, resources.getGrantChecker(), this::evaluateCall);
+    fenceQueue =
+        new FenceQueue(state, log, admission, resources.getGrantChecker(), this::evaluateCall);
 
     evaluator = new WriteEvaluator(state, lifecycle, resources.sha256);
     sweeper = new KeySweeper(resources, state, log);

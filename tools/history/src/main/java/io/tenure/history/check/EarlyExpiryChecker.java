@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 
 /** No lock or key expires before its period has passed, or before its holder's deadline. */
 final class EarlyExpiryChecker extends Checker {
+  /** The longest read lease, which can hide a freeze from a TTL, and the clocks' tolerance. */
+  private static final long MAX_TTL_FREEZE_NANOS = 510_000_000;
+
   EarlyExpiryChecker() {
     super("P3", "no early expiry", "expiries");
   }
@@ -105,7 +108,10 @@ final class EarlyExpiryChecker extends Checker {
             .mapToLong(HistoryEvent.PrimaryLag::lagNanos)
             .max()
             .orElse(0);
-    return endNanos - lagNanos - history.sumFrozenNanos(name, endNanos);
+    long frozenNanos = history.sumFrozenNanos(name, endNanos);
+    return endNanos
+        - lagNanos
+        - (leaseId == 0 ? Math.min(frozenNanos, MAX_TTL_FREEZE_NANOS) : frozenNanos);
   }
 
   private static void checkExpiry(

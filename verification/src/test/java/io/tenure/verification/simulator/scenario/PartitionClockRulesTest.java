@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
 import io.tenure.core.Counters;
 import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -250,6 +252,67 @@ class PartitionClockRulesTest extends ScriptedPartition {
     cluster.awaitHealthy();
 
     assertExpiry(lock, period);
+  }
+
+  /** A commit lowers the time of C while the sync of the grant is in progress. */
+  @Test
+  void ignoresSavedTimeOfLearnerWhoseTimeDroppedAfterOrderedReplacement() {
+    FrameRules.Rule answersOfC =
+        rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    evictNodeC().remove();
+    // The managers replace a silent primary only soon after a change of its configuration.
+    cluster.runFor(Duration.ofSeconds(5));
+    // The managers would evict the restarted node, but a pending proposal still lists it.
+    FrameRules.Rule proposals = holdProposals();
+    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    nodeC.getDisk().setSyncStuck(true);
+    Duration period = Duration.ofSeconds(10);
+    Lock lock = acquireLock(period);
+    deliverMessages();
+    answersOfC.remove();
+    nodeC.getDisk().setSyncStuck(false);
+    awaitSync(nodeC, lock.fencingToken());
+    nodeC.getDisk().setSyncStuck(true);
+    assertJoinCount(nodeA, 0);
+
+    restartNode(nodeC, () -> nodeC.getDisk().setSyncStuck(false));
+    deliverMessages();
+    proposals.remove();
+
+    assertExpiry(lock, period);
+  }
+
+  @Test
+  void keepsKeyForWholeTtlAfterPrimaryWasFrozen() {
+    commitWrite();
+    for (Duration freeze : List.of(Duration.ofMillis(400), Duration.ofSeconds(5))) {
+      freezeNodes(freeze, nodeA);
+      cluster.awaitResult(
+          client.putAsync("expiring", "value", PutOptions.defaults().ttl(Duration.ofSeconds(3))));
+      cluster.runFor(Duration.ofMillis(2_950));
+      assertThat(cluster.awaitResult(client.getAsync("expiring"))).isPresent();
+      cluster.runFor(Duration.ofMillis(60));
+      assertThat(cluster.awaitResult(client.getAsync("expiring"))).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsOrderOfWritesBehindTtlThatAwaitsMembersTimes() {
+    commitWrite();
+    FrameRules.Rule pongs = rules.holdFrames(frame -> frame.type() == FrameTypes.PONG);
+    cluster.runFor(Duration.ofMillis(200));
+    CompletableFuture<Long> first =
+        client
+            .transaction()
+            .put("key", new byte[1], PutOptions.defaults().ttl(Duration.ofSeconds(3)))
+            .commitAsync();
+    CompletableFuture<Long> second = client.putAsync("other", "second");
+    deliverMessages();
+    assertThat(first).isNotDone();
+
+    pongs.remove();
+
+    assertThat(cluster.awaitResult(second)).isGreaterThan(cluster.awaitResult(first));
   }
 
   /** The time of the learner C is 2 s ahead until it commits the lock. */

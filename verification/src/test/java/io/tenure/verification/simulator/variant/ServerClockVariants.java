@@ -22,6 +22,14 @@ final class ServerClockVariants {
                 "PartitionClockRulesTest.adoptsMembersTimeBeforeCommittingLeaseAfterFreeze")
             .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", ""),
         new BrokenVariant(
+                "A TTL counts from a frozen primary's time",
+                "PartitionClockRulesTest.keepsKeyForWholeTtlAfterPrimaryWasFrozen")
+            .replaceSource("core.state.serving.FenceQueue", "put.ttlMillis() > 0", "false"),
+        new BrokenVariant(
+                "A confirmation does not raise the time",
+                "PartitionClockRulesTest.keepsKeyForWholeTtlAfterPrimaryWasFrozen")
+            .replaceSource(LINK, "> MAX_CLOCK_GAIN_NANOS", "> Long.MAX_VALUE"),
+        new BrokenVariant(
                 "Raising adds the message's delay",
                 "PartitionClockRulesTest.advancesNoFasterThanFastestClock")
             .replaceSource(
@@ -84,7 +92,18 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A replica joins before its lowered time is synced",
                 "PartitionClockRulesTest.admitsNoLearnerUntilItsLoweredTimeIsDurable")
-            .replaceSource("core.replication.Secondary", "!log.hasUnsyncedTimeDrop()", "true"),
+            .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()"),
+        new BrokenVariant(
+                "A replica joins before the time that a commit lowered is synced",
+                "PartitionClockRulesTest.ignoresSavedTimeOfLearnerWhoseTimeDroppedAfterOrderedReplacement")
+            .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()"),
+        new BrokenVariant(
+                "A start at a time trusts the retention setting",
+                "FeedTimeTest.refusesTimeOfDeletedHistoryAfterRetentionIsRaised")
+            .replaceSource(
+                "core.feed.TimeSearch",
+                "store.getMissingHistoryAge(partition)",
+                "store.estimateRetention()"),
         new BrokenVariant(
                 "A replica joins on a delayed sample",
                 "PartitionClockRulesTest.proposesNoLearnerWhoseTimeCameFromDelayedAppend")
