@@ -153,10 +153,10 @@ public final class DiskLogStore implements LogStore, Closeable {
   @Override
   public void reset(int partition, LogPosition base, Runnable onDurable) {
     PartitionLog log = table.getLog(partition);
-    // A replay dates the reset by this entry.
-    saveStoreClock();
-    log.reset(base, table.clock.elapsedNanos);
-    base.encode(startEntry(EntryType.RESET, log));
+    log.reset(base, table.clock.getElapsedNanos(context.loop().getNanos()));
+    ByteWriter entry = startEntry(EntryType.RESET_AND_TIME, log);
+    base.encode(entry);
+    entry.writeVarLong(log.baseNanos);
     changedSinceTick = true;
     journal.requestSync(onDurable);
   }

@@ -13,5 +13,6 @@ enum EntryType {
   /** The point of the journal at which a manifest's snapshot was taken. */
   SNAPSHOT_MARKER,
   MAP_VERSION_AND_LEADER,
-  COUNTER
+  COUNTER,
+  RESET_AND_TIME
 }

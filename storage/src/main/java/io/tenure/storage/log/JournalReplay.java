@@ -89,6 +89,8 @@ final class JournalReplay {
         }
         case TRUNCATE -> decodeLog(reader).truncate(reader.readVarLong());
         case RESET -> decodeLog(reader).reset(LogPosition.decode(reader), table.clock.elapsedNanos);
+        case RESET_AND_TIME ->
+            decodeLog(reader).reset(LogPosition.decode(reader), reader.readVarLong());
         case COMMIT -> decodeLog(reader).commitIndex = reader.readVarLong();
         case CLOCK_SAMPLE -> decodeLog(reader).clockSample = LogTable.decodeSample(reader);
         case MAP_VERSION -> table.mapVersion = reader.readVarLong();
