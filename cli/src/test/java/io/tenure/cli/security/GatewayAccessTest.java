@@ -27,6 +27,7 @@ import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.Member;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
