@@ -5,6 +5,8 @@ import io.tenure.cli.admin.PartitionCommand;
 import io.tenure.cli.admin.StatusCommand;
 import io.tenure.cli.admin.TopCommand;
 import io.tenure.cli.backup.BackupCommand;
+import io.tenure.cli.backup.ExportCommand;
+import io.tenure.cli.backup.ImportCommand;
 import io.tenure.cli.backup.RestoreCommand;
 import io.tenure.cli.bench.BenchCommand;
 import io.tenure.cli.bench.CheckCommand;
@@ -95,6 +97,8 @@ public final class TenureCommand {
           SecurityCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
           HelpCommand.class);
 
   @Option(

@@ -5,6 +5,7 @@ import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
+import io.tenure.client.ConditionFailedException;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.RecoveryCandidates;
@@ -13,6 +14,11 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,15 +27,24 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "recover",
     description = {
-      "Restart a partition that cannot recover by itself from one replica.",
-      "Acknowledged writes that the replica lacks are lost. Without --node it only lists the"
-          + " candidates."
+      "Restart partitions that cannot recover by themselves, each from one replica.",
+      "Acknowledged writes that the replica lacks are lost. Without --accept-data-loss it only lists the candidates, or with --all the cost."
     })
 final class PartitionRecoverCommand extends AdminCommand {
+  /** Half of the requests that a node lets wait for the manager. */
+  private static final int MAX_PENDING_RECOVERIES = 32;
+
   @Parameters(
+      arity = "0..1",
       paramLabel = "PARTITION",
       description = "The partition's number, as `tenure status` shows it.")
   int partition;
+
+  @Option(
+      names = "--all",
+      description =
+          "Recover every partition that needs it, from the replica with the newest record.")
+  boolean all;
 
   @Option(names = "--node", paramLabel = "NAME", description = "The candidate to promote.")
   @Nullable String nodeName;
@@ -46,18 +61,28 @@ final class PartitionRecoverCommand extends AdminCommand {
 
   @Override
   void validateArguments() {
+    if (all == spec.commandLine().getParseResult().hasMatchedPositional(0)) {
+      throw new IllegalArgumentException("pass exactly one of PARTITION and --all");
+    }
+    if (all && nodeName != null) {
+      throw new IllegalArgumentException(
+          "--node needs a PARTITION; --all selects the nodes itself");
+    }
     if (nodeName != null && !dataLossAccepted) {
       throw new IllegalArgumentException(
           "recovery from '%s' loses the acknowledged writes that it lacks; confirm with --accept-data-loss"
               .formatted(nodeName));
     }
-    if (nodeName == null && (dataLossAccepted || holdersStopped)) {
+    if (!all && nodeName == null && (dataLossAccepted || holdersStopped)) {
       throw new IllegalArgumentException("--accept-data-loss and --holders-stopped need --node");
     }
   }
 
   @Override
   int runCommand(AdminClient client, PrintWriter out) throws InterruptedException {
+    if (all) {
+      return recoverAllPartitions(client, out);
+    }
     RecoveryCandidates reply =
         client.sendQuery(AdminRequest.newBuilder().setListCandidates(partition)).getCandidates();
     if (nodeName == null) {
@@ -79,20 +104,7 @@ final class PartitionRecoverCommand extends AdminCommand {
                                 nodeName,
                                 running.stream().map(Candidate::getNodeName).toList(),
                                 partition)));
-    client.sendRequest(
-        AdminRequest.newBuilder()
-            .setRecover(
-                ForcedRecovery.newBuilder()
-                    .setPartition(partition)
-                    .setBaseEpoch(reply.getEpoch())
-                    .setMember(chosen.getReport().getSender())
-                    .setHighestIndex(
-                        running.stream()
-                            .mapToLong(candidate -> candidate.getReport().getIndex())
-                            .max()
-                            .orElseThrow())
-                    .setClockIndex(ClockIndex.toIndex(Instant.now()))
-                    .setHoldersStopped(holdersStopped)));
+    forceRecovery(client, reply.toBuilder().setPartition(partition).build(), chosen);
     if (arguments.isJson()) {
       out.println(toJson(chosen).put("recovered", true));
     } else {
@@ -102,6 +114,85 @@ final class PartitionRecoverCommand extends AdminCommand {
           partition, chosen.getReport().getIndex(), nodeName);
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private void forceRecovery(AdminClient client, RecoveryCandidates candidates, Candidate chosen)
+      throws InterruptedException {
+    client.sendRequest(
+        AdminRequest.newBuilder()
+            .setRecover(
+                ForcedRecovery.newBuilder()
+                    .setPartition(candidates.getPartition())
+                    .setBaseEpoch(candidates.getEpoch())
+                    .setMember(chosen.getReport().getSender())
+                    .setHighestIndex(
+                        candidates.getCandidatesList().stream()
+                            .mapToLong(candidate -> candidate.getReport().getIndex())
+                            .max()
+                            .orElseThrow())
+                    .setClockIndex(ClockIndex.toIndex(Instant.now()))
+                    .setHoldersStopped(holdersStopped)));
+  }
+
+  private int recoverAllPartitions(AdminClient client, PrintWriter out)
+      throws InterruptedException {
+    RecoveryPlan plan = RecoveryPlan.fetchPlan(client);
+    List<RecoveryCandidates> partitions = plan.listRecoverablePartitions();
+    if (arguments.isJson()) {
+      plan.printJson(out);
+    } else {
+      plan.printText(out, holdersStopped);
+    }
+    int recoveredCount = dataLossAccepted ? forceRecoveries(client, partitions) : 0;
+    if (arguments.isJson()) {
+      out.println(
+          JsonLines.createObject()
+              .put("affected", plan.steps().size())
+              .put("recovered", recoveredCount));
+    } else if (plan.steps().isEmpty()) {
+      out.println("no partition needs a forced recovery");
+    } else if (dataLossAccepted) {
+      out.printf(
+          "recovered %d of %d affected partitions; each serves once a second replica has joined%n",
+          recoveredCount, plan.steps().size());
+    } else {
+      out.println(
+          "Nothing has changed."
+              + (partitions.isEmpty() ? "" : " To recover, add --accept-data-loss."));
+    }
+    return dataLossAccepted && recoveredCount < plan.steps().size()
+        ? ExitCodes.CONDITION_FAILED
+        : ExitCodes.SUCCESS;
+  }
+
+  /** Returns the number of recovered partitions, which omits those that changed since the plan. */
+  private int forceRecoveries(AdminClient client, List<RecoveryCandidates> partitions)
+      throws InterruptedException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_PENDING_RECOVERIES)) {
+      List<Future<?>> results = new ArrayList<>();
+      for (RecoveryCandidates candidates : partitions) {
+        results.add(
+            executor.submit(
+                () -> {
+                  forceRecovery(client, candidates, candidates.getCandidates(0));
+                  return true;
+                }));
+      }
+      int recoveredCount = 0;
+      for (Future<?> result : results) {
+        try {
+          result.get();
+          recoveredCount++;
+        } catch (ExecutionException exception) {
+          if (!(exception.getCause() instanceof ConditionFailedException changed)) {
+            executor.shutdownNow();
+            throw new CompletionException(exception);
+          }
+          spec.commandLine().getErr().println("warning: " + changed.getMessage());
+        }
+      }
+      return recoveredCount;
+    }
   }
 
   private void printCandidates(PrintWriter out, List<Candidate> candidates) {

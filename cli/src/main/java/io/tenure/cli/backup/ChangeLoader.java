@@ -1,14 +1,13 @@
 package io.tenure.cli.backup;
 
 import io.tenure.client.OverloadedException;
-import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
-import io.tenure.client.internal.keys.InternalWrites;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /**
  * Writes changes in concurrent batches. A batch has one change per key and ends before the next
@@ -19,14 +18,22 @@ final class ChangeLoader {
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-  private final TenureClient client;
+  private final Function<KeyChange, CompletableFuture<?>> sender;
+  private final Duration timeout;
   private final Map<String, KeyChange> changesByKey = new HashMap<>();
   private int batchBytes;
 
-  ChangeLoader(TenureClient client) {
-    this.client = client;
+  /** Refused changes are sent again until none has succeeded for {@code timeout}. */
+  ChangeLoader(Function<KeyChange, CompletableFuture<?>> sender, Duration timeout) {
+    this.sender = sender;
+    this.timeout = timeout;
   }
 
+  boolean hasPendingChange(String key) {
+    return changesByKey.containsKey(key);
+  }
+
+  /** Adds {@code change}, which replaces a pending change of its key. */
   void addChange(KeyChange change) throws InterruptedException {
     changesByKey.put(change.key(), change);
     batchBytes += change.value() == null ? 0 : change.value().length;
@@ -36,32 +43,29 @@ final class ChangeLoader {
   }
 
   void flushChanges() throws InterruptedException {
+    long progressNanos = System.nanoTime();
     for (Duration delay = Duration.ZERO; !changesByKey.isEmpty(); delay = RETRY_DELAY) {
       Thread.sleep(delay);
       Map<String, CompletableFuture<?>> results = new HashMap<>();
-      changesByKey.forEach((key, change) -> results.put(key, sendChange(change)));
-      results.forEach(
-          (key, result) -> {
-            try {
-              result.join();
-              changesByKey.remove(key);
-            } catch (CompletionException exception) {
-              if (!(exception.getCause() instanceof OverloadedException
-                  || exception.getCause() instanceof UnavailableException)) {
-                throw exception;
-              }
-            }
-          });
+      changesByKey.forEach((key, change) -> results.put(key, sender.apply(change)));
+      CompletionException refusal = null;
+      for (Map.Entry<String, CompletableFuture<?>> result : results.entrySet()) {
+        try {
+          result.getValue().join();
+          changesByKey.remove(result.getKey());
+          progressNanos = System.nanoTime();
+        } catch (CompletionException exception) {
+          if (!(exception.getCause() instanceof OverloadedException
+              || exception.getCause() instanceof UnavailableException)) {
+            throw exception;
+          }
+          refusal = exception;
+        }
+      }
+      if (refusal != null && System.nanoTime() - progressNanos >= timeout.toNanos()) {
+        throw refusal;
+      }
     }
     batchBytes = 0;
-  }
-
-  private CompletableFuture<?> sendChange(KeyChange change) {
-    byte[] value = change.value();
-    if (value == null) {
-      return client.deleteAsync(change.key());
-    }
-    return InternalWrites.putRestoredKey(
-        client, change.key(), value, change.ttlMillis(), change.origin());
   }
 }

@@ -31,6 +31,16 @@ record KeyChange(String key, byte @Nullable [] value, long ttlMillis, long origi
         InternalWrites.getOrigin(change));
   }
 
+  /** Returns this change as of {@code elapsedMillis} later, when its key may have expired. */
+  KeyChange reduceTtl(long elapsedMillis) {
+    if (ttlMillis == 0 || elapsedMillis <= 0) {
+      return this;
+    }
+    return elapsedMillis < ttlMillis
+        ? new KeyChange(key, value, ttlMillis - elapsedMillis, origin)
+        : new KeyChange(key, null, 0, origin);
+  }
+
   static KeyChange readChange(DataInput input, int formatVersion) throws IOException {
     byte[] key = new byte[input.readUnsignedShort()];
     input.readFully(key);

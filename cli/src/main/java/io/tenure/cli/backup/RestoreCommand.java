@@ -1,25 +1,34 @@
 package io.tenure.cli.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tenure.cli.admin.AdminClient;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.cli.common.PlainText;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.protocol.map.PartitionConfig;
-import io.tenure.runtime.Sha256;
-import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,8 +48,27 @@ public final class RestoreCommand implements Callable<Integer> {
   Path directory;
 
   @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      description =
+          "Restore a continuous backup as of this time, such as 2026-03-01T08:00:00Z. Default: the"
+              + " latest time at which it is complete.")
+  @Nullable String timeText;
+
+  @Option(
+      names = "--all-changes",
+      description =
+          "Also restore what a continuous backup got from some partitions after that latest time.")
+  boolean allChanges;
+
+  @Option(
+      names = "--list",
+      description = "Print the times that the backup covers, and contact no cluster.")
+  boolean listOnly;
+
+  @Option(
       names = "--verify-only",
-      description = "Check the backup's checksums, and contact no cluster.")
+      description = "Check the files that this restore would read, and contact no cluster.")
   boolean verifyOnly;
 
   @Mixin ClientArguments arguments;
@@ -48,34 +76,88 @@ public final class RestoreCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
-    Manifest manifest = Manifest.readManifest(directory);
-    if (verifyOnly) {
-      verifyParts(manifest);
-      PartTasks.runTasks(
-          manifest.parts().size(),
-          (partIndex, progress) -> readPart(manifest, partIndex, progress, _ -> {}),
-          spec.commandLine().getErr(),
-          count -> "read %d of %d keys and changes".formatted(count, manifest.countChanges()));
-    } else {
-      restoreKeys(manifest);
+  public Integer call() throws IOException, InterruptedException {
+    if (timeText != null && allChanges) {
+      throw new IllegalArgumentException("--time and --all-changes exclude each other");
     }
-    spec.commandLine()
-        .getOut()
-        .println(
-            arguments.isJson()
-                ? JsonLines.createObject()
-                    .put("changes", manifest.countChanges())
-                    .put("restored", !verifyOnly)
-                : "%s %d keys and changes"
-                    .formatted(verifyOnly ? "verified" : "restored", manifest.countChanges()));
+    List<Chain> chains = Chain.readChains(directory);
+    if (listOnly) {
+      printChains(chains);
+      return ExitCodes.SUCCESS;
+    }
+    RestorePoint point =
+        timeText == null
+            ? RestorePoint.selectLatest(chains, allChanges)
+            : RestorePoint.selectTime(chains, parseTime(timeText));
+    String action = verifyOnly ? "verified" : "restored";
+    long changeCount;
+    if (verifyOnly) {
+      verifyFiles(point);
+      changeCount =
+          runParts(
+              point,
+              "read",
+              (partIndex, progress) -> point.readChanges(partIndex, progress, _ -> {}));
+    } else {
+      changeCount =
+          restoreKeys(point, chains.stream().mapToLong(Chain::getHighestIndex).max().orElseThrow());
+    }
+    ObjectNode json =
+        JsonLines.createObject().put("changes", changeCount).put("restored", !verifyOnly);
+    String text = "%s %d keys and changes".formatted(action, changeCount);
+    if (point.chain().checkpoint() != null) {
+      json.put("time", point.time().toString());
+      text += ", complete up to " + point.time();
+    }
+    spec.commandLine().getOut().println(arguments.isJson() ? json : text);
     return ExitCodes.SUCCESS;
   }
 
-  private void restoreKeys(Manifest manifest)
-      throws IOException, InterruptedException, ExecutionException {
+  private static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException exception) {
+      throw new IllegalArgumentException(
+          "--time is '%.100s'; expected a time with its offset such as 2026-03-01T08:00:00Z"
+              .formatted(text),
+          exception);
+    }
+  }
+
+  private void printChains(List<Chain> chains) {
+    PrintWriter out = spec.commandLine().getOut();
+    List<List<?>> rows = new ArrayList<>();
+    rows.add(List.of("DIRECTORY", "FROM", "TO", "AGE (S)", "BYTES"));
+    for (Chain chain : chains) {
+      long byteCount =
+          chain.listFiles(Long.MAX_VALUE).stream().mapToLong(file -> file.content().bytes()).sum();
+      Duration age = Duration.between(chain.getEndTime(), Instant.now());
+      rows.add(
+          List.of(
+              chain.directory(),
+              chain.getStartTime(),
+              chain.getEndTime(),
+              age.toSeconds(),
+              byteCount));
+      if (arguments.isJson()) {
+        out.println(
+            JsonLines.createObject()
+                .put("directory", chain.directory().toString())
+                .put("from", chain.getStartTime().toString())
+                .put("to", chain.getEndTime().toString())
+                .put("age_ms", age.toMillis())
+                .put("bytes", byteCount));
+      }
+    }
+    if (!arguments.isJson()) {
+      PlainText.printTable(out, rows);
+    }
+  }
+
+  private long restoreKeys(RestorePoint point, long highestIndex)
+      throws IOException, InterruptedException {
     if (BaseIndexes.fetchBaseIndexes(arguments, PartitionConfig::generationIndex).getMin()
-        <= manifest.highestIndex()) {
+        <= highestIndex) {
       throw new IllegalArgumentException(
           "this cluster would repeat fencing tokens of the backup's cluster; create a new one with 'tenure init --for-restore %s'"
               .formatted(directory));
@@ -90,21 +172,25 @@ public final class RestoreCommand implements Callable<Integer> {
           "the cluster already serves applications, whose writes a restore would overwrite; create a new one with 'tenure init --for-restore %s'"
               .formatted(directory));
     }
-    verifyParts(manifest);
+    verifyFiles(point);
     long restoreId = previousId + new SecureRandom().nextLong(1, 1L << 32);
-    changeRestoreId(manifest, previousId, restoreId);
-    try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
-      new Consumers(client).importDefinitions(manifest.consumers());
+    changeRestoreId(point, previousId, restoreId);
+    if (point.chain().checkpoint() != null && !allChanges) {
+      spec.commandLine().getErr().println("restoring with --time " + point.time());
     }
-    PartTasks.runTasks(
-        manifest.parts().size(),
-        (partIndex, progress) -> loadPart(manifest, partIndex, restoreId, progress),
-        spec.commandLine().getErr(),
-        count -> "restored %d of %d keys and changes".formatted(count, manifest.countChanges()));
-    changeRestoreId(manifest, restoreId, 0);
+    try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
+      new Consumers(client).importDefinitions(point.chain().manifest().consumers());
+    }
+    long changeCount =
+        runParts(
+            point,
+            "restored",
+            (partIndex, progress) -> loadPart(point, partIndex, restoreId, progress));
+    changeRestoreId(point, restoreId, 0);
+    return changeCount;
   }
 
-  void changeRestoreId(Manifest manifest, long expectedId, long nextId)
+  void changeRestoreId(RestorePoint point, long expectedId, long nextId)
       throws IOException, InterruptedException {
     try (AdminClient admin = AdminClient.connect(arguments)) {
       admin.sendRequest(
@@ -113,55 +199,53 @@ public final class RestoreCommand implements Callable<Integer> {
                   RestoreChange.newBuilder()
                       .setExpectedId(expectedId)
                       .setNextId(nextId)
-                      .setManifestHash(
-                          ByteString.copyFrom(Sha256.createDigest().digest(manifest.toBytes())))));
+                      .setManifestHash(ByteString.copyFrom(point.computeHash()))));
     }
   }
 
-  private void verifyParts(Manifest manifest)
-      throws IOException, InterruptedException, ExecutionException {
+  private void verifyFiles(RestorePoint point) throws IOException, InterruptedException {
+    List<ChangeFile> files = point.listFiles();
+    long byteCount = files.stream().mapToLong(file -> file.content().bytes()).sum();
     PartTasks.runTasks(
-        manifest.parts().size(),
-        (partIndex, progress) -> {
-          Manifest.Part part = manifest.parts().get(partIndex);
-          new PartFile(directory, partIndex).verifyChecksum(part, progress::add);
-          return part;
+        files.size(),
+        (fileIndex, progress) -> {
+          files.get(fileIndex).verifyChecksum(progress::add);
+          return fileIndex;
         },
         spec.commandLine().getErr(),
-        count -> "verified %d of %d bytes".formatted(count, manifest.countBytes()));
+        count -> "verified %d of %d bytes".formatted(count, byteCount));
   }
 
-  private Manifest.Part loadPart(
-      Manifest manifest, int partIndex, long restoreId, LongAdder progress)
+  /** Returns the sum of the tasks' results. */
+  private long runParts(RestorePoint point, String action, PartTasks.Task<Long> task)
+      throws IOException, InterruptedException {
+    long entryCount = point.listFiles().stream().mapToLong(file -> file.content().changes()).sum();
+    return PartTasks.runTasks(
+            point.chain().listParts().size(),
+            task,
+            spec.commandLine().getErr(),
+            count -> "%s %d of %d keys and changes".formatted(action, count, entryCount))
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  private long loadPart(RestorePoint point, int partIndex, long restoreId, LongAdder progress)
       throws IOException, InterruptedException {
     try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
-      ChangeLoader loader = new ChangeLoader(client);
-      Manifest.Part part = readPart(manifest, partIndex, progress, loader::addChange);
+      ChangeLoader loader =
+          new ChangeLoader(change -> sendChange(client, change), arguments.getTimeout());
+      long changeCount = point.readChanges(partIndex, progress, loader::addChange);
       loader.flushChanges();
-      return part;
+      return changeCount;
     }
   }
 
-  private interface ChangeHandler {
-    void handleChange(KeyChange change) throws InterruptedException;
-  }
-
-  private Manifest.Part readPart(
-      Manifest manifest, int partIndex, LongAdder progress, ChangeHandler handler)
-      throws IOException, InterruptedException {
-    Manifest.Part part = manifest.parts().get(partIndex);
-    try (DataInputStream input = new PartFile(directory, partIndex).openChanges()) {
-      for (long i = 0; i < part.changes(); i++) {
-        KeyChange change = KeyChange.readChange(input, manifest.formatVersion());
-        if (change.key().equals(MARKER_KEY)) {
-          throw new IllegalArgumentException(
-              "backup %s has the key %s: it was taken during an incomplete restore, and lacks keys"
-                  .formatted(directory, MARKER_KEY));
-        }
-        handler.handleChange(change);
-        progress.increment();
-      }
-    }
-    return part;
+  private static CompletableFuture<?> sendChange(TenureClient client, KeyChange change) {
+    byte[] value = change.value();
+    return value == null
+        ? client.deleteAsync(change.key())
+        : InternalWrites.putRestoredKey(
+            client, change.key(), value, change.ttlMillis(), change.origin());
   }
 }

@@ -32,7 +32,10 @@ public final class RestoreOptions {
     long baseIndex =
         backupDirectory == null
             ? 0
-            : Manifest.readManifest(backupDirectory).selectBaseIndex(Instant.now());
+            : Chain.readChains(backupDirectory).stream()
+                .mapToLong(chain -> chain.selectBaseIndex(Instant.now()))
+                .max()
+                .orElseThrow();
     return new ClusterSettings(partitionCount, nodeCount, scatterWidth, baseIndex, holdersStopped);
   }
 }

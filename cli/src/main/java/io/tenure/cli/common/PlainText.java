@@ -82,7 +82,7 @@ public final class PlainText {
     return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   }
 
-  static boolean isUtf8(byte[] bytes) {
+  public static boolean isUtf8(byte[] bytes) {
     return !StandardCharsets.UTF_8
         .newDecoder()
         .decode(ByteBuffer.wrap(bytes), CharBuffer.allocate(bytes.length), /* endOfInput= */ true)

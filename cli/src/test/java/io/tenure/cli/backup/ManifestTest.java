@@ -2,6 +2,7 @@ package io.tenure.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,32 +17,35 @@ class ManifestTest {
   @Test
   void ordersRestoresByTimeWhicheverBackupTheyUse() {
     long first =
-        createManifest(5_000, MONDAY.plus(Duration.ofDays(1)))
+        createChain(5_000, MONDAY.plus(Duration.ofDays(1)))
             .selectBaseIndex(MONDAY.plus(Duration.ofDays(2)));
-    long second = createManifest(1_000, MONDAY).selectBaseIndex(MONDAY.plus(Duration.ofHours(49)));
+    long second = createChain(1_000, MONDAY).selectBaseIndex(MONDAY.plus(Duration.ofHours(49)));
     assertThat(first).isGreaterThan(5_000 + 24 * MAX_RECORDS_PER_HOUR);
     assertThat(second).isGreaterThanOrEqualTo(first + MAX_RECORDS_PER_HOUR);
   }
 
   @Test
   void skipsGenerationsWhenClockIsBehindBackup() {
-    assertThat(createManifest(1_000, MONDAY).selectBaseIndex(Instant.EPOCH))
+    assertThat(createChain(1_000, MONDAY).selectBaseIndex(Instant.EPOCH))
         .isEqualTo(1_000 + (16L << 40));
   }
 
   @Test
   void skipsGenerationsWhenIndexIsAheadOfClock() {
-    assertThat(createManifest(1L << 50, MONDAY).selectBaseIndex(MONDAY.plus(Duration.ofHours(1))))
+    assertThat(createChain(1L << 50, MONDAY).selectBaseIndex(MONDAY.plus(Duration.ofHours(1))))
         .isEqualTo((1L << 50) + (16L << 40) + MAX_RECORDS_PER_HOUR);
   }
 
-  private static Manifest createManifest(long highestIndex, Instant createdAt) {
-    return new Manifest(
-        Manifest.FORMAT_VERSION,
-        new UUID(1, 2),
-        createdAt.toString(),
-        highestIndex,
-        List.of(),
-        Map.of());
+  private static Chain createChain(long highestIndex, Instant createdAt) {
+    return new Chain(
+        Path.of("backup"),
+        new Manifest(
+            Manifest.FORMAT_VERSION,
+            new UUID(1, 2),
+            createdAt.toString(),
+            highestIndex,
+            List.of(),
+            Map.of()),
+        null);
   }
 }

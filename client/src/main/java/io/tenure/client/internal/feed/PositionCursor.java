@@ -91,6 +91,22 @@ public final class PositionCursor implements FeedCursor {
                         && position.snapshotBound() == null));
   }
 
+  /** Returns the highest index that this cursor has passed in any partition. */
+  public long getHighestIndex() {
+    return partitions().stream()
+        .mapToLong(partition -> getPosition(partition).index())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the number of partitions that have snapshot rows after this cursor. */
+  public int countSnapshotPartitions() {
+    return (int)
+        partitions().stream()
+            .filter(partition -> getPosition(partition).snapshotBound() != null)
+            .count();
+  }
+
   PositionCursor withPositions(@Nullable Position[] newPositions) {
     return new PositionCursor(clusterId, filter, newPositions, keepsVersion1Ids);
   }

@@ -6,6 +6,7 @@ import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.NodeRules;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.AffectedPartitions;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleChange;
@@ -23,6 +24,8 @@ import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers operators' requests on the leader. */
 final class AdminHandler {
   private static final long REPORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int PAGE_PARTITIONS = 1_024;
 
   private final EventLoop loop;
   private final ClusterState state;
@@ -90,6 +94,8 @@ final class AdminHandler {
       case DECLARE_LOST ->
           resolveNode(request.getDeclareLost(), callback, nodeId -> declareLost(nodeId, callback));
       case LIST_CANDIDATES -> listCandidates(request.getListCandidates(), callback);
+      case LIST_AFFECTED_PARTITIONS ->
+          listAffectedPartitions(request.getListAffectedPartitions(), callback);
       case RECOVER -> forceRecovery(request.getRecover(), callback);
       case RESTORE -> changeRestoreId(request.getRestore(), callback);
       case REGISTER_CONSUMER -> registerConsumer(request.getRegisterConsumer(), callback);
@@ -166,8 +172,7 @@ final class AdminHandler {
       replyError(
           callback,
           ErrorCode.CONDITION_FAILED,
-          "a restore of another backup has started in this cluster; complete that, or create a new"
-              + " cluster");
+          "a restore of another backup or time has started in this cluster; complete that, or create a new cluster");
       return;
     }
     // Only the run with the current id can have completed the restore.
@@ -215,6 +220,41 @@ final class AdminHandler {
                 AdminReply.newBuilder().setCandidates(collectCandidates(config)).build()));
   }
 
+  private void listAffectedPartitions(int firstPartition, Consumer<AdminReply> callback) {
+    AdminReply refusal = findRequestRefusal(firstPartition);
+    if (refusal != null) {
+      callback.accept(refusal);
+      return;
+    }
+    List<PartitionConfig> configs = new ArrayList<>();
+    Map<Integer, List<Integer>> partitionsByNodeId = new TreeMap<>();
+    int partition = firstPartition;
+    for (; partition < state.getPartitionCount() && configs.size() < PAGE_PARTITIONS; partition++) {
+      PartitionConfig config = state.findConfig(partition);
+      if (config != null
+          && (recovery.isLastMemberDamaged(config) || findRecoveryRefusal(partition) == null)) {
+        configs.add(config);
+        for (int nodeId : config.assigned()) {
+          partitionsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition);
+        }
+      }
+    }
+    partitionsByNodeId.forEach(recovery::requestPositions);
+    AffectedPartitions.Builder page =
+        AffectedPartitions.newBuilder().setNextPartition(partition % state.getPartitionCount());
+    loop.schedule(
+        REPORT_WAIT_NANOS,
+        () -> {
+          for (PartitionConfig config : configs) {
+            AdminReply error = findRecoveryRefusal(config.partition());
+            page.addPartitions(
+                collectCandidates(config).toBuilder()
+                    .setRefusal(error == null ? "" : error.getError().getMessage()));
+          }
+          callback.accept(AdminReply.newBuilder().setAffectedPartitions(page).build());
+        });
+  }
+
   private RecoveryCandidates collectCandidates(PartitionConfig config) {
     List<RecoveryCandidates.Candidate> candidates = new ArrayList<>();
     for (int nodeId : config.assigned()) {
@@ -235,6 +275,7 @@ final class AdminHandler {
             .reversed());
     return RecoveryCandidates.newBuilder()
         .setEpoch(config.epoch())
+        .setPartition(config.partition())
         .addAllCandidates(candidates)
         .build();
   }
@@ -260,7 +301,7 @@ final class AdminHandler {
         callback);
   }
 
-  private @Nullable AdminReply findRecoveryRefusal(int partition) {
+  private @Nullable AdminReply findRequestRefusal(int partition) {
     if (partition < 0 || partition >= state.getPartitionCount()) {
       return ManagerMessages.createErrorReply(
           ErrorCode.INVALID_ARGUMENT,
@@ -272,6 +313,14 @@ final class AdminHandler {
           ErrorCode.UNAVAILABLE,
           "the manager leader has just started and may not have heard every node; retry in a few"
               + " seconds");
+    }
+    return null;
+  }
+
+  private @Nullable AdminReply findRecoveryRefusal(int partition) {
+    AdminReply refusal = findRequestRefusal(partition);
+    if (refusal != null) {
+      return refusal;
     }
     PartitionConfig config = state.findConfig(partition);
     if (config != null && recovery.isLastMemberDamaged(config)) {

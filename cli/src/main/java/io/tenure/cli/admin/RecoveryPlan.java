@@ -1,0 +1,150 @@
+package io.tenure.cli.admin;
+
+import io.tenure.cli.common.JsonLines;
+import io.tenure.cli.common.PlainText;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.AffectedPartitions;
+import io.tenure.core.manager.proto.RecoveryCandidates;
+import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** What a forced recovery of every affected partition would do, and what that costs. */
+record RecoveryPlan(List<Step> steps, int partitionCount) {
+  /** What becomes of a partition. */
+  enum Outcome {
+    LOSES_ALL_KEYS,
+    LOSES_RECENT_WRITES,
+    /** It is left alone, because another action costs less or must come first. */
+    SKIPPED
+  }
+
+  /** The recovery of one partition from its first candidate, which has the newest record. */
+  record Step(RecoveryCandidates partition, Outcome outcome, String description) {}
+
+  static RecoveryPlan fetchPlan(AdminClient client) throws InterruptedException {
+    List<Step> steps = new ArrayList<>();
+    int firstPartition = 0;
+    do {
+      AffectedPartitions page =
+          client
+              .sendQuery(AdminRequest.newBuilder().setListAffectedPartitions(firstPartition))
+              .getAffectedPartitions();
+      page.getPartitionsList().forEach(partition -> steps.add(createStep(partition)));
+      firstPartition = page.getNextPartition();
+    } while (firstPartition > 0);
+    return new RecoveryPlan(steps, client.fetchMap().getPartitionCount());
+  }
+
+  static Step createStep(RecoveryCandidates partition) {
+    if (!partition.getRefusal().isEmpty()) {
+      return new Step(partition, Outcome.SKIPPED, "skipped: " + partition.getRefusal());
+    }
+    List<Candidate> candidates = partition.getCandidatesList();
+    Candidate newest = candidates.getFirst();
+    String absentNames =
+        joinNames(candidates.stream().filter(candidate -> !candidate.hasReport()).toList());
+    String absentIntactNames =
+        joinNames(
+            candidates.stream()
+                .filter(candidate -> !candidate.hasReport() && candidate.getInSync())
+                .toList());
+    if (!newest.hasReport()) {
+      return new Step(
+          partition,
+          Outcome.SKIPPED,
+          "skipped: no replica runs. Start one of %s, or run `tenure node declare-lost NAME` for each"
+              .formatted(absentNames));
+    }
+    if (!absentIntactNames.isEmpty()
+        && candidates.stream()
+            .anyMatch(candidate -> candidate.hasReport() && candidate.getInSync())) {
+      return new Step(
+          partition,
+          Outcome.SKIPPED,
+          "skipped: an in-sync replica runs with its data. Start %s, or run `tenure node declare-lost NAME` for each, which keeps cursors and locks"
+              .formatted(absentIntactNames));
+    }
+    boolean empty = newest.getReport().getIndex() == 0;
+    return new Step(
+        partition,
+        empty ? Outcome.LOSES_ALL_KEYS : Outcome.LOSES_RECENT_WRITES,
+        (empty
+                ? "ALL KEYS are lost: no running replica has a record"
+                : "every write after the last record of %s is lost".formatted(newest.getNodeName()))
+            + (absentIntactNames.isEmpty()
+                ? ""
+                : ". Starting %s with its data instead loses nothing"
+                    .formatted(absentIntactNames)));
+  }
+
+  private static String joinNames(List<Candidate> candidates) {
+    return candidates.stream()
+        .map(Candidate::getNodeName)
+        .sorted()
+        .collect(Collectors.joining(", "));
+  }
+
+  List<RecoveryCandidates> listRecoverablePartitions() {
+    return steps.stream()
+        .filter(step -> step.outcome != Outcome.SKIPPED)
+        .map(Step::partition)
+        .toList();
+  }
+
+  void printJson(PrintWriter out) {
+    for (Step step : steps) {
+      var json =
+          JsonLines.createObject()
+              .put("partition", step.partition.getPartition())
+              .put("outcome", PlainText.formatConstant(step.outcome))
+              .put("description", step.description);
+      if (step.outcome != Outcome.SKIPPED) {
+        Candidate newest = step.partition.getCandidates(0);
+        json.put("node", newest.getNodeName()).put("index", newest.getReport().getIndex());
+      }
+      out.println(json);
+    }
+  }
+
+  void printText(PrintWriter out, boolean holdersStopped) {
+    Map<String, List<Integer>> partitionsByDescription = new LinkedHashMap<>();
+    for (Step step : steps) {
+      partitionsByDescription
+          .computeIfAbsent(step.description, _ -> new ArrayList<>())
+          .add(step.partition.getPartition());
+    }
+    partitionsByDescription.forEach(
+        (description, partitions) ->
+            out.printf(
+                "%d of %d partitions: %s%n  %s%n",
+                partitions.size(), partitionCount, description, formatRanges(partitions)));
+    int recoverableCount = listRecoverablePartitions().size();
+    if (recoverableCount > 0) {
+      out.printf(
+          "%nIn the %d recovered partitions, feed cursors into the lost history are refused, lost"
+              + " consumers need `tenure consumer delete`, and %s.%n",
+          recoverableCount,
+          holdersStopped
+              ? "locks are granted at once, also those that were held"
+              : "no lock is granted for up to an hour unless --holders-stopped is given");
+    }
+  }
+
+  private static String formatRanges(List<Integer> partitions) {
+    List<String> ranges = new ArrayList<>();
+    int startIndex = 0;
+    for (int index = 0; index < partitions.size(); index++) {
+      if (index + 1 == partitions.size() || partitions.get(index + 1) > partitions.get(index) + 1) {
+        ranges.add(
+            partitions.get(startIndex) + (index > startIndex ? "-" + partitions.get(index) : ""));
+        startIndex = index + 1;
+      }
+    }
+    return String.join(", ", ranges);
+  }
+}

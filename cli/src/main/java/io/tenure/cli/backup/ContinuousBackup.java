@@ -1,0 +1,198 @@
+package io.tenure.cli.backup;
+
+import io.tenure.client.OverloadedException;
+import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
+import io.tenure.client.UnavailableException;
+import io.tenure.runtime.MalformedDataException;
+import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileSystemDirectory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts, follows and deletes the chains of a continuous backup. A chain is followed until its
+ * successor has caught up, so a new snapshot leaves no gap and delays nothing.
+ */
+final class ContinuousBackup {
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A directory gets this name before it is deleted, so that no chain is ever half deleted. */
+  static final String DELETED_NAME = "chain-deleted";
+
+  private record FollowedChain(LogFollower follower, Future<?> task) {}
+
+  private final TenureClient client;
+  private final SnapshotWriter snapshotWriter;
+  private final Path directory;
+  private final Duration snapshotInterval;
+  private final Duration retention;
+  private final PrintWriter errorWriter;
+
+  /** Oldest first. The task of a chain that is no longer followed has completed normally. */
+  private final List<FollowedChain> chains = new ArrayList<>();
+
+  private @Nullable Future<Chain> snapshot;
+
+  ContinuousBackup(
+      TenureClient client,
+      SnapshotWriter snapshotWriter,
+      Path directory,
+      Duration snapshotInterval,
+      Duration retention) {
+    this.client = client;
+    this.snapshotWriter = snapshotWriter;
+    this.directory = directory;
+    this.snapshotInterval = snapshotInterval;
+    this.retention = retention;
+    this.errorWriter = snapshotWriter.progressWriter();
+  }
+
+  /**
+   * Runs until it is interrupted or fails.
+   *
+   * @param onStep receives the latest time that can be restored, once there is one
+   */
+  void runBackup(Consumer<Instant> onStep) throws IOException, InterruptedException {
+    List<Chain> storedChains = Chain.readSubdirectories(directory);
+    for (Chain chain : storedChains) {
+      if (!chain.manifest().clusterId().equals(client.getClusterId())) {
+        throw new IllegalArgumentException(
+            "%s is a backup of cluster %s, not of %s; use a new directory"
+                .formatted(directory, chain.manifest().clusterId(), client.getClusterId()));
+      }
+    }
+    deleteIncompleteChains();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      try {
+        for (int index = 0; index < storedChains.size(); index++) {
+          Chain chain = storedChains.get(index);
+          addChain(
+              executor,
+              chain,
+              index + 1 < storedChains.size() && isSuperseded(chain, storedChains.get(index + 1)));
+        }
+        while (true) {
+          updateChains();
+          updateSnapshot(executor);
+          if (!chains.isEmpty()) {
+            onStep.accept(RestorePoint.selectLatest(listChains(), false).time());
+          }
+          Thread.sleep(STEP_INTERVAL);
+        }
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private List<Chain> listChains() {
+    return chains.stream().map(chain -> chain.follower.getChain()).toList();
+  }
+
+  private static boolean isSuperseded(Chain chain, Chain successor) {
+    return successor.coversTime(successor.getStartTime())
+        && !chain.getEndTime().isBefore(successor.getStartTime());
+  }
+
+  private void addChain(ExecutorService executor, Chain chain, boolean superseded) {
+    LogFollower follower = new LogFollower(client, chain);
+    chains.add(
+        new FollowedChain(follower, executor.submit(() -> superseded || followChain(follower))));
+  }
+
+  /** Returns false if the chain cannot be continued. */
+  private boolean followChain(LogFollower follower) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        follower.copyChanges();
+        return true;
+      } catch (UnavailableException | OverloadedException exception) {
+        errorWriter.println("warning: the feed is read again: " + exception.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      } catch (TenureException | MalformedDataException exception) {
+        if (exception instanceof TenureException refusal
+            && refusal.getCode() != TenureException.Code.CURSOR_EXPIRED) {
+          throw exception;
+        }
+        errorWriter.printf(
+            "warning: %s cannot be continued, so a later snapshot replaces it: %s%n",
+            follower.getChain().directory(), exception.getMessage());
+        return false;
+      }
+    }
+  }
+
+  private void updateChains() throws IOException, InterruptedException {
+    List<Chain> states = listChains();
+    for (int index = 0; index < chains.size(); index++) {
+      FollowedChain chain = chains.get(index);
+      if (chain.task.isDone()) {
+        PartTasks.getResult(chain.task);
+      } else if (index + 1 < chains.size()
+          && isSuperseded(states.get(index), states.get(index + 1))) {
+        chain.follower.requestStop();
+      }
+    }
+    if (chains.size() > 1
+        && chains.getFirst().task.isDone()
+        && states.getFirst().getEndTime().isBefore(Instant.now().minus(retention))) {
+      Files.move(states.getFirst().directory(), directory.resolve(DELETED_NAME));
+      FileSystemDirectory.syncDirectory(directory);
+      FileOperations.deleteTree(directory.resolve(DELETED_NAME));
+      chains.removeFirst();
+    }
+  }
+
+  private void updateSnapshot(ExecutorService executor) throws IOException, InterruptedException {
+    if (snapshot == null) {
+      if (chains.isEmpty()
+          || chains.getLast().task.isDone()
+          || listChains().getLast().getStartTime().plus(snapshotInterval).isBefore(Instant.now())) {
+        snapshot = executor.submit(this::createChain);
+      }
+    } else if (snapshot.isDone()) {
+      addChain(executor, PartTasks.getResult(snapshot), /* superseded= */ false);
+      snapshot = null;
+    }
+  }
+
+  private Chain createChain() throws IOException, InterruptedException {
+    Path chainDirectory = Files.createDirectory(Chain.selectNextDirectory(directory));
+    FileSystemDirectory.syncDirectory(directory);
+    while (true) {
+      long startMillis = System.currentTimeMillis() - 1;
+      try (LogWriter log = new LogWriter(chainDirectory, List.of())) {
+        SnapshotWriter.Snapshot written = snapshotWriter.writeParts(client, chainDirectory);
+        Checkpoint checkpoint =
+            log.saveCheckpoint(written.cursor(), startMillis, System.currentTimeMillis());
+        written.manifest().writeFile(chainDirectory);
+        return new Chain(chainDirectory, written.manifest(), checkpoint);
+      } catch (UnavailableException | OverloadedException exception) {
+        errorWriter.println("warning: the snapshot starts again: " + exception.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void deleteIncompleteChains() throws IOException {
+    FileOperations.deleteTree(directory.resolve(DELETED_NAME));
+    for (Path chainDirectory : Chain.listDirectories(directory)) {
+      if (!Chain.hasSnapshot(chainDirectory)) {
+        FileOperations.deleteTree(chainDirectory);
+      }
+    }
+  }
+}

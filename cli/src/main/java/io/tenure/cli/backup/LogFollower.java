@@ -1,0 +1,115 @@
+package io.tenure.cli.backup;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Copies the feed into the log of one chain, with a checkpoint every second.
+ *
+ * <p>Changes alone do not show how complete the log is, because an idle partition is as silent as
+ * an unavailable one. So the follower asks for the end of every partition, and the log is complete
+ * up to the time of that request once its cursor has reached the answer.
+ */
+final class LogFollower {
+  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+
+  private record FeedEnd(long requestMillis, CompletableFuture<FeedCursor> cursor) {}
+
+  private final TenureClient client;
+  private volatile Chain chain;
+  private volatile boolean stopRequested;
+
+  LogFollower(TenureClient client, Chain chain) {
+    this.client = client;
+    this.chain = chain;
+  }
+
+  /** Returns the chain as of its last checkpoint. */
+  Chain getChain() {
+    return chain;
+  }
+
+  void requestStop() {
+    stopRequested = true;
+  }
+
+  /** Continues from the last checkpoint, and returns after {@link #requestStop}. */
+  void copyChanges() throws IOException {
+    for (ChangeFile file : chain.listFiles(Long.MAX_VALUE)) {
+      file.verifySize();
+    }
+    Checkpoint start = Objects.requireNonNull(chain.checkpoint());
+    try (LogWriter log = new LogWriter(chain.directory(), start.segments());
+        FeedReader reader =
+            client.openFeed(
+                FeedOptions.from(FeedCursor.parse(start.cursor())).kinds(SnapshotWriter.KINDS))) {
+      long completeMillis = start.completeMillis();
+      FeedEnd end = requestEnd();
+      while (!stopRequested && !Thread.currentThread().isInterrupted()) {
+        try {
+          copyInterval(reader, log, completeMillis);
+        } catch (TenureException exception) {
+          saveCheckpoint(log, reader.cursor(), completeMillis);
+          throw exception;
+        }
+        FeedCursor cursor = reader.cursor();
+        boolean reached =
+            end.cursor.state() == Future.State.SUCCESS && cursor.hasReached(end.cursor.resultNow());
+        completeMillis = reached ? end.requestMillis : completeMillis;
+        if (reached || end.cursor.isCompletedExceptionally()) {
+          end = requestEnd();
+        }
+        saveCheckpoint(log, cursor, completeMillis);
+      }
+    }
+  }
+
+  private static void copyInterval(FeedReader reader, LogWriter log, long completeMillis)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < CHECKPOINT_INTERVAL_NANOS
+        && !Thread.currentThread().isInterrupted()) {
+      List<Change> changes = reader.poll(POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of());
+      long receivedMillis = System.currentTimeMillis();
+      for (Change change : changes) {
+        log.appendChange(TimedChange.fromChange(change, completeMillis, receivedMillis));
+      }
+    }
+  }
+
+  private void saveCheckpoint(LogWriter log, FeedCursor cursor, long completeMillis)
+      throws IOException {
+    chain =
+        new Chain(
+            chain.directory(),
+            chain.manifest(),
+            log.saveCheckpoint(cursor, completeMillis, System.currentTimeMillis()));
+  }
+
+  private FeedEnd requestEnd() {
+    // A write of the current millisecond may follow the request.
+    return new FeedEnd(
+        System.currentTimeMillis() - 1,
+        client
+            .openFeedAsync(FeedOptions.fromLatest().kinds(SnapshotWriter.KINDS))
+            .thenApply(
+                reader -> {
+                  try (reader) {
+                    return reader.cursor();
+                  }
+                }));
+  }
+}

@@ -1,0 +1,60 @@
+package io.tenure.cli.backup;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.TenureClient;
+import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.feed.PositionCursor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Reads a snapshot of the feed to its end. */
+final class SnapshotReader {
+  interface BatchHandler {
+    void handleChanges(List<Change> changes) throws IOException;
+  }
+
+  private SnapshotReader() {}
+
+  /**
+   * Passes the rows and changes of {@code options} to {@code handler}, and returns the last cursor.
+   *
+   * @throws UnavailableException if no row arrives and no partition ends for {@code timeout}.
+   *     Changes are no progress: other partitions send them while one is unavailable
+   */
+  static FeedCursor readSnapshot(
+      TenureClient client, FeedOptions options, Duration timeout, BatchHandler handler)
+      throws IOException, InterruptedException {
+    try (FeedReader reader = client.openFeed(options.untilCaughtUp())) {
+      int remainingCount = PositionCursor.of(reader.cursor()).countSnapshotPartitions();
+      long waitedNanos = 0;
+      while (!reader.isFinished()) {
+        long startNanos = System.nanoTime();
+        List<Change> changes =
+            reader.poll(timeout.minusNanos(waitedNanos)).map(FeedBatch::changes).orElse(List.of());
+        waitedNanos += System.nanoTime() - startNanos;
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        handler.handleChanges(changes);
+        if (changes.stream().anyMatch(Change::isSnapshot)) {
+          waitedNanos = 0;
+        } else if (waitedNanos >= timeout.toNanos()) {
+          int previousCount = remainingCount;
+          remainingCount = PositionCursor.of(reader.cursor()).countSnapshotPartitions();
+          if (remainingCount == previousCount) {
+            throw new UnavailableException(
+                "the snapshot made no progress for %d ms; 'tenure status' shows unavailable partitions"
+                    .formatted(timeout.toMillis()));
+          }
+          waitedNanos = 0;
+        }
+      }
+      return reader.cursor();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tenure.cli.backup;
+
+import io.tenure.cli.admin.AdminClient;
+import io.tenure.cli.common.ClientArguments;
+import io.tenure.cli.common.CommandException;
+import io.tenure.cli.common.ExitCodes;
+import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.Consumers;
+import io.tenure.client.internal.feed.PositionCursor;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/** Copies a cluster's keys into the parts of a snapshot. */
+record SnapshotWriter(ClientArguments arguments, PrintWriter progressWriter) {
+  static final Change.Kind[] KINDS = {Change.Kind.PUT, Change.Kind.DELETE};
+
+  private static final int MAX_PART_COUNT = 8;
+
+  /** Durable parts, whose manifest is not written yet, and the feed's position after them. */
+  record Snapshot(Manifest manifest, FeedCursor cursor) {}
+
+  private record WrittenPart(Manifest.Part content, FeedCursor cursor) {}
+
+  static int getPartIndex(int partition, int partCount) {
+    return partition % partCount;
+  }
+
+  Snapshot writeParts(TenureClient client, Path directory)
+      throws IOException, InterruptedException {
+    checkRestoreComplete(client);
+    Map<String, String> consumers = new Consumers(client).exportDefinitions();
+    for (int partIndex = 0; partIndex < MAX_PART_COUNT; partIndex++) {
+      Files.deleteIfExists(ChangeFile.getPartPath(directory, partIndex));
+    }
+    int partCount = Math.min(MAX_PART_COUNT, client.getPartitionCount());
+    List<WrittenPart> parts =
+        PartTasks.runTasks(
+            partCount,
+            (partIndex, progress) -> writePart(directory, partIndex, partCount, progress),
+            progressWriter,
+            count -> "copied " + count + " keys and changes");
+    FeedCursor cursor = FeedCursor.merge(parts.stream().map(WrittenPart::cursor).toList());
+    long highestIndex =
+        Math.max(
+            PositionCursor.of(cursor).getHighestIndex(),
+            BaseIndexes.fetchBaseIndexes(arguments, config -> config.window().baseIndex())
+                .getMax());
+    return new Snapshot(
+        new Manifest(
+            Manifest.FORMAT_VERSION,
+            client.getClusterId(),
+            Instant.ofEpochMilli(System.currentTimeMillis()).toString(),
+            highestIndex,
+            parts.stream().map(WrittenPart::content).toList(),
+            consumers),
+        cursor);
+  }
+
+  private void checkRestoreComplete(TenureClient client) throws InterruptedException {
+    try (AdminClient admin = AdminClient.connect(arguments)) {
+      if (admin.fetchMap().getMode().isRestoring()
+          || client.get(RestoreCommand.MARKER_KEY).isPresent()) {
+        throw new CommandException(
+            ExitCodes.CONDITION_FAILED,
+            "the cluster's restore is incomplete, so a backup would lack keys");
+      }
+    }
+  }
+
+  private WrittenPart writePart(Path directory, int partIndex, int partCount, LongAdder progress)
+      throws IOException, InterruptedException {
+    try (TenureClient client = arguments.connect();
+        ChangeFileWriter writer =
+            new ChangeFileWriter(ChangeFile.getPartPath(directory, partIndex))) {
+      List<Integer> partitions =
+          IntStream.range(0, client.getPartitionCount())
+              .filter(partition -> getPartIndex(partition, partCount) == partIndex)
+              .boxed()
+              .toList();
+      FeedCursor cursor =
+          SnapshotReader.readSnapshot(
+              client,
+              FeedOptions.fromSnapshot().partitions(partitions).kinds(KINDS),
+              arguments.getTimeout(),
+              changes -> {
+                for (Change change : changes) {
+                  KeyChange.fromChange(change).writeChange(writer.startChange());
+                }
+                progress.add(changes.size());
+              });
+      writer.endFrame();
+      return new WrittenPart(writer.syncChanges(), cursor);
+    }
+  }
+}
