@@ -24,22 +24,10 @@ final class FeedOptionValues implements FeedOptions {
   private final boolean untilCaughtUp;
   private final boolean snapshotIfExpired;
 
-  FeedOptionValues(Start start, @Nullable FeedCursor cursor) {
+  FeedOptionValues(Start start, @Nullable FeedCursor cursor, @Nullable Instant time) {
     this(
         start,
         cursor,
-        null,
-        List.of(""),
-        EnumSet.allOf(Change.Kind.class),
-        List.of(),
-        false,
-        false);
-  }
-
-  FeedOptionValues(Instant time) {
-    this(
-        Start.TIME,
-        null,
         time,
         List.of(""),
         EnumSet.allOf(Change.Kind.class),

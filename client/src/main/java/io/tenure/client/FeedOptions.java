@@ -26,7 +26,7 @@ public sealed interface FeedOptions permits FeedOptionValues {
 
   /** Starts at the oldest retained change. */
   static FeedOptions fromEarliest() {
-    return new FeedOptionValues(Start.EARLIEST, null);
+    return new FeedOptionValues(Start.EARLIEST, null, null);
   }
 
   /**
@@ -34,7 +34,7 @@ public sealed interface FeedOptions permits FeedOptionValues {
    * change requested after that call returns.
    */
   static FeedOptions fromLatest() {
-    return new FeedOptionValues(Start.LATEST, null);
+    return new FeedOptionValues(Start.LATEST, null, null);
   }
 
   /**
@@ -42,7 +42,7 @@ public sealed interface FeedOptions permits FeedOptionValues {
    * delivery reproduces the store.
    */
   static FeedOptions fromSnapshot() {
-    return new FeedOptionValues(Start.SNAPSHOT, null);
+    return new FeedOptionValues(Start.SNAPSHOT, null, null);
   }
 
   /**
@@ -55,7 +55,7 @@ public sealed interface FeedOptions permits FeedOptionValues {
       throw new IllegalArgumentException(
           "time is %s; expected the years 1970 to 9999".formatted(time));
     }
-    return new FeedOptionValues(time);
+    return new FeedOptionValues(Start.TIME, null, time);
   }
 
   /**
@@ -83,7 +83,7 @@ public sealed interface FeedOptions permits FeedOptionValues {
    * or narrower ones: opening throws {@link IllegalArgumentException} for any others.
    */
   static FeedOptions from(FeedCursor cursor) {
-    return new FeedOptionValues(Start.CURSOR, Objects.requireNonNull(cursor, "cursor"));
+    return new FeedOptionValues(Start.CURSOR, Objects.requireNonNull(cursor, "cursor"), null);
   }
 
   /**

@@ -29,9 +29,10 @@ public final class WatchOptions {
       String name, boolean prefix, Set<Change.Kind> kinds, @Nullable FeedCursor cursor) {
     byte[] bytes = Operations.encodeText("watched name", name);
     Limits.checkRange("watched name's length in bytes", bytes.length, 1, Limits.MAX_KEY_BYTES);
-    if (Keys.isInternal(bytes)) {
+    if (prefix && Keys.isInternal(bytes)) {
       throw new IllegalArgumentException(
-          "%s is internal to Tenure, and cannot be watched".formatted(Keys.formatKey(bytes)));
+          "prefix %s is internal to Tenure, and cannot be watched"
+              .formatted(Keys.formatKey(bytes)));
     }
     if (prefix && !Slots.hasHashTag(bytes)) {
       throw new IllegalArgumentException(

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Predicates on keys and lock names. */
 public final class Keys {
   /**
-   * Starts the keys that Tenure itself stores. The feed omits them, and so does a scan whose prefix
-   * does not start with this.
+   * Starts the keys that Tenure itself stores. The feed omits them, except from the watch of an
+   * exact name, and so does a scan whose prefix does not start with this.
    */
   public static final String INTERNAL_PREFIX = "\0tenure/";
 

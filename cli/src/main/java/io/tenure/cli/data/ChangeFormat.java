@@ -1,21 +1,20 @@
 package io.tenure.cli.data;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.consumer.AssignedShard;
+import io.tenure.runtime.Timestamps;
 import java.time.Duration;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The line that stands for a change. */
 final class ChangeFormat {
-  private static final DateTimeFormatter TIME_FORMAT =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-
   private ChangeFormat() {}
 
   static String formatColumns(Change change) {
@@ -48,9 +47,23 @@ final class ChangeFormat {
         .put("expiry", change.isExpiry())
         .put("snapshot", change.isSnapshot())
         .put("ttl_ms", change.ttl().map(Duration::toMillis).orElse(null))
-        .put("time", change.time().map(TIME_FORMAT::format).orElse(null))
+        .put("time", change.time().map(Timestamps::formatTime).orElse(null))
         .put("principal", change.principal().orElse(null))
         .toString();
+  }
+
+  /** Returns the line that ends a batch whose cursors the application stores. */
+  static String formatCursors(Map<AssignedShard, FeedCursor> cursors) {
+    ObjectNode json = JsonLines.createObject().put("kind", "cursors");
+    ArrayNode array = json.putArray("cursors");
+    cursors.forEach(
+        (shard, cursor) ->
+            array
+                .addObject()
+                .put("shard", shard.index())
+                .put("token", shard.fencingToken())
+                .put("cursor", cursor.toString()));
+    return json.toString();
   }
 
   private static @Nullable Long findToken(Change change) {

@@ -24,10 +24,7 @@ final class CommandSink implements ChangeSink {
     if (command.isBlank()) {
       throw new IllegalArgumentException("--exec is empty; it would discard every change");
     }
-    builder =
-        new ProcessBuilder("setsid", "sh", "-c", command)
-            .inheritIO()
-            .redirectInput(ProcessBuilder.Redirect.PIPE);
+    builder = createBuilder(command);
     guard =
         new ProcessBuilder("setsid", "sh", "-c", Scripts.readScript("session-guard.sh"))
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -36,13 +33,27 @@ final class CommandSink implements ChangeSink {
     guardInput = guard.outputWriter();
   }
 
+  static ProcessBuilder createBuilder(String command) {
+    return new ProcessBuilder("setsid", "sh", "-c", command)
+        .inheritIO()
+        .redirectInput(ProcessBuilder.Redirect.PIPE);
+  }
+
   @Override
   public int deliverChanges(List<Change> changes) throws IOException, InterruptedException {
+    runCommand(changes, List.of());
+    return changes.size();
+  }
+
+  /** Runs the command with {@code lastLines} after the changes. */
+  void runCommand(List<Change> changes, List<String> lastLines)
+      throws IOException, InterruptedException {
     Process process = builder.start();
     sendToGuard(Long.toString(process.pid()));
     // A command may exit without reading all of its input, so only its exit code counts.
     try (PrintWriter input = new PrintWriter(process.outputWriter(StandardCharsets.UTF_8))) {
       changes.forEach(change -> input.println(ChangeFormat.formatJson(change)));
+      lastLines.forEach(input::println);
     }
     int exitCode = process.waitFor();
     if (exitCode != 0) {
@@ -53,7 +64,6 @@ final class CommandSink implements ChangeSink {
               .formatted(exitCode, changes.size()));
     }
     sendToGuard("");
-    return changes.size();
   }
 
   @Override

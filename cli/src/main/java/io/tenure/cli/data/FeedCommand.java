@@ -7,6 +7,7 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.AssignedShard;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +99,13 @@ public final class FeedCommand extends ClientCommand {
               + " acknowledges the batch.")
   @Nullable String command;
 
+  @Option(
+      names = "--on-assign",
+      paramLabel = "COMMAND",
+      description =
+          "With --consumer and --exec, keep the cursors in the output's database. This shell command stores TENURE_FENCING_TOKEN for TENURE_SHARD, and prints that shard's cursor.")
+  @Nullable String assignmentCommand;
+
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
   private volatile @Nullable ChangeSink openSink;
@@ -105,6 +114,11 @@ public final class FeedCommand extends ClientCommand {
   int runCommand(TenureClient client) throws IOException, InterruptedException {
     try (ChangeSink sink = createSink()) {
       openSink = sink;
+      if (consumerName != null && assignmentCommand != null) {
+        runWithApplicationCursors(
+            client, consumerName, new AssignmentCommand(assignmentCommand), (CommandSink) sink);
+        return ExitCodes.SUCCESS;
+      }
       if (consumerName != null) {
         runConsumer(client, consumerName, sink);
         return ExitCodes.SUCCESS;
@@ -124,6 +138,11 @@ public final class FeedCommand extends ClientCommand {
     Limits.checkRange("--limit", limit, 0, Long.MAX_VALUE);
     if (cursorPath != null && consumerName != null) {
       throw new IllegalArgumentException("--consumer and --cursor-file exclude each other");
+    }
+    if (assignmentCommand != null
+        && (consumerName == null || command == null || limit != Long.MAX_VALUE)) {
+      throw new IllegalArgumentException(
+          "--on-assign needs --consumer and --exec, and excludes --limit");
     }
     return command != null
         ? new CommandSink(command)
@@ -147,6 +166,22 @@ public final class FeedCommand extends ClientCommand {
           consumer.acknowledge(deliveredCount);
         }
         remainingCount -= deliveredCount;
+      }
+    }
+  }
+
+  private void runWithApplicationCursors(
+      TenureClient client, String name, AssignmentCommand listener, CommandSink sink)
+      throws IOException, InterruptedException {
+    ConsumerOptions options = ConsumerOptions.of(createOptions(null)).applicationCursors(listener);
+    try (FeedConsumer consumer = new Consumers(client).openInstance(name, options)) {
+      while (!stopRequested && !consumer.isFinished()) {
+        List<Change> changes = consumer.poll(POLL_TIMEOUT);
+        Map<AssignedShard, FeedCursor> cursors = consumer.getCursorsToStore();
+        if (!stopRequested && !(changes.isEmpty() && cursors.isEmpty())) {
+          sink.runCommand(changes, List.of(ChangeFormat.formatCursors(cursors)));
+          consumer.acknowledge();
+        }
       }
     }
   }

@@ -11,6 +11,7 @@ import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.testing.CommandResult;
+import io.tenure.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +114,10 @@ final class AdminCommandsTest {
     assertOutput("status", ExitCodes.UNAVAILABLE, "lost its data");
     assertOutput("partition recover 0", ExitCodes.SUCCESS, "node-2  yes");
     assertOutput(
+        "partition recover --all --accept-data-loss",
+        ExitCodes.CONDITION_FAILED,
+        "skipped: an in-sync replica runs");
+    assertOutput(
         "partition recover 0 --node node-2", ExitCodes.INVALID_INPUT, "--accept-data-loss");
     assertOutput(
         "partition recover 0 --node node-2 --accept-data-loss --holders-stopped",
@@ -128,6 +133,30 @@ final class AdminCommandsTest {
     assertOutput(consumerCommand, ExitCodes.CONDITION_FAILED, "tenure consumer delete billing");
     runJsonCommand("consumer delete billing");
     runCommand(consumerCommand).requireExitCode(ExitCodes.SUCCESS);
+  }
+
+  @Test
+  void recoversAllPartitionsByForceAfterStatingCost() throws Exception {
+    startCluster(3, 70);
+    long version = runJsonCommand("put key stored-value").get("version").asLong();
+    stopNodesAndRemoveDirectories(0, 1, 2);
+    startNodes();
+    awaitStatus("restart a node on its own data directory");
+    assertOutput("partition recover", ExitCodes.INVALID_INPUT, "exactly one of");
+    Polling.waitUntil(
+        () ->
+            runCommand("partition recover --all")
+                .output()
+                .contains(
+                    "70 of 70 partitions: ALL KEYS are lost: no running replica has a record\n  0-69\n"));
+    assertOutput(
+        "partition recover --all --accept-data-loss --holders-stopped",
+        ExitCodes.SUCCESS,
+        "recovered 70 of 70");
+    assertOutput("scan --timeout 30s", ExitCodes.SUCCESS, "");
+    assertThat(runJsonCommand("put key new-value --if-absent").get("version").asLong())
+        .isGreaterThan(version + (1L << 39));
+    assertOutput("partition recover --all", ExitCodes.SUCCESS, "no partition needs");
   }
 
   private void startCluster(int nodeCount, int partitionCount) throws IOException {

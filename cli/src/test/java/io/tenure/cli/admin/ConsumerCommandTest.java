@@ -108,6 +108,46 @@ final class ConsumerCommandTest {
     writeUntilStatusContains("behind the retained history");
   }
 
+  @Test
+  void resumesFromCursorThatAssignmentCommandPrints() throws Exception {
+    startCluster(1, Map.of());
+    client.put("first", "value");
+    List<JsonNode> firstLines = runWithAssignment("true", ExitCodes.SUCCESS);
+    assertThat(firstLines.getFirst().get("key").asText()).isEqualTo("first");
+    JsonNode stored = firstLines.getLast().get("cursors").get(0);
+    client.put("second", "value");
+    String command =
+        "test $TENURE_SHARD = 0 && test $TENURE_FENCING_TOKEN -gt %s && echo %s"
+            .formatted(stored.get("token"), stored.get("cursor"));
+    for (int run = 0; run < 2; run++) {
+      assertThat(runWithAssignment(command, ExitCodes.SUCCESS))
+          .flatMap(line -> line.findValuesAsText("key"))
+          .containsExactly("second");
+    }
+    assertThat(runWithAssignment("false", ExitCodes.CONDITION_FAILED)).isEmpty();
+    assertThat(runWithAssignment("echo UPDATE 1", ExitCodes.INVALID_INPUT)).isEmpty();
+  }
+
+  private List<JsonNode> runWithAssignment(String command, int expectedExitCode)
+      throws IOException {
+    Path output = Files.createTempFile(directory, "batches", "");
+    CommandResult.executeCommand(
+            TenureCommand.createCommandLine(),
+            "feed",
+            "--consumer=billing",
+            "--from=earliest",
+            "--kind=put",
+            "--until-caught-up",
+            "--on-assign=" + command,
+            "--exec=cat >>" + output,
+            "--endpoints=" + cluster.getEndpoints())
+        .requireExitCode(expectedExitCode);
+    return new ObjectMapper()
+        .readerFor(JsonNode.class)
+        .<JsonNode>readValues(output.toFile())
+        .readAll();
+  }
+
   private void startCluster(int partitionCount, Map<String, String> settings) throws Exception {
     cluster = EmbeddedCluster.start(partitionCount, settings);
     client = cluster.connectClient();

@@ -25,7 +25,11 @@ import java.util.stream.IntStream;
  *     created it
  */
 record ConsumerDefinition(
-    long version, FeedCursor start, Set<Change.Kind> kinds, String prefix, boolean registered) {
+    long version,
+    FeedCursor start,
+    Set<Change.Kind> kinds,
+    List<String> prefixes,
+    boolean registered) {
   static final int MAX_SHARDS = 64;
   private static final String FORMAT_VERSION = "2";
 
@@ -51,11 +55,13 @@ record ConsumerDefinition(
         Arrays.stream(fields[2].split(","))
             .map(Change.Kind::valueOf)
             .collect(Collectors.toCollection(TreeSet::new));
+    PositionCursor start = PositionCursor.parseText(fields[1]);
     return new ConsumerDefinition(
         entry.version(),
-        FeedCursor.parse(fields[1]),
+        start,
         Collections.unmodifiableSet(kinds),
-        fields[3],
+        // Several prefixes are stored only in the cursor, and a cursor of release 0.1.0 has none.
+        fields[3].isEmpty() ? start.getFilter().listPrefixes() : List.of(fields[3]),
         registered);
   }
 
@@ -80,13 +86,7 @@ record ConsumerDefinition(
     return applyFilter(FeedOptions.from(cursor));
   }
 
-  /** Several prefixes are stored only in the start cursor. */
-  List<String> listPrefixes() {
-    List<String> alternatives = PositionCursor.of(start).getFilter().alternatives();
-    return alternatives.isEmpty() ? List.of(prefix) : alternatives;
-  }
-
   FeedOptions applyFilter(FeedOptions options) {
-    return options.prefixes(listPrefixes()).kinds(kinds.toArray(Change.Kind[]::new));
+    return options.prefixes(prefixes).kinds(kinds.toArray(Change.Kind[]::new));
   }
 }

@@ -47,6 +47,7 @@ final class ConsumerInstance {
   private final AtomicReference<CompletableFuture<Boolean>> lastStep =
       new AtomicReference<>(completedFuture(true));
   private volatile @Nullable ConsumerSession session;
+  private volatile long lastLeaseId;
   private volatile long lastPollNanos;
   private volatile boolean finished;
   private long nextCoordinationNanos;
@@ -69,6 +70,11 @@ final class ConsumerInstance {
 
   boolean isFinished() {
     return finished;
+  }
+
+  /** Returns the id of the lease under which the last poll ran. */
+  long getLastLeaseId() {
+    return lastLeaseId;
   }
 
   List<Integer> getPartitions() {
@@ -242,6 +248,7 @@ final class ConsumerInstance {
                   new ConsumerSession(
                       client, store, definition, lease, options.feed.isSnapshotIfExpired());
               session = started;
+              lastLeaseId = lease.id();
               return client
                   .acquireLockAsync(
                       store.getInstanceLockName(lease.id()),

@@ -141,9 +141,7 @@ final class ConsumerSession {
         .thenCompose(current -> current.pollAsync(timeout))
         .thenApply(
             received -> {
-              received
-                  .map(next -> new PendingBatch(next, lease.id()))
-                  .ifPresent(this::replaceBatch);
+              received.map(next -> new PendingBatch(next)).ifPresent(this::replaceBatch);
               return Optional.ofNullable(batch).filter(pending -> !pending.isAcknowledged());
             });
   }

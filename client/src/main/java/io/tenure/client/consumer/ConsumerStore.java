@@ -44,8 +44,6 @@ final class ConsumerStore {
    */
   private static final int SHARDS_PER_TRANSACTION = 13;
 
-  private static final int ACKNOWLEDGEMENT_KEY_COUNT = 16;
-
   final String name;
   final TenureClient client;
   final ClientEngine engine;
@@ -155,27 +153,19 @@ final class ConsumerStore {
         > definition.version();
   }
 
-  /** Stores the number of the last poll that was processed. The key ends with the lease. */
-  void saveAcknowledgement(long leaseId, long pollNumber) {
+  /** Stores the last acknowledgement of an instance. The key ends with the lease. */
+  void saveAcknowledgement(long leaseId, String value) {
     Transaction transaction = client.transaction();
     InternalWrites.addPut(
         transaction,
-        getAcknowledgementKey(leaseId, pollNumber),
-        Long.toString(pollNumber).getBytes(StandardCharsets.UTF_8),
+        getAcknowledgementKey(leaseId),
+        value.getBytes(StandardCharsets.UTF_8),
         leaseId);
     transaction.commit();
   }
 
-  boolean hasAcknowledgement(long leaseId, long pollNumber) {
-    return client
-        .get(getAcknowledgementKey(leaseId, pollNumber))
-        .filter(entry -> entry.valueAsString().equals(Long.toString(pollNumber)))
-        .isPresent();
-  }
-
-  /** The keys rotate, so that a delayed retry does not overwrite the next acknowledgement. */
-  private String getAcknowledgementKey(long leaseId, long pollNumber) {
-    return getInstanceLockName(leaseId) + "/acknowledged/" + pollNumber % ACKNOWLEDGEMENT_KEY_COUNT;
+  String getAcknowledgementKey(long leaseId) {
+    return getInstanceLockName(leaseId) + "/acknowledged";
   }
 
   /** Fails unless {@code definition} is still the stored one. */

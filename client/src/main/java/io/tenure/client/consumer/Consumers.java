@@ -105,8 +105,8 @@ public final class Consumers {
         name,
         "prefix",
         String.join("' or '", feed.getPrefixes()),
-        String.join("' or '", definition.listPrefixes()));
-    checkFilter(name, "prefix count", feed.getPrefixes().size(), definition.listPrefixes().size());
+        String.join("' or '", definition.prefixes()));
+    checkFilter(name, "prefix count", feed.getPrefixes().size(), definition.prefixes().size());
     checkFilter(name, "kinds", feed.getKinds(), definition.kinds());
     checkFilter(name, "partition count", partitions.size(), definition.start().partitions().size());
     checkFilter(name, "partitions", partitions, definition.start().partitions());
@@ -211,18 +211,19 @@ public final class Consumers {
   }
 
   /**
-   * Marks the changes of a {@link FeedConsumer#getReceipt} as processed.
+   * Acknowledges one of an instance's {@link Receipts}, with a {@code reply} that may be empty.
    *
    * @throws LeaseNotFoundException if that instance has lost its partitions
    */
-  public void acknowledgeReceipt(String name, String receipt) {
+  public void acknowledgeReceipt(String name, String receipt, String reply) {
     if (!receipt.matches("[1-9][0-9]{0,18}-[0-9]{1,18}")) {
       throw new IllegalArgumentException(
           "receipt is '%.100s'; expected that of a batch, such as 49206-3".formatted(receipt));
     }
     String[] fields = receipt.split("-", 2);
     new ConsumerStore(client, name)
-        .saveAcknowledgement(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+        .saveAcknowledgement(
+            Long.parseLong(fields[0]), Receipts.encodeReply(Long.parseLong(fields[1]), reply));
   }
 
   /**
@@ -342,7 +343,7 @@ public final class Consumers {
       statuses.add(
           new ConsumerStatus(
               consumer.store.name,
-              String.join(",", definition.listPrefixes()),
+              String.join(",", definition.prefixes()),
               definition.kinds(),
               loadInstances(consumer.store, definition),
               consumer.cursor,

@@ -29,7 +29,6 @@ public final class FeedConsumer implements AutoCloseable {
   private final ConsumerStore store;
   private final @Nullable ApplicationCursors applicationCursors;
   private @Nullable Poll lastPoll;
-  private long pollCount;
 
   FeedConsumer(ConsumerStore store, ConsumerInstance instance, ConsumerOptions options) {
     this.store = store;
@@ -123,25 +122,9 @@ public final class FeedConsumer implements AutoCloseable {
     return applicationCursors.getDueCursors();
   }
 
-  /**
-   * Returns a short text with which another process can acknowledge the last poll's changes,
-   * through {@link Consumers#acknowledgeReceipt}.
-   */
-  public String getReceipt() {
-    return getReturnedLeaseId() + "-" + pollCount;
-  }
-
-  /** Asks the cluster whether {@link #getReceipt} was acknowledged. */
-  public boolean isReceiptAcknowledged() {
-    return store.hasAcknowledgement(getReturnedLeaseId(), pollCount);
-  }
-
-  private long getReturnedLeaseId() {
-    PendingBatch.Slice slice = findReturnedSlice();
-    if (slice == null) {
-      throw new IllegalStateException("the last poll returned no change");
-    }
-    return slice.batch().leaseId;
+  /** Returns the means by which another process acknowledges this instance's polls. */
+  public Receipts openReceipts() {
+    return new Receipts(store, instance);
   }
 
   /** Asks the cluster whether all instances together have committed the whole snapshot. */
@@ -217,7 +200,6 @@ public final class FeedConsumer implements AutoCloseable {
       applicationCursors.announceShards();
     }
     lastPoll = poll;
-    pollCount++;
     return poll;
   }
 

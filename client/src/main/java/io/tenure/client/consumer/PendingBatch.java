@@ -19,15 +19,11 @@ final class PendingBatch {
     }
   }
 
-  /** The lease of the session that read the batch. */
-  final long leaseId;
-
   private final FeedBatch batch;
   private final List<Change> changes;
   private final AtomicInteger acknowledgedCount = new AtomicInteger();
 
-  PendingBatch(FeedBatch batch, long leaseId) {
-    this.leaseId = leaseId;
+  PendingBatch(FeedBatch batch) {
     this.batch = batch;
     this.changes = batch.changes();
   }

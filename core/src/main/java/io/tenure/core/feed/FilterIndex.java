@@ -121,9 +121,7 @@ final class FilterIndex<T> {
     lookupCount++;
     EffectReader effect = RecordBody.openEffects(record);
     while (effect.readNext()) {
-      if (!effect.hasInternalKey()) {
-        collectMatches(effect, matches);
-      }
+      collectMatches(effect, matches);
     }
   }
 
@@ -133,6 +131,7 @@ final class FilterIndex<T> {
     probe.length = 0;
     probe.hash = 0;
     int keyLength = effect.getKeyLength();
+    boolean internal = effect.hasInternalKey();
     for (int length = lengths.nextSetBit(0);
         length >= 0 && length <= keyLength;
         length = lengths.nextSetBit(length + 1)) {
@@ -144,7 +143,7 @@ final class FilterIndex<T> {
       for (Entry<T> entry : entries) {
         if (entry.lastLookup != lookupCount
             && entry.filter.includesKind(effect.getKind())
-            && (length == keyLength || !entry.filter.exact())) {
+            && (entry.filter.exact() ? length == keyLength : !internal)) {
           entry.lastLookup = lookupCount;
           matches.add(entry.value);
         }

@@ -11,12 +11,10 @@ import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
+import io.tenure.runtime.Timestamps;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -38,9 +36,6 @@ final class EventStream {
 
   /** A change is held decoded, as a JSON tree and as its bytes. */
   private static final int EVENT_COPY_COUNT = 4;
-
-  private static final DateTimeFormatter TIME_FORMAT =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private static final int FREE_EVENT_KIBIBYTES = 16;
 
@@ -156,7 +151,7 @@ final class EventStream {
     }
     ResultJson.putLease(json, change.lease());
     change.ttl().ifPresent(ttl -> json.put("ttl_ms", ttl.toMillis()));
-    change.time().ifPresent(time -> json.put("time", TIME_FORMAT.format(time)));
+    change.time().ifPresent(time -> json.put("time", Timestamps.formatTime(time)));
     change.principal().ifPresent(principal -> json.put("principal", principal));
     if (change.isExpiry()) {
       json.put("expiry", true);

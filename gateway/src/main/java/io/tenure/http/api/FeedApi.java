@@ -7,7 +7,6 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
-import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -83,7 +82,7 @@ public final class FeedApi {
     String lastEventId = exchange.getHeader("Last-Event-ID");
     FeedOptions options = parseOptions(parameters, lastEventId);
     checkPermission(exchange, options);
-    runStream(exchange, stream -> copyFeed(exchange, options, stream));
+    runLimitedStream(exchange, stream -> copyFeed(exchange, options, stream));
   }
 
   private static void checkPermission(Exchange exchange, FeedOptions options) {
@@ -103,7 +102,12 @@ public final class FeedApi {
         exchange.parseBody(
             Stream.concat(
                     Stream.of(PARAMETER_NAMES),
-                    Stream.of("label", "ttl_ms", "processing_timeout_ms", "max_batch_changes"))
+                    Stream.of(
+                        "label",
+                        "ttl_ms",
+                        "processing_timeout_ms",
+                        "max_batch_changes",
+                        "application_cursors"))
                 .toArray(String[]::new));
     FeedOptions feed = parseOptions(body, "");
     checkPermission(exchange, feed);
@@ -116,24 +120,24 @@ public final class FeedApi {
             .ttl(Duration.ofMillis(LeaseApi.getPeriodMillis(body)))
             .processingTimeout(timeout)
             .maxBatchChanges((int) body.getLong("max_batch_changes", 1, Integer.MAX_VALUE, 500));
-    runStream(
+    boolean applicationCursors = body.getBoolean("application_cursors");
+    runLimitedStream(
         exchange,
-        stream -> {
-          acquirePermit();
-          try (FeedConsumer consumer =
-              new Consumers(clients.getClient(exchange))
-                  .openInstance(exchange.getPathParameter(), options)) {
-            new ConsumerStream(exchange, stream, consumer, timeout).copyBatches();
-          } finally {
-            permits.release();
-          }
-        });
+        stream ->
+            new ConsumerStream(exchange, stream, timeout, applicationCursors)
+                .runInstance(
+                    new Consumers(clients.getClient(exchange)),
+                    exchange.getPathParameter(),
+                    options));
   }
 
   private void acknowledgeReceipt(Exchange exchange) {
+    Parameters body = exchange.parseBody("receipt", "cursor");
     new Consumers(clients.getClient(exchange))
         .acknowledgeReceipt(
-            exchange.getPathParameter(), exchange.parseBody("receipt").getText("receipt"));
+            exchange.getPathParameter(),
+            body.getText("receipt"),
+            findCursor(body, "").map(FeedCursor::toString).orElse(""));
     exchange.sendJson(Json.createObject());
   }
 
@@ -185,22 +189,28 @@ public final class FeedApi {
     }
   }
 
-  private void acquirePermit() {
-    if (!permits.tryAcquire()) {
-      throw new ApiException(
-          ApiError.OVERLOADED,
-          "the node serves its limit of %d HTTP feed streams; use another node"
-              .formatted(MAX_STREAMS));
-    }
+  private void runLimitedStream(Exchange exchange, Consumer<EventStream> writer) {
+    runStream(
+        exchange,
+        stream -> {
+          if (!permits.tryAcquire()) {
+            throw new ApiException(
+                ApiError.OVERLOADED,
+                "the node serves its limit of %d HTTP feed streams; use another node"
+                    .formatted(MAX_STREAMS));
+          }
+          try {
+            writer.accept(stream);
+          } finally {
+            permits.release();
+          }
+        });
   }
 
   private void copyFeed(Exchange exchange, FeedOptions options, EventStream stream) {
-    acquirePermit();
     try (FeedReader reader = clients.getClient(exchange).openFeed(options)) {
       var _ = exchange.getDisconnection().thenRun(reader::close);
       stream.copyBatches(reader, options.getCursor().orElse(null));
-    } finally {
-      permits.release();
     }
   }
 

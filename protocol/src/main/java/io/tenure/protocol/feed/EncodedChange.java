@@ -95,7 +95,7 @@ public class EncodedChange {
       if (filter.includesKind(effect.getKind())
           && hasAnyPrefix(effect, prefixes)
           && (!filter.exact() || effect.getKeyLength() == prefixes[0].length)
-          && !effect.hasInternalKey()) {
+          && (filter.exact() || !effect.hasInternalKey())) {
         writeEffect(writer, record, ordinal, effect);
         changeCount++;
       }

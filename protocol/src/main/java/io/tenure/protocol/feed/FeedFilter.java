@@ -164,10 +164,11 @@ public record FeedFilter(String prefix, int kindMask, boolean exact, List<String
     if (prefixes.isEmpty()) {
       return this;
     }
-    if (!ofPrefixes(prefixes, kindMask).alternatives.equals(prefixes)) {
+    FeedFilter decoded = ofPrefixes(prefixes, kindMask);
+    if (!decoded.alternatives.equals(prefixes)) {
       throw new MalformedDataException("expected at least 2 disjoint prefixes in byte order");
     }
-    return ofPrefixes(prefixes, kindMask);
+    return decoded;
   }
 
   static FeedFilter decode(ByteReader reader) {

@@ -10,6 +10,7 @@ import java.io.BufferedReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,61 @@ class HttpConsumerTest {
       } while (!data.has("snapshot_complete"));
     }
     assertThat(keys).containsExactlyInAnyOrderElementsOf(expectedKeys);
+  }
+
+  @Test
+  void resumesFromApplicationCursorsUnderHigherTokens() throws Exception {
+    node.expectSuccess("PUT", "/v1/keys/stored/1", "a");
+    Map<Integer, Long> tokens = new HashMap<>();
+    Map<Integer, String> cursors = new HashMap<>();
+    assertThat(consumeWithCursors(tokens, cursors)).containsExactly("a");
+    assertThat(tokens).hasSize(4);
+    Map<Integer, String> earlierCursors = new HashMap<>(cursors);
+    node.expectSuccess("PUT", "/v1/keys/stored/1", "b");
+    assertThat(consumeWithCursors(tokens, cursors)).containsExactly("b");
+    assertThat(consumeWithCursors(tokens, cursors)).isEmpty();
+    assertThat(consumeWithCursors(tokens, earlierCursors)).containsExactly("b");
+    node.expectError(
+        400,
+        "invalid_argument",
+        "POST",
+        "/v1/consumers/stored/acknowledge",
+        "{'receipt': '1-1', 'cursor': 'x'}");
+  }
+
+  private List<String> consumeWithCursors(Map<Integer, Long> tokens, Map<Integer, String> cursors)
+      throws Exception {
+    String path = "/v1/consumers/stored";
+    List<String> values = new ArrayList<>();
+    try (BufferedReader events =
+        gateway.openEvents(
+            "POST",
+            path + "/feed",
+            "{'from': 'earliest', 'prefix': 'stored/', 'until_caught_up': true, 'application_cursors': true}")) {
+      for (ApiClient.Event event = ApiClient.readEvent(events);
+          !event.type().equals("end");
+          event = ApiClient.readEvent(events)) {
+        JsonNode data = event.data();
+        String body = formatReceipt(event);
+        if (event.type().equals("assigned")) {
+          int shard = data.get("shard").asInt();
+          assertThat(data.get("token").asLong()).isGreaterThan(tokens.getOrDefault(shard, 0L));
+          tokens.put(shard, data.get("token").asLong());
+          if (cursors.containsKey(shard)) {
+            body = body.replace("}", ", 'cursor': '%s'}".formatted(cursors.get(shard)));
+          }
+        } else {
+          values.addAll(data.findValuesAsText("value"));
+          for (JsonNode cursor : data.get("cursors")) {
+            assertThat(tokens)
+                .containsEntry(cursor.get("shard").asInt(), cursor.get("token").asLong());
+            cursors.put(cursor.get("shard").asInt(), cursor.get("cursor").asText());
+          }
+        }
+        node.expectSuccess("POST", path + "/acknowledge", body);
+      }
+    }
+    return values;
   }
 
   private List<JsonNode> consumeChanges(String name, String start) throws Exception {

@@ -76,7 +76,7 @@ record SnapshotPage(
     ByteWriter writer = new ByteWriter();
     int rowCount = 0;
     for (Row row : rows) {
-      if (filter.includesKind(row.kind) && !Keys.isInternal(row.key)) {
+      if (filter.includesKind(row.kind) && (filter.exact() || !Keys.isInternal(row.key))) {
         long token = row.kind == EffectKind.LOCK_GRANT ? row.index : 0;
         EncodedChange.writeHeader(
             writer, row.index, 0, row.kind, row.leaseId, token, row.ttlMillis);

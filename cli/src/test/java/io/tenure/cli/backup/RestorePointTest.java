@@ -1,0 +1,138 @@
+package io.tenure.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestorePointTest {
+  @TempDir Path directory;
+
+  @Test
+  void endsEachPartitionBeforeItsFirstLaterChange() throws Exception {
+    writeChain(
+        1_000,
+        9_000,
+        createPut(2_000, 0, "a", 0),
+        createPut(5_001, 0, "later", 0),
+        createPut(4_900, 0, "after-later", 0),
+        createPut(5_000, 1, "b", 0),
+        createPut(9_500, 1, "incomplete", 0));
+    assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 0", "b 0");
+    List<Chain> chains = Chain.readChains(directory);
+    assertThat(readKeys(RestorePoint.selectLatest(chains, false))).hasSize(5);
+    assertThat(readKeys(RestorePoint.selectLatest(chains, true))).hasSize(6);
+    assertThat(selectTime(5_000).computeHash()).isNotEqualTo(selectTime(5_001).computeHash());
+  }
+
+  @Test
+  void restoresTimeLeftOfTtls() throws Exception {
+    writeChain(1_000, 9_000, createPut(2_000, 0, "a", 3_001), createPut(2_000, 0, "b", 3_000));
+    assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 1", "b deleted");
+  }
+
+  @Test
+  void refusesTimesOutsideOfChains() throws Exception {
+    writeChain(1_000, 2_000);
+    writeChain(5_000, 6_000);
+    assertThat(selectTime(2_000).chain().directory()).hasFileName("chain-000000001");
+    assertThat(selectTime(5_000).chain().directory()).hasFileName("chain-000000002");
+    for (long timeMillis : List.of(999L, 2_001L, 6_001L)) {
+      assertThatThrownBy(() -> selectTime(timeMillis))
+          .hasMessageContaining("1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z, ");
+    }
+  }
+
+  @Test
+  void ignoresInterruptedWriteAndRefusesDamage() throws Exception {
+    Path chain = writeChain(1_000, 9_000, createPut(2_000, 0, "a", 0));
+    Path segment = ChangeFile.getSegmentPath(chain, 0);
+    byte[] bytes = Files.readAllBytes(segment);
+    Files.write(segment, new byte[] {1, 2, 3, 4, 5}, StandardOpenOption.APPEND);
+    assertThat(readKeys(selectTime(3_000))).contains("a 0");
+
+    Files.write(segment, Arrays.copyOf(bytes, bytes.length - 1));
+    assertThatThrownBy(() -> readKeys(selectTime(3_000))).hasMessageContaining("truncated");
+    assertThat(readKeys(selectTime(1_999))).containsExactly("row 9001");
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(segment, bytes);
+    assertThatThrownBy(() -> readKeys(selectTime(3_000))).hasMessageContaining("SHA-256");
+    Files.write(chain.resolve(Checkpoint.FILE_NAME), new byte[0]);
+    assertThatThrownBy(() -> selectTime(3_000)).hasMessageContaining("checkpoint.json is damaged");
+    Files.delete(chain.resolve(Manifest.FILE_NAME));
+    assertThatThrownBy(() -> selectTime(3_000)).hasMessageContaining("has no manifest.json");
+  }
+
+  @Test
+  void correctsOnlyTimesOfWrongClocks() {
+    assertThat(TimedChange.correctTime(9_500, 10_000, 11_000)).isEqualTo(9_500);
+    assertThat(TimedChange.correctTime(11_500, 10_000, 11_000)).isEqualTo(11_500);
+    assertThat(TimedChange.correctTime(0, 10_000, 11_000)).isEqualTo(9_000);
+    assertThat(TimedChange.correctTime(Long.MAX_VALUE, 10_000, 11_000)).isEqualTo(12_000);
+  }
+
+  private RestorePoint selectTime(long timeMillis) throws IOException {
+    return RestorePoint.selectTime(Chain.readChains(directory), Instant.ofEpochMilli(timeMillis));
+  }
+
+  /** Returns each key with its TTL. */
+  private static List<String> readKeys(RestorePoint point) throws Exception {
+    for (ChangeFile file : point.listFiles()) {
+      file.verifyChecksum(_ -> {});
+    }
+    List<String> keys = new ArrayList<>();
+    point.readChanges(
+        0,
+        new LongAdder(),
+        change ->
+            keys.add(
+                change.key() + " " + (change.value() == null ? "deleted" : change.ttlMillis())));
+    return keys;
+  }
+
+  private static TimedChange createPut(long timeMillis, int partition, String key, long ttlMillis) {
+    return new TimedChange(
+        timeMillis, partition, new KeyChange(key, key.getBytes(UTF_8), ttlMillis, 0));
+  }
+
+  /** The snapshot has one row, with a TTL of 10 s. */
+  private Path writeChain(long startMillis, long endMillis, TimedChange... changes)
+      throws IOException {
+    Path chain = Files.createDirectory(Chain.selectNextDirectory(directory));
+    try (ChangeFileWriter part = new ChangeFileWriter(ChangeFile.getPartPath(chain, 0));
+        ChangeFileWriter log = new ChangeFileWriter(ChangeFile.getSegmentPath(chain, 0))) {
+      createPut(0, 0, "row", 10_000).change().writeChange(part.startChange());
+      for (TimedChange change : changes) {
+        change.writeChange(log.startChange());
+      }
+      List<Checkpoint.Segment> segments =
+          changes.length == 0
+              ? List.of()
+              : List.of(new Checkpoint.Segment(changes[0].timeMillis(), log.syncChanges()));
+      new Checkpoint(Checkpoint.FORMAT_VERSION, endMillis, endMillis, 0, "", segments)
+          .writeFile(chain);
+      new Manifest(
+              Manifest.FORMAT_VERSION,
+              new UUID(1, 2),
+              Instant.ofEpochMilli(startMillis).toString(),
+              0,
+              List.of(part.syncChanges()),
+              Map.of())
+          .writeFile(chain);
+    }
+    return chain;
+  }
+}
