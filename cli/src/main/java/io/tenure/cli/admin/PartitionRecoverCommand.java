@@ -28,7 +28,8 @@ import picocli.CommandLine.Parameters;
     name = "recover",
     description = {
       "Restart partitions that cannot recover by themselves, each from one replica.",
-      "Acknowledged writes that the replica lacks are lost. Without --accept-data-loss it only lists the candidates, or with --all the cost."
+      "Acknowledged writes that the replica lacks are lost. Without --accept-data-loss it only"
+          + " lists the candidates, or with --all the cost."
     })
 final class PartitionRecoverCommand extends AdminCommand {
   /** Half of the requests that a node lets wait for the manager. */

@@ -103,7 +103,9 @@ public final class FeedCommand extends ClientCommand {
       names = "--on-assign",
       paramLabel = "COMMAND",
       description =
-          "With --consumer and --exec, keep the cursors in the output's database. This shell command stores TENURE_FENCING_TOKEN for TENURE_SHARD, and prints that shard's cursor.")
+          "With --consumer and --exec, keep the cursors in the output's database. This shell"
+              + " command stores TENURE_FENCING_TOKEN for TENURE_SHARD, and prints that shard's"
+              + " cursor.")
   @Nullable String assignmentCommand;
 
   private final CountDownLatch finished = new CountDownLatch(1);

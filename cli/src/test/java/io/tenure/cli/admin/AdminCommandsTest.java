@@ -148,7 +148,8 @@ final class AdminCommandsTest {
             runCommand("partition recover --all")
                 .output()
                 .contains(
-                    "70 of 70 partitions: ALL KEYS are lost: no running replica has a record\n  0-69\n"));
+                    "70 of 70 partitions: ALL KEYS are lost: no running replica has a record\n"
+                        + "  0-69\n"));
     assertOutput(
         "partition recover --all --accept-data-loss --holders-stopped",
         ExitCodes.SUCCESS,

@@ -145,7 +145,8 @@ class HttpConsumerTest {
         gateway.openEvents(
             "POST",
             path + "/feed",
-            "{'from': 'earliest', 'prefix': 'stored/', 'until_caught_up': true, 'application_cursors': true}")) {
+            "{'from': 'earliest', 'prefix': 'stored/', 'until_caught_up': true,"
+                + " 'application_cursors': true}")) {
       for (ApiClient.Event event = ApiClient.readEvent(events);
           !event.type().equals("end");
           event = ApiClient.readEvent(events)) {

@@ -172,7 +172,8 @@ final class AdminHandler {
       replyError(
           callback,
           ErrorCode.CONDITION_FAILED,
-          "a restore of another backup or time has started in this cluster; complete that, or create a new cluster");
+          "a restore of another backup or time has started in this cluster; complete that, or"
+              + " create a new cluster");
       return;
     }
     // Only the run with the current id can have completed the restore.
