@@ -78,11 +78,7 @@ final class ContinuousBackup {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       try {
         for (int index = 0; index < storedChains.size(); index++) {
-          Chain chain = storedChains.get(index);
-          addChain(
-              executor,
-              chain,
-              index + 1 < storedChains.size() && isSuperseded(chain, storedChains.get(index + 1)));
+          addChain(executor, storedChains.get(index), isSuperseded(storedChains, index));
         }
         while (true) {
           updateChains();
@@ -102,9 +98,14 @@ final class ContinuousBackup {
     return chains.stream().map(chain -> chain.follower.getChain()).toList();
   }
 
-  private static boolean isSuperseded(Chain chain, Chain successor) {
-    return successor.coversTime(successor.getStartTime())
-        && !chain.getEndTime().isBefore(successor.getStartTime());
+  /** The next chain may have failed before it caught up, so any later one counts. */
+  private static boolean isSuperseded(List<Chain> chains, int index) {
+    return chains.stream()
+        .skip(index + 1L)
+        .anyMatch(
+            successor ->
+                successor.coversTime(successor.getStartTime())
+                    && !chains.get(index).getEndTime().isBefore(successor.getStartTime()));
   }
 
   private void addChain(ExecutorService executor, Chain chain, boolean superseded) {
@@ -141,14 +142,16 @@ final class ContinuousBackup {
       FollowedChain chain = chains.get(index);
       if (chain.task.isDone()) {
         PartTasks.getResult(chain.task);
-      } else if (index + 1 < chains.size()
-          && isSuperseded(states.get(index), states.get(index + 1))) {
+      } else if (isSuperseded(states, index)) {
         chain.follower.requestStop();
       }
     }
+    // An old chain is kept until the newest one has reached the period of retention.
+    Instant oldestTime = Instant.now().minus(retention);
     if (chains.size() > 1
         && chains.getFirst().task.isDone()
-        && states.getFirst().getEndTime().isBefore(Instant.now().minus(retention))) {
+        && states.getFirst().getEndTime().isBefore(oldestTime)
+        && states.getLast().getEndTime().isAfter(oldestTime)) {
       Files.move(states.getFirst().directory(), directory.resolve(DELETED_NAME));
       FileSystemDirectory.syncDirectory(directory);
       FileOperations.deleteTree(directory.resolve(DELETED_NAME));

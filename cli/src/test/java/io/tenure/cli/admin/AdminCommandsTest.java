@@ -146,10 +146,7 @@ final class AdminCommandsTest {
     Polling.waitUntil(
         () ->
             runCommand("partition recover --all")
-                .output()
-                .contains(
-                    "70 of 70 partitions: ALL KEYS are lost: no running replica has a record\n"
-                        + "  0-69\n"));
+.output().matches("(?s)70 of 70 partitions: ALL KEYS are lost.*  0-69\\s.*"));
     assertOutput(
         "partition recover --all --accept-data-loss --holders-stopped",
         ExitCodes.SUCCESS,

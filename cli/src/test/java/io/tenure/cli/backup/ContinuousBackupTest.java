@@ -118,7 +118,7 @@ class ContinuousBackupTest {
     assertThat(chains.get(0).getEndTime()).isAfterOrEqualTo(chains.get(1).getStartTime());
 
     Files.write(ChangeFile.getPartPath(chains.getLast().directory(), 0), new byte[0]);
-    startBackup("unlimited", "--retention=1s");
+    startBackup("unlimited", "--retention=3s");
     waitUntil(() -> !Files.exists(chains.getLast().directory()));
     assertThat(directory.resolve("log")).content().contains("cannot be continued", "truncated");
     assertThat(
