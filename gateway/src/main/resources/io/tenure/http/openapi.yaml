@@ -359,6 +359,7 @@ paths:
                 ttl_ms: {type: integer}
                 processing_timeout_ms: {type: integer}
                 max_batch_changes: {type: integer}
+                application_cursors: {type: boolean, description: The caller stores a token and a cursor per shard.}
       responses:
         '200': {$ref: '#/components/responses/Events'}
         default: {$ref: '#/components/responses/Error'}
@@ -375,6 +376,7 @@ paths:
               additionalProperties: false
               properties:
                 receipt: {type: string}
+                cursor: {type: string, description: "For an assigned event, the shard's stored cursor."}
       responses:
         '200': {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -576,6 +578,7 @@ components:
       description: |
         Events of type `changes` (data: Changes; id: the cursor after them), `failure` (data: Error; ends the stream)
         and `end` (the stream has caught up). A comment is sent after 5 s without an event.
+        A consumer with application_cursors also gets `assigned` and `revoked` (data: Shard).
       content: {text/event-stream: {}}
     Error:
       description: |
@@ -772,12 +775,25 @@ components:
         snapshot_partitions: {type: integer}
         at_risk: {type: boolean}
         warning: {type: string}
+    Shard:
+      type: object
+      additionalProperties: false
+      required: [shard, token]
+      properties:
+        shard: {type: integer}
+        token: {type: integer, format: int64}
+        cursor: {type: string, description: Only in Changes.}
+        receipt: {type: string, description: Only in an assigned event.}
     Changes:
       type: object
       additionalProperties: false
       required: [changes]
       properties:
         receipt: {type: string, description: Acknowledges this batch of a named consumer.}
+        cursors:
+          description: With application_cursors, what to store together with the changes.
+          type: array
+          items: {$ref: '#/components/schemas/Shard'}
         snapshot_complete: {type: boolean, description: This batch completes the reader's snapshot.}
         changes:
           type: array

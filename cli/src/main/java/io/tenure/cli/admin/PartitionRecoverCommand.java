@@ -13,7 +13,9 @@ import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -144,7 +146,7 @@ final class PartitionRecoverCommand extends AdminCommand {
     } else {
       plan.printText(out, holdersStopped);
     }
-    int recoveredCount = dataLossAccepted ? forceRecoveries(client, partitions) : 0;
+    int recoveredCount = dataLossAccepted ? recoverPartitions(client, partitions) : 0;
     if (arguments.isJson()) {
       out.println(
           JsonLines.createObject()
@@ -166,33 +168,53 @@ final class PartitionRecoverCommand extends AdminCommand {
         : ExitCodes.SUCCESS;
   }
 
-  /** Returns the number of recovered partitions, which omits those that changed since the plan. */
-  private int forceRecoveries(AdminClient client, List<RecoveryCandidates> partitions)
+  /** Returns the number of recovered partitions. One whose epoch has changed is tried again. */
+  private int recoverPartitions(AdminClient client, List<RecoveryCandidates> planned)
+      throws InterruptedException {
+    List<RecoveryCandidates> remaining = new ArrayList<>(planned);
+    Set<Integer> recovered = forceRecoveries(client, planned);
+    long deadlineNanos = System.nanoTime() + arguments.getTimeout().toNanos();
+    while (recovered.size() < planned.size() && System.nanoTime() - deadlineNanos < 0) {
+      remaining.removeIf(candidates -> recovered.contains(candidates.getPartition()));
+      recovered.addAll(
+          forceRecoveries(
+              client, RecoveryPlan.fetchPlan(client).listEquivalentPartitions(remaining)));
+    }
+    if (recovered.size() < planned.size()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "warning: %d partitions have changed since they were listed; repeat the command%n",
+              planned.size() - recovered.size());
+    }
+    return recovered.size();
+  }
+
+  /** Returns the partitions whose recovery took effect. */
+  private Set<Integer> forceRecoveries(AdminClient client, List<RecoveryCandidates> partitions)
       throws InterruptedException {
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_PENDING_RECOVERIES)) {
-      List<Future<?>> results = new ArrayList<>();
+      List<Future<Integer>> results = new ArrayList<>();
       for (RecoveryCandidates candidates : partitions) {
         results.add(
             executor.submit(
                 () -> {
                   forceRecovery(client, candidates, candidates.getCandidates(0));
-                  return true;
+                  return candidates.getPartition();
                 }));
       }
-      int recoveredCount = 0;
-      for (Future<?> result : results) {
+      Set<Integer> recovered = new HashSet<>();
+      for (Future<Integer> result : results) {
         try {
-          result.get();
-          recoveredCount++;
+          recovered.add(result.get());
         } catch (ExecutionException exception) {
-          if (!(exception.getCause() instanceof ConditionFailedException changed)) {
+          if (!(exception.getCause() instanceof ConditionFailedException)) {
             executor.shutdownNow();
             throw new CompletionException(exception);
           }
-          spec.commandLine().getErr().println("warning: " + changed.getMessage());
         }
       }
-      return recoveredCount;
+      return recovered;
     }
   }
 

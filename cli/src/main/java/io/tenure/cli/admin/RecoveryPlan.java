@@ -2,10 +2,12 @@ package io.tenure.cli.admin;
 
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.AffectedPartitions;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
+import io.tenure.protocol.log.LogPosition;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -70,16 +72,18 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
               .formatted(absentIntactNames));
     }
     boolean empty = newest.getReport().getIndex() == 0;
+    String description =
+        empty
+            ? "ALL KEYS are lost: no running replica has a record"
+            : "every write after the last record of %s is lost".formatted(newest.getNodeName());
+    if (!absentIntactNames.isEmpty()) {
+      description +=
+          ". Starting %s with its data instead loses nothing".formatted(absentIntactNames);
+    } else if (!absentNames.isEmpty()) {
+      description += ". The data directory of %s may have more".formatted(absentNames);
+    }
     return new Step(
-        partition,
-        empty ? Outcome.LOSES_ALL_KEYS : Outcome.LOSES_RECENT_WRITES,
-        (empty
-                ? "ALL KEYS are lost: no running replica has a record"
-                : "every write after the last record of %s is lost".formatted(newest.getNodeName()))
-            + (absentIntactNames.isEmpty()
-                ? ""
-                : ". Starting %s with its data instead loses nothing"
-                    .formatted(absentIntactNames)));
+        partition, empty ? Outcome.LOSES_ALL_KEYS : Outcome.LOSES_RECENT_WRITES, description);
   }
 
   private static String joinNames(List<Candidate> candidates) {
@@ -94,6 +98,28 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
         .filter(step -> step.outcome != Outcome.SKIPPED)
         .map(Step::partition)
         .toList();
+  }
+
+  /**
+   * Returns the current candidates of those {@code planned} partitions that can be recovered from
+   * the same record as planned, and so at the cost that was stated.
+   */
+  List<RecoveryCandidates> listEquivalentPartitions(List<RecoveryCandidates> planned) {
+    Map<Integer, LogPosition> positionsByPartition =
+        planned.stream()
+            .collect(
+                Collectors.toMap(
+                    RecoveryCandidates::getPartition, RecoveryPlan::getNewestPosition));
+    return listRecoverablePartitions().stream()
+        .filter(
+            partition ->
+                getNewestPosition(partition)
+                    .equals(positionsByPartition.get(partition.getPartition())))
+        .toList();
+  }
+
+  private static LogPosition getNewestPosition(RecoveryCandidates partition) {
+    return ManagerMessages.toPosition(partition.getCandidates(0).getReport());
   }
 
   void printJson(PrintWriter out) {

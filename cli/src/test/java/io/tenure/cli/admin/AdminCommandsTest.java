@@ -146,7 +146,8 @@ final class AdminCommandsTest {
     Polling.waitUntil(
         () ->
             runCommand("partition recover --all")
-.output().matches("(?s)70 of 70 partitions: ALL KEYS are lost.*  0-69\\s.*"));
+                .output()
+                .matches("(?s)70 of 70 partitions: ALL KEYS are lost.*  0-69\\s.*"));
     assertOutput(
         "partition recover --all --accept-data-loss --holders-stopped",
         ExitCodes.SUCCESS,

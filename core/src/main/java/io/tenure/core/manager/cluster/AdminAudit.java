@@ -12,7 +12,13 @@ public final class AdminAudit {
   /** Returns false for a query, and for what consumers and gateways send by themselves. */
   public static boolean isChange(AdminRequest request) {
     return switch (request.getKindCase()) {
-      case STATUS, LIST_CANDIDATES, REGISTER_CONSUMER, GATEWAY_REPORT, KIND_NOT_SET -> false;
+      case STATUS,
+          LIST_CANDIDATES,
+          LIST_AFFECTED_PARTITIONS,
+          REGISTER_CONSUMER,
+          GATEWAY_REPORT,
+          KIND_NOT_SET ->
+          false;
       default -> true;
     };
   }

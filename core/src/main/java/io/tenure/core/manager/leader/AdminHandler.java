@@ -247,13 +247,30 @@ final class AdminHandler {
         REPORT_WAIT_NANOS,
         () -> {
           for (PartitionConfig config : configs) {
-            AdminReply error = findRecoveryRefusal(config.partition());
             page.addPartitions(
-                collectCandidates(config).toBuilder()
-                    .setRefusal(error == null ? "" : error.getError().getMessage()));
+                collectCandidates(config).toBuilder().setRefusal(describeRefusal(config)));
           }
           callback.accept(AdminReply.newBuilder().setAffectedPartitions(page).build());
         });
+  }
+
+  /** Returns an empty text if the candidate with the newest record can be promoted. */
+  private String describeRefusal(PartitionConfig config) {
+    AdminReply refusal = findRecoveryRefusal(config.partition());
+    if (refusal != null) {
+      return refusal.getError().getMessage();
+    }
+    return config.assigned().stream()
+        .filter(
+            nodeId ->
+                links.isLinked(nodeId)
+                    && (!state.isUp(nodeId) || recovery.findReport(config, nodeId) == null))
+        .map(
+            nodeId ->
+                "%s runs and may have the newest record, but has not reported yet; repeat the command"
+                    .formatted(state.getNodeName(nodeId)))
+        .findFirst()
+        .orElse("");
   }
 
   private RecoveryCandidates collectCandidates(PartitionConfig config) {
