@@ -6,6 +6,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.ConditionFailedException;
+import io.tenure.client.UnavailableException;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.RecoveryCandidates;
@@ -168,7 +169,7 @@ final class PartitionRecoverCommand extends AdminCommand {
         : ExitCodes.SUCCESS;
   }
 
-  /** Returns the number of recovered partitions. One whose epoch has changed is tried again. */
+  /** Returns the number of recovered partitions. One that the manager refuses is tried again. */
   private int recoverPartitions(AdminClient client, List<RecoveryCandidates> planned)
       throws InterruptedException {
     List<RecoveryCandidates> remaining = new ArrayList<>(planned);
@@ -208,7 +209,8 @@ final class PartitionRecoverCommand extends AdminCommand {
         try {
           recovered.add(result.get());
         } catch (ExecutionException exception) {
-          if (!(exception.getCause() instanceof ConditionFailedException)) {
+          if (!(exception.getCause() instanceof ConditionFailedException
+              || exception.getCause() instanceof UnavailableException)) {
             executor.shutdownNow();
             throw new CompletionException(exception);
           }

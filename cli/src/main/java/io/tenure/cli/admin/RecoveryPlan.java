@@ -152,8 +152,8 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
     int recoverableCount = listRecoverablePartitions().size();
     if (recoverableCount > 0) {
       out.printf(
-          "%nIn the %d recovered partitions, feed cursors into the lost history are refused, lost"
-              + " consumers need `tenure consumer delete`, and %s.%n",
+          "%nAfter the recovery of %d partitions, their feed cursors into the lost history are"
+              + " refused, lost consumers need `tenure consumer delete`, and %s.%n",
           recoverableCount,
           holdersStopped
               ? "locks are granted at once, also those that were held"

@@ -9,8 +9,10 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +28,14 @@ final class LogFollower {
   private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
-  private record FeedEnd(long requestMillis, CompletableFuture<FeedCursor> cursor) {}
+  /** With only one, the backup would be behind by twice the feed's delay. */
+  private static final int MAX_PENDING_ENDS = 4;
+
+  private record FeedEnd(long requestMillis, CompletableFuture<FeedCursor> cursor) {
+    boolean isReachedBy(FeedCursor position) {
+      return cursor.state() == Future.State.SUCCESS && position.hasReached(cursor.resultNow());
+    }
+  }
 
   private final TenureClient client;
   private volatile Chain chain;
@@ -57,7 +66,7 @@ final class LogFollower {
             client.openFeed(
                 FeedOptions.from(FeedCursor.parse(start.cursor())).kinds(SnapshotWriter.KINDS))) {
       long completeMillis = start.completeMillis();
-      FeedEnd end = requestEnd();
+      Queue<FeedEnd> ends = new ArrayDeque<>(List.of(requestEnd()));
       while (!stopRequested && !Thread.currentThread().isInterrupted()) {
         try {
           copyInterval(reader, log, completeMillis);
@@ -66,11 +75,12 @@ final class LogFollower {
           throw exception;
         }
         FeedCursor cursor = reader.cursor();
-        boolean reached =
-            end.cursor.state() == Future.State.SUCCESS && cursor.hasReached(end.cursor.resultNow());
-        completeMillis = reached ? end.requestMillis : completeMillis;
-        if (reached || end.cursor.isCompletedExceptionally()) {
-          end = requestEnd();
+        ends.removeIf(end -> end.cursor.isCompletedExceptionally());
+        while (!ends.isEmpty() && ends.element().isReachedBy(cursor)) {
+          completeMillis = ends.remove().requestMillis;
+        }
+        if (ends.size() < MAX_PENDING_ENDS) {
+          ends.add(requestEnd());
         }
         saveCheckpoint(log, cursor, completeMillis);
       }

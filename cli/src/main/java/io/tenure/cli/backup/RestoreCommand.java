@@ -136,7 +136,7 @@ public final class RestoreCommand implements Callable<Integer> {
           List.of(
               chain.directory(),
               chain.getStartTime(),
-              chain.getEndTime(),
+              chain.coversTime(chain.getEndTime()) ? chain.getEndTime() : "not caught up",
               age.toSeconds(),
               byteCount));
       if (arguments.isJson()) {
