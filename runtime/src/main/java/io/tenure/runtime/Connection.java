@@ -79,6 +79,11 @@ public interface Connection {
     return "";
   }
 
+  /** Returns whether the host has another IP address, which the next connection to it prefers. */
+  default boolean hasAlternativeAddress() {
+    return false;
+  }
+
   /** Returns the certificate that the TLS handshake verified, or null if there is none yet. */
   default @Nullable X509Certificate getPeerCertificate() {
     return null;

@@ -71,6 +71,11 @@ public abstract class ConnectionFilter implements Connection, ConnectionHandler 
   }
 
   @Override
+  public boolean hasAlternativeAddress() {
+    return connection.hasAlternativeAddress();
+  }
+
+  @Override
   public @Nullable X509Certificate getPeerCertificate() {
     return connection.getPeerCertificate();
   }

@@ -2,6 +2,7 @@ package io.tenure.runtime;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,18 +22,7 @@ public final class Units {
           "m", TimeUnit.MINUTES.toNanos(1),
           "h", TimeUnit.HOURS.toNanos(1),
           "d", TimeUnit.DAYS.toNanos(1));
-  private static final Map<String, Long> BYTES_BY_UNIT =
-      Map.of(
-          "", 1L,
-          "b", 1L,
-          "kb", 1_000L,
-          "mb", 1_000_000L,
-          "gb", 1_000_000_000L,
-          "tb", 1_000_000_000_000L,
-          "kib", 1L << 10,
-          "mib", 1L << 20,
-          "gib", 1L << 30,
-          "tib", 1L << 40);
+  private static final Map<String, Long> BYTES_BY_UNIT = createSizeUnits();
 
   private Units() {}
 
@@ -55,10 +45,27 @@ public final class Units {
     return duration.isZero() ? "0" : duration.toNanos() / unit.getValue() + unit.getKey();
   }
 
-  /** Parses a size such as {@code 512}, {@code 64MiB} or {@code 2GB} into bytes. */
+  /** Parses a size such as {@code 512}, {@code 64MiB}, {@code 2Gi} or {@code 2GB} into bytes. */
   public static long parseSize(String text) {
     return parseQuantity(
         "size", text, BYTES_BY_UNIT, "B, KB, MB, GB, TB, KiB, MiB, GiB or TiB, such as 64MiB");
+  }
+
+  /** The B is optional, as in Kubernetes. */
+  private static Map<String, Long> createSizeUnits() {
+    Map<String, Long> bytesByUnit = new HashMap<>();
+    Map.of(
+            "", 1L,
+            "k", 1_000L,
+            "m", 1_000_000L,
+            "g", 1_000_000_000L,
+            "t", 1_000_000_000_000L,
+            "ki", 1L << 10,
+            "mi", 1L << 20,
+            "gi", 1L << 30,
+            "ti", 1L << 40)
+        .forEach((prefix, bytes) -> bytesByUnit.putAll(Map.of(prefix, bytes, prefix + "b", bytes)));
+    return bytesByUnit;
   }
 
   private static long parseQuantity(

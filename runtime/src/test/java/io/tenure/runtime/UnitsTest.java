@@ -24,7 +24,14 @@ class UnitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"512,512", "64MiB,67108864", "2gb,2000000000", "1.5 KiB,1536"})
+  @CsvSource({
+    "512,512",
+    "64MiB,67108864",
+    "2gb,2000000000",
+    "1.5 KiB,1536",
+    "2Gi,2147483648",
+    "500M,500000000"
+  })
   void parsesSize(String text, long expected) {
     assertThat(Units.parseSize(text)).isEqualTo(expected);
   }

@@ -57,8 +57,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Null once no further event may be delivered. */
   private @Nullable ConnectionHandler handler;
 
-  /** Null until the address is resolved. */
+  /** Null until the socket is connected. */
   private @Nullable Channel channel;
+
+  /** Null unless the socket is being connected. */
+  private @Nullable SocketConnector connector;
+
+  private int addressCount = 1;
 
   /** Frames that were not passed to the channel yet. */
   private @Nullable ByteWriter outboundFrames;
@@ -185,6 +190,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public @Nullable X509Certificate getPeerCertificate() {
     return peerCertificate;
+  }
+
+  @Override
+  public boolean hasAlternativeAddress() {
+    return addressCount > 1;
   }
 
   @Override
@@ -347,7 +357,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return handler != null;
   }
 
+  void setConnector(SocketConnector connector, int addressCount) {
+    this.connector = connector;
+    this.addressCount = addressCount;
+  }
+
   void attachChannel(Channel channel, boolean encrypted) {
+    connector = null;
     this.channel = channel;
     this.encrypted = encrypted;
     channel.pipeline().addLast(this);
@@ -427,6 +443,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void closeChannel() {
     open = false;
     notifyFirstFrameOrClose();
+    if (connector != null) {
+      connector.cancelAttempts();
+    }
     if (partialFrame != null) {
       partialFrame.release();
       partialFrame = null;

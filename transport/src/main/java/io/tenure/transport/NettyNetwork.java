@@ -2,7 +2,6 @@ package io.tenure.transport;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -19,10 +18,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +37,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through listeners or the pipeline.
 final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   /** A server's queue of handshakes is silent, and a new attempt would only join its end. */
   private static final int OUTBOUND_HANDSHAKE_TIMEOUT_MILLIS = 20_000;
@@ -48,6 +48,10 @@ final class NettyNetwork implements Network {
   private final SharedBuffers buffers;
   private final ArrayDeque<NettyConnection> unflushedConnections;
   private final ArrayDeque<NettyConnection> delayedConnections = new ArrayDeque<>();
+
+  /** Has only the hosts with several IP addresses. */
+  private final Map<Address, Integer> connectCounts;
+
   private final PartialFrameBudget partialFrames;
   private final HandshakeQueue handshakes;
   private final OutboundHandshakes outboundHandshakes;
@@ -63,6 +67,7 @@ final class NettyNetwork implements Network {
         new PartialFrameBudget(PartialFrameBudget.DEFAULT_CAPACITY_BYTES, loop::getNanos);
     handshakes = new HandshakeQueue(loop);
     outboundHandshakes = new OutboundHandshakes(loop, handshakes);
+    connectCounts = new HashMap<>();
     tls = null;
     serverVerifier = certificate -> null;
   }
@@ -76,6 +81,7 @@ final class NettyNetwork implements Network {
     partialFrames = base.partialFrames;
     handshakes = base.handshakes;
     outboundHandshakes = base.outboundHandshakes;
+    connectCounts = base.connectCounts;
     this.tls = tls;
     this.serverVerifier = serverVerifier;
   }
@@ -85,18 +91,18 @@ final class NettyNetwork implements Network {
     loop.checkInEventLoop();
     NettyConnection connection = new NettyConnection(loop, buffers, unflushedConnections);
     connection.setHandler(handler);
-    TlsContexts staleContexts = tls != null && tls.claimReload() ? tls : null;
+    boolean reloadDue = tls != null && tls.isReloadDue();
     Executor resolver =
-        staleContexts == null && NetUtil.isValidIpV4Address(address.host())
+        !reloadDue && NetUtil.isValidIpV4Address(address.host())
             ? Runnable::run
             : HelperThreads.getResolverExecutor();
     resolver.execute(
         () -> {
-          if (staleContexts != null) {
-            staleContexts.reloadFiles();
+          if (reloadDue) {
+            Objects.requireNonNull(tls).reloadFilesIfDue();
           }
-          InetSocketAddress socketAddress = resolveAddress(address);
-          Runnable start = () -> openChannel(address.host(), socketAddress, connection);
+          List<InetSocketAddress> addresses = HostAddresses.resolveAddresses(address);
+          Runnable start = () -> openChannel(address, addresses, connection);
           loop.enqueueTask(
               tls == null
                   ? start
@@ -109,10 +115,7 @@ final class NettyNetwork implements Network {
   public Closeable listen(Address address, Function<Connection, ConnectionHandler> acceptor)
       throws IOException {
     loop.checkInEventLoop();
-    InetSocketAddress socketAddress = resolveAddress(address);
-    if (socketAddress.isUnresolved()) {
-      throw new UnknownHostException("cannot listen on %s: unknown host".formatted(address));
-    }
+    InetSocketAddress socketAddress = HostAddresses.findListenAddress(address);
     Channel serverChannel = backend.createServerChannel();
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     // With epoll, Netty takes an accept for a short read and would stop after one connection.
@@ -166,55 +169,42 @@ final class NettyNetwork implements Network {
     }
   }
 
-  @SuppressWarnings("AddressSelection") // An Address names one process, so one IP address suffices.
-  private static InetSocketAddress resolveAddress(Address address) {
-    return new InetSocketAddress(address.host(), address.port());
-  }
-
-  private void openChannel(String host, InetSocketAddress address, NettyConnection connection) {
+  private void openChannel(
+      Address address, List<InetSocketAddress> addresses, NettyConnection connection) {
     if (!connection.isOpen()) {
       return;
     }
-    if (address.isUnresolved()) {
-      connection.closeWithReason(
-          CloseReason.UNREACHABLE, "unknown host " + address.getHostString());
+    if (addresses.isEmpty()) {
+      connection.closeWithReason(CloseReason.UNREACHABLE, "unknown host " + address.host());
       return;
     }
-    Channel channel;
-    try {
-      channel = backend.createChannel();
-    } catch (ChannelException exception) {
-      connection.closeWithReason(CloseReason.UNREACHABLE, exception.toString());
-      return;
-    }
+
+    // Each connection starts at the next address, because a paused server also accepts sockets.
+    int firstIndex =
+        addresses.size() == 1
+            ? 0
+            : Math.floorMod(connectCounts.merge(address, 1, Integer::sum) - 1, addresses.size());
+    SocketConnector connector =
+        new SocketConnector(
+            loop,
+            backend,
+            addresses,
+            firstIndex,
+            connection,
+            channel -> startOutboundChannel(address, channel, connection));
+    connection.setConnector(connector, addresses.size());
+    connector.startNextAttempt();
+  }
+
+  private void startOutboundChannel(Address address, Channel channel, NettyConnection connection) {
     if (tls != null) {
       // The host and port select a session to resume. Reloaded files start new sessions.
       SslHandler sslHandler =
-          tls.getClientContext().newHandler(channel.alloc(), host, address.getPort());
+          tls.getClientContext().newHandler(channel.alloc(), address.host(), address.port());
       sslHandler.setHandshakeTimeoutMillis(OUTBOUND_HANDSHAKE_TIMEOUT_MILLIS);
       addTlsHandlers(channel, connection, sslHandler);
     }
-    registerChannel(channel, connection);
-    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-    channel
-        .connect(address)
-        .addListener(
-            result -> {
-              if (!result.isSuccess()) {
-                String detail = String.valueOf(result.cause().getMessage());
-                CloseReason reason = classifyConnectFailure(detail);
-                connection.closeWithReason(
-                    reason, reason == CloseReason.REFUSED ? "connection refused" : detail);
-              }
-            });
-  }
-
-  /** ConnectException also covers timeouts and missing routes: only its text differs. */
-  private static CloseReason classifyConnectFailure(String detail) {
-    if (detail.contains("refused")) {
-      return CloseReason.REFUSED;
-    }
-    return detail.contains("reset") ? CloseReason.RESET : CloseReason.UNREACHABLE;
+    attachChannel(channel, connection);
   }
 
   private TlsHandshake addTlsHandlers(
@@ -263,7 +253,7 @@ final class NettyNetwork implements Network {
   }
 
   /** Completes the pipeline of an inbound or outbound channel. */
-  private void registerChannel(Channel channel, NettyConnection connection) {
+  private void attachChannel(Channel channel, NettyConnection connection) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     // An SslHandler retains its input, so it cannot use the shared socket buffer.
@@ -274,7 +264,6 @@ final class NettyNetwork implements Network {
                 ? buffers.createReceiveAllocator(loop)
                 : new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, SharedBuffers.READ_BYTES));
     connection.attachChannel(channel, tls != null);
-    loop.registerChannel(channel);
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
@@ -299,7 +288,8 @@ final class NettyNetwork implements Network {
         sslHandler.setHandshakeTimeoutMillis(0); // It would count the wait in the queue.
         unauthenticated.addConnection(connection, addTlsHandlers(channel, connection, sslHandler));
       }
-      registerChannel(channel, connection);
+      attachChannel(channel, connection);
+      loop.registerChannel(channel);
       loop.runTask(() -> connection.setHandler(acceptor.apply(connection)));
       if (!connection.hasHandler()) {
         connection.close();

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TlsContexts {
   private static final String PROTOCOL = "TLSv1.3";
-  private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RELOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   static {
     NettyGlobals.disableRecorderEvents();
@@ -49,10 +49,13 @@ public final class TlsContexts {
       X509TrustManager trustManager,
       KeyStore.@Nullable PrivateKeyEntry ownKey) {}
 
-  private final ReloadingFiles<Contexts> files;
-  private final AtomicLong lastReloadNanos = new AtomicLong(System.nanoTime());
+  private record ServerRequirements(
+      @Nullable String host, Consumer<X509Certificate> certificateCheck) {}
 
-  private TlsContexts(List<Path> paths, @Nullable Consumer<X509Certificate> serverCheck)
+  private final ReloadingFiles<Contexts> files;
+  private volatile long lastReloadNanos = System.nanoTime();
+
+  private TlsContexts(List<Path> paths, @Nullable ServerRequirements serverCheck)
       throws IOException {
     files = new ReloadingFiles<>(paths, contents -> createContexts(paths, contents, serverCheck));
   }
@@ -69,13 +72,19 @@ public final class TlsContexts {
   /**
    * Loads the contexts of a process that both accepts and opens connections.
    *
+   * @param host the name or IP address by which peers connect, if it is known
    * @param certificateCheck throws {@link IllegalArgumentException} if a certificate does not suit
    *     this process
+   * @throws UncheckedIOException if the clock is outside a certificate's validity, which may change
    */
   public static TlsContexts loadForServer(
-      Path caFile, Path certificateFile, Consumer<X509Certificate> certificateCheck)
+      Path caFile,
+      Path certificateFile,
+      @Nullable String host,
+      Consumer<X509Certificate> certificateCheck)
       throws IOException {
-    return new TlsContexts(List.of(caFile, certificateFile), certificateCheck);
+    return new TlsContexts(
+        List.of(caFile, certificateFile), new ServerRequirements(host, certificateCheck));
   }
 
   /**
@@ -120,7 +129,6 @@ public final class TlsContexts {
 
   /** Reads the files again, and keeps the contexts if they are invalid. Blocks. */
   public void reloadFiles() {
-    lastReloadNanos.set(System.nanoTime());
     files.reloadFiles();
   }
 
@@ -133,16 +141,22 @@ public final class TlsContexts {
     return files.getValue().client;
   }
 
-  /** Returns true, to one caller, if the files have not been read recently. */
-  boolean claimReload() {
-    long lastNanos = lastReloadNanos.get();
-    long nowNanos = System.nanoTime();
-    return nowNanos - lastNanos > RELOAD_INTERVAL_NANOS
-        && lastReloadNanos.compareAndSet(lastNanos, nowNanos);
+  /** Returns whether a client's files were not read just now. A server reloads periodically. */
+  boolean isReloadDue() {
+    return files.getValue().server == null
+        && System.nanoTime() - lastReloadNanos > RELOAD_INTERVAL_NANOS;
+  }
+
+  /** Blocks also during another thread's reload, so that no connection uses the replaced files. */
+  synchronized void reloadFilesIfDue() {
+    if (isReloadDue()) {
+      files.reloadFiles();
+      lastReloadNanos = System.nanoTime();
+    }
   }
 
   private static Contexts createContexts(
-      List<Path> paths, List<byte[]> contents, @Nullable Consumer<X509Certificate> serverCheck) {
+      List<Path> paths, List<byte[]> contents, @Nullable ServerRequirements serverCheck) {
     List<X509Certificate> authorities =
         new PemFile(paths.get(0), contents.get(0)).parseCertificates();
     try {
@@ -157,17 +171,14 @@ public final class TlsContexts {
       SslContext server = null;
       Instant certificateExpiry = Instant.MAX;
       if (paths.size() > 1) {
-        PemFile certificateFile = new PemFile(paths.get(1), contents.get(1));
-        X509Certificate[] chain =
-            certificateFile.parseCertificates().toArray(X509Certificate[]::new);
-        PrivateKey key = certificateFile.parsePrivateKey();
+        ownKey = new PemFile(paths.get(1), contents.get(1)).parseKeyWithChain();
+        X509Certificate[] chain = (X509Certificate[]) ownKey.getCertificateChain();
+        PrivateKey key = ownKey.getPrivateKey();
         client.keyManager(key, chain);
-        ownKey = new KeyStore.PrivateKeyEntry(key, chain);
         certificateExpiry = chain[0].getNotAfter().toInstant();
         if (serverCheck != null) {
-          serverCheck.accept(chain[0]);
-          chain[0].checkValidity();
-
+          serverCheck.certificateCheck.accept(chain[0]);
+          checkServerCertificate(paths, chain[0], authorities);
           trustManager.checkServerTrusted(chain, "UNKNOWN");
           trustManager.checkClientTrusted(chain, "UNKNOWN");
           server =
@@ -179,8 +190,13 @@ public final class TlsContexts {
                   .build();
         }
       }
+      SslContext clientContext = client.build();
+      if (serverCheck != null) {
+        TrialHandshake.runHandshake(
+            clientContext, Objects.requireNonNull(server), serverCheck.host);
+      }
       return new Contexts(
-          client.build(),
+          clientContext,
           server,
           authorities.stream()
               .map(X509Certificate::getSubjectX500Principal)
@@ -190,8 +206,43 @@ public final class TlsContexts {
           ownKey);
     } catch (IOException | GeneralSecurityException exception) {
       throw new IllegalArgumentException(
-          "the certificates in %s are not valid: %s".formatted(paths, exception.getMessage()),
+          "the certificates in %s are not valid: %s"
+              .formatted(paths, findRootCause(exception).getMessage()),
           exception);
+    }
+  }
+
+  private static Throwable findRootCause(Throwable failure) {
+    return failure.getCause() == null ? failure : findRootCause(failure.getCause());
+  }
+
+  /**
+   * Servers accept only what an authority in the CA file has issued directly. Otherwise every
+   * intermediate of a shared root could issue a node's certificate.
+   */
+  private static void checkServerCertificate(
+      List<Path> paths, X509Certificate leaf, List<X509Certificate> authorities) {
+    if (authorities.stream()
+        .map(X509Certificate::getSubjectX500Principal)
+        .noneMatch(leaf.getIssuerX500Principal()::equals)) {
+      throw new IllegalArgumentException(
+          "the issuer '%s' of %s is not in %s; append the direct issuer's certificate there on every server"
+              .formatted(leaf.getIssuerX500Principal(), paths.get(1), paths.get(0)));
+    }
+
+    Instant now = Instant.now();
+    Instant start = leaf.getNotBefore().toInstant();
+    Instant end = leaf.getNotAfter().toInstant();
+    if (now.isBefore(start) || now.isAfter(end)) {
+      String message =
+          "%s %s: it is valid from %s to %s, and this machine's clock reads %s"
+              .formatted(
+                  paths.get(1),
+                  now.isBefore(start) ? "is not valid yet" : "has expired",
+                  start,
+                  end,
+                  now);
+      throw new UncheckedIOException(message, new IOException(message));
     }
   }
 

@@ -14,7 +14,6 @@ import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
@@ -22,14 +21,9 @@ import io.tenure.runtime.Address;
 import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -41,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * Reads the map from a node, and sends operators' requests to the manager leader through that node.
  */
 public final class AdminClient implements AutoCloseable {
-  /** How long the other endpoints may take to offer a newer map than the first. */
-  private static final Duration MAP_COMPARISON_TIMEOUT = Duration.ofMillis(200);
-
   private static final int MAX_ALTERNATIVE_NODES = 3;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
@@ -53,11 +44,16 @@ public final class AdminClient implements AutoCloseable {
   private final Duration timeout;
   private NodeConnection node;
 
-  private AdminClient(NettyEventLoop loop, Network network, Duration timeout, NodeConnection node) {
+  /** The other endpoints that answered. */
+  private final Deque<NodeConnection> alternativeNodes;
+
+  private AdminClient(
+      NettyEventLoop loop, Network network, Duration timeout, List<NodeConnection> nodes) {
     this.network = network;
     this.loop = loop;
     this.timeout = timeout;
-    this.node = node;
+    this.alternativeNodes = new ArrayDeque<>(nodes);
+    this.node = alternativeNodes.remove();
   }
 
   /** Connects to the endpoint with the newest map, because an isolated node's map is outdated. */
@@ -73,7 +69,8 @@ public final class AdminClient implements AutoCloseable {
     NettyEventLoop loop = NettyEventLoop.start("tenure-admin");
     try {
       Network network = TlsCredentials.createNetwork(loop, credentials);
-      return new AdminClient(loop, network, timeout, selectNode(loop, network, endpoints, timeout));
+      return new AdminClient(
+          loop, network, timeout, NodeSelection.selectNodes(loop, network, endpoints, timeout));
     } catch (InterruptedException | RuntimeException e) {
       loop.close();
       throw e;
@@ -93,11 +90,14 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns the leader's reply, or throws the {@link TenureException} for its error. */
   public AdminReply sendRequest(AdminRequest.Builder request) throws InterruptedException {
-    AdminReply reply =
-        ManagerMessages.parseMessage(
-            AdminReply.parser(),
-            awaitReply(
-                node.sendAdminRequest(request.build().toByteArray()), ErrorCode.OUTCOME_UNKNOWN));
+    AdminReply reply = exchangeMessages(request);
+    if (reply.getError().getCode().equals(ErrorCode.UNAVAILABLE.name())
+        && !alternativeNodes.isEmpty()) {
+      // The request had no effect, and only this node may be cut off from the managers.
+      alternativeNodes.add(node);
+      node = alternativeNodes.remove();
+      reply = exchangeMessages(request);
+    }
     if (reply.hasError()) {
       throw Errors.toException(
           ErrorCode.valueOf(reply.getError().getCode()), reply.getError().getMessage());
@@ -140,7 +140,9 @@ public final class AdminClient implements AutoCloseable {
             .toList();
     if (map.getNode(node.getWelcome().join().sender().nodeId()).name().equals(nodeName)
         && !otherAddresses.isEmpty()) {
-      node = selectNode(loop, network, otherAddresses, timeout);
+      alternativeNodes.clear();
+      alternativeNodes.addAll(NodeSelection.selectNodes(loop, network, otherAddresses, timeout));
+      node = alternativeNodes.remove();
     }
   }
 
@@ -162,56 +164,11 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private static NodeConnection selectNode(
-      NettyEventLoop loop, Network network, List<Address> endpoints, Duration timeout)
-      throws InterruptedException {
-    Map<NodeConnection, CompletableFuture<MapUpdate>> replies = new LinkedHashMap<>();
-    for (Address endpoint : endpoints) {
-      NodeConnection node = NodeConnection.open(loop, network, endpoint, Hello.ANY_CLUSTER);
-      replies.put(node, node.requestMap());
-    }
-    CompletableFuture<Boolean> answeredOrAllFailed = new CompletableFuture<>();
-    for (CompletableFuture<MapUpdate> reply : replies.values()) {
-      var _ =
-          reply.whenComplete(
-              (update, _) -> {
-                if (update != null
-                    || replies.values().stream().allMatch(CompletableFuture::isDone)) {
-                  answeredOrAllFailed.complete(true);
-                }
-              });
-    }
-    findResult(answeredOrAllFailed, System.nanoTime() + timeout.toNanos());
-    long deadlineNanos = System.nanoTime() + MAP_COMPARISON_TIMEOUT.toNanos();
-    NavigableMap<Long, NodeConnection> nodesByVersion = new TreeMap<>();
-    Set<UUID> clusterIds = new TreeSet<>();
-    List<String> errors = new ArrayList<>();
-    for (Map.Entry<NodeConnection, CompletableFuture<MapUpdate>> entry : replies.entrySet()) {
-      MapUpdate update = findResult(entry.getValue(), deadlineNanos);
-      if (update != null) {
-        nodesByVersion.putIfAbsent(update.version(), entry.getKey());
-        clusterIds.add(entry.getKey().getWelcome().resultNow().clusterId());
-      } else if (!entry.getValue().isCompletedExceptionally()) {
-        errors.add(
-            "%s: no reply within %d ms".formatted(entry.getKey().getAddress(), timeout.toMillis()));
-      } else if (entry.getValue().exceptionNow() instanceof TenureException e
-          && e.getCode() != TenureException.Code.UNAVAILABLE
-          && e.getCode() != TenureException.Code.OVERLOADED) {
-        throw e;
-      } else {
-        errors.add(entry.getValue().exceptionNow().getMessage());
-      }
-    }
-    if (clusterIds.size() > 1) {
-      throw Errors.toException(
-          ErrorCode.WRONG_CLUSTER,
-          "the endpoints %s belong to different clusters: %s".formatted(endpoints, clusterIds));
-    }
-    if (nodesByVersion.isEmpty()) {
-      throw Errors.toException(
-          ErrorCode.UNAVAILABLE, "no node answered: " + String.join("; ", errors));
-    }
-    return nodesByVersion.lastEntry().getValue();
+  private AdminReply exchangeMessages(AdminRequest.Builder request) throws InterruptedException {
+    return ManagerMessages.parseMessage(
+        AdminReply.parser(),
+        awaitReply(
+            node.sendAdminRequest(request.build().toByteArray()), ErrorCode.OUTCOME_UNKNOWN));
   }
 
   private <T> T awaitReply(CompletableFuture<T> reply, ErrorCode timeoutCode)
@@ -224,16 +181,6 @@ public final class AdminClient implements AutoCloseable {
       throw Errors.toException(
           timeoutCode,
           "%s: no reply within %d ms".formatted(node.getAddress(), timeout.toMillis()));
-    }
-  }
-
-  /** Returns the result, or null if {@code future} fails or is not complete at the deadline. */
-  private static <T> @Nullable T findResult(CompletableFuture<T> future, long deadlineNanos)
-      throws InterruptedException {
-    try {
-      return future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      return null;
     }
   }
 }

@@ -58,6 +58,12 @@ final class NodeConnection implements ConnectionHandler {
     return address;
   }
 
+  boolean hasAlternativeAddress() {
+    return CompletableFuture.supplyAsync(
+            () -> Objects.requireNonNull(connection).hasAlternativeAddress(), loop)
+        .join();
+  }
+
   CompletableFuture<Welcome> getWelcome() {
     return welcome;
   }

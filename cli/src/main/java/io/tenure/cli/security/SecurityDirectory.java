@@ -19,6 +19,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -217,9 +219,10 @@ public record SecurityDirectory(Path path) {
 
   private CertifiedKey loadAuthority() throws IOException {
     Path file = path.resolve(AUTHORITY_KEY_FILE);
-    PemFile pem = new PemFile(file, Files.readAllBytes(file));
+    KeyStore.PrivateKeyEntry entry =
+        new PemFile(file, Files.readAllBytes(file)).parseKeyWithChain();
     CertifiedKey authority =
-        new CertifiedKey(pem.parseCertificates().getFirst(), pem.parsePrivateKey());
+        new CertifiedKey((X509Certificate) entry.getCertificate(), entry.getPrivateKey());
     if (!new PemFile(getCaFile(), Files.readAllBytes(getCaFile()))
         .parseCertificates()
         .contains(authority.certificate())) {

@@ -222,7 +222,8 @@ class AuthenticationTest {
       Files.writeString(cluster.security.getAccessFile(), "rolez: {}\n");
       for (LocalProcess node : cluster.processes.getNodes()) {
         waitUntil(() -> Files.readString(node.getLogFile()).contains("unknown key rolez"));
-        waitUntil(() -> Files.readString(node.getLogFile()).contains("node.pem has no PEM block"));
+        waitUntil(
+            () -> Files.readString(node.getLogFile()).contains("node.pem has a truncated block"));
         assertThat(tryHandshake(node.getAddress(), loadCertificate("admin"), Role.CLIENT))
             .isEqualTo("welcome");
       }

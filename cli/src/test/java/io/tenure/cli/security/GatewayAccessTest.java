@@ -248,7 +248,9 @@ class GatewayAccessTest {
         "",
         Delegation.sign(
             readCertificate(holderFile),
-            new PemFile(holderFile, Files.readAllBytes(holderFile)).parsePrivateKey(),
+            new PemFile(holderFile, Files.readAllBytes(holderFile))
+                .parseKeyWithChain()
+                .getPrivateKey(),
             readCertificate(cluster.security.getCertificateFile(gatewayName)),
             Instant.now().plus(validity)));
   }

@@ -157,7 +157,7 @@ class SecurityCommandTest {
             manager,
             "expected OU=node",
             Files.readString(directory.resolve("other/node.pem")),
-            "are not valid",
+            "is not in",
             node.substring(0, node.indexOf(keyHeader))
                 + manager.substring(manager.indexOf(keyHeader)),
             "does not match");

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cli.TenureCommand;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.server.process.DataDirectory;
+import io.tenure.server.process.PortReservation;
 import io.tenure.testing.CommandResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,32 @@ class ServerCommandsTest {
   void namesPortThatIsInUse(String commandLine) throws IOException {
     assertThat(runInvalidCommand(commandLine))
         .containsPattern("cannot listen on 127.0.0.1:\\d+: Address already in use");
+  }
+
+  /** A supervisor restarts a server after exit code 3, but not after 2. */
+  @ParameterizedTest
+  @CsvSource({
+    "192.0.2.1:7800,data,cannot listen on 192.0.2.1:7800",
+    "127.0.0.1:PORT,link,mount its volume",
+    "127.0.0.1:PORT,link/data,mount its volume"
+  })
+  void reportsWhatIsNotReadyAtBootAsUnavailable(String address, String path, String expectedMessage)
+      throws IOException {
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("volume"));
+    try (PortReservation ports = PortReservation.reservePorts(0)) {
+      String port = String.valueOf(ports.getAddress(0).port());
+      CommandResult result =
+          CommandResult.executeCommand(
+              TenureCommand.createCommandLine(),
+              "manager",
+              "run",
+              "--insecure",
+              "--no-http",
+              "--listen=" + address.replace("PORT", port),
+              "--data-dir=" + directory.resolve(path));
+      assertThat(result.requireExitCode(ExitCodes.UNAVAILABLE).errorOutput())
+          .contains(expectedMessage);
+    }
   }
 
   @Test

@@ -72,6 +72,7 @@ public final class ScriptedCluster {
     public int probeCount;
     public int unansweredRelayedGetCount;
     public boolean cutOffFromManagers;
+    int port = 1;
 
     Node(int id) {
       this.id = id;
@@ -88,7 +89,7 @@ public final class ScriptedCluster {
       mapRequests.clear();
       routeWatches.clear();
       Acceptor acceptor = new Acceptor(process.getEventLoop(), clusterId);
-      acceptor.setIdentity(new Member(claimedId, 1));
+      acceptor.setIdentity(new Member(claimedId, port));
       acceptor.addService(
           Role.CLIENT,
           (connection, hello) -> {
@@ -97,7 +98,7 @@ public final class ScriptedCluster {
             return new Session(this, connection);
           });
       try {
-        process.getNetwork().listen(machine.getAddress(1), acceptor::startHandshake);
+        process.getNetwork().listen(machine.getAddress(port), acceptor::startHandshake);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
@@ -176,7 +177,7 @@ public final class ScriptedCluster {
     long epoch = map.getVersion() + 1;
     List<Integer> assigned =
         IntStream.range(0, 3).mapToObj(offset -> (nodeId + offset) % NODE_COUNT).toList();
-    List<Member> inSync = assigned.stream().map(id -> new Member(id, 1)).toList();
+    List<Member> inSync = assigned.stream().map(id -> map.getNode(id).toMember()).toList();
     PartitionConfig config =
         new PartitionConfig(
             partition,
@@ -194,6 +195,32 @@ public final class ScriptedCluster {
     nodes.stream()
         .filter(node -> node.process.isAlive())
         .forEach(node -> node.process.getEventLoop().execute(node::answerMapRequests));
+  }
+
+  /** Restarts a node in its next incarnation, at another address. */
+  public void moveNode(int nodeId) {
+    Node node = nodes.get(nodeId);
+    node.process.kill();
+    node.port++;
+    node.start(new UUID(1, 1));
+    NodeInfo old = map.getNode(nodeId);
+    NodeInfo moved =
+        new NodeInfo(
+            nodeId,
+            old.name(),
+            node.machine.getAddress(node.port),
+            old.host(),
+            old.zone(),
+            node.port,
+            true,
+            old.lifecycle());
+    map.applyUpdate(
+        new MapUpdate(
+            map.getVersion(),
+            map.getVersion() + 1,
+            map.getPartitionCount(),
+            List.of(moved),
+            List.of()));
   }
 
   public void markNodeDown(int nodeId) {

@@ -314,7 +314,18 @@ final class ManagerServiceTest {
   void endsSupersededProcess() {
     extraNode.name = nodeA.name;
     extraNode.storeId = nodeA.storeId;
-    assertProcessFails(nodeA.machine, "superseded by incarnation 2", () -> startNode(extraNode));
+    nodeA.process.pause();
+    startNode(extraNode);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertProcessFails(nodeA.machine, "superseded by incarnation 2", nodeA.process::resume);
+  }
+
+  @Test
+  void endsCloneOfRunningNode() {
+    extraNode.name = nodeA.name;
+    extraNode.storeId = nodeA.storeId;
+    assertProcessFails(extraNode.machine, "is a copy of", () -> startNode(extraNode));
+    assertMapStaysAt(initialVersion);
   }
 
   @Test

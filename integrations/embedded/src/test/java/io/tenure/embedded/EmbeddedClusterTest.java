@@ -33,6 +33,8 @@ final class EmbeddedClusterTest {
       cluster.stopNode(0);
       client.put("other", "value");
       cluster.startNode(0);
+      cluster.stopNode(1);
+      cluster.startNode(1); // Its port and directory are free at once.
       assertThat(client.get("key").orElseThrow().value()).isEqualTo(value);
     }
     assertThat(directory).doesNotExist();

@@ -37,6 +37,7 @@ public final class DataDirectory implements Closeable {
    * @throws ConfigurationException if it is locked already
    */
   public static synchronized DataDirectory lockDirectory(Path path) throws IOException {
+    checkLinks(path);
     if (Files.exists(path) && !Files.isDirectory(path)) {
       throw new ConfigurationException("data directory %s is not a directory".formatted(path));
     }
@@ -81,6 +82,17 @@ public final class DataDirectory implements Closeable {
       directory.deleteFile(PID_FILE);
     } finally {
       LOCKED_PATHS.remove(path);
+    }
+  }
+
+  /** A missing target is no error of the configuration, so a supervisor tries again. */
+  private static void checkLinks(Path path) throws IOException {
+    for (Path part = path.toAbsolutePath(); part != null; part = part.getParent()) {
+      if (Files.isSymbolicLink(part) && !Files.exists(part)) {
+        throw new IOException(
+            "%s links to %s, which is missing; mount its volume"
+                .formatted(part, Files.readSymbolicLink(part)));
+      }
     }
   }
 

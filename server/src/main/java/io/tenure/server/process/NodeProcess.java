@@ -67,7 +67,8 @@ public final class NodeProcess extends ServerProcess {
       NodeConfig config, SecurityConfig securityConfig, Consumer<Parts> startListener)
       throws IOException {
     ServerSecurity security =
-        securityConfig.loadSecurity(CertificateKind.NODE, config.listenAddress());
+        securityConfig.loadSecurity(
+            CertificateKind.NODE, config.listenAddress(), config.advertisedAddress().host());
     Ports.checkAvailable(config.listenAddress());
     NodeDirectory directory = openDirectory(config);
     NodeProcess process = new NodeProcess(config, security, directory, startListener);

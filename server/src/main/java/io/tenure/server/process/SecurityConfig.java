@@ -3,11 +3,13 @@ package io.tenure.server.process;
 import io.tenure.runtime.Address;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
+import io.tenure.transport.HostAddresses;
 import java.io.IOException;
-import java.net.InetAddress;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +41,23 @@ public record SecurityConfig(@Nullable Path directory, boolean insecure) {
   }
 
   private static boolean isLoopback(Address address) {
-    try {
-      return Arrays.stream(InetAddress.getAllByName(address.host()))
-          .allMatch(InetAddress::isLoopbackAddress);
-    } catch (UnknownHostException exception) {
-      throw new ConfigurationException("cannot listen on %s: unknown host".formatted(address));
+    List<InetSocketAddress> addresses = HostAddresses.resolveAddresses(address);
+    if (addresses.isEmpty()) {
+      throw new UncheckedIOException(
+          new UnknownHostException("cannot listen on %s: unknown host".formatted(address)));
     }
+    return addresses.stream().allMatch(resolved -> resolved.getAddress().isLoopbackAddress());
   }
 
   /** Returns the security of a process that listens on {@code address}, or null for plaintext. */
   public @Nullable ServerSecurity loadSecurity(CertificateKind kind, Address address)
       throws IOException {
+    return loadSecurity(kind, address, null);
+  }
+
+  @Nullable ServerSecurity loadSecurity(
+      CertificateKind kind, Address address, @Nullable String advertisedHost) throws IOException {
     checkListenAddress(address);
-    return directory == null ? null : new ServerSecurity(directory, kind);
+    return directory == null ? null : new ServerSecurity(directory, kind, advertisedHost);
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.server.process;
 
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.server.security.ServerSecurity;
+import io.tenure.storage.disk.NativeCalls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * resources. Several can share a JVM; whether a failure halts the JVM is up to the caller.
  */
 public abstract class ServerProcess implements AutoCloseable {
+  static {
+    NativeCalls.disableMessageTranslation();
+  }
+
   private final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> resourceRelease = new CompletableFuture<>();

@@ -17,9 +17,11 @@ import io.tenure.runtime.ScheduledTask;
 import io.tenure.server.raft.RaftProto.GroupRequest;
 import io.tenure.server.raft.RaftProto.GroupResponse;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -79,6 +81,7 @@ final class GroupCalls {
   private final class RepeatedCall implements ConnectionHandler {
     final CompletableFuture<GroupResponse> result = new CompletableFuture<>();
     private final SequencedSet<Address> addresses;
+    private final Set<Address> refusedAddresses = new HashSet<>();
     private final GroupRequest request;
     private final Predicate<GroupResponse> condition;
     private final String timeoutMessage;
@@ -115,7 +118,7 @@ final class GroupCalls {
       if (type == FrameTypes.REFUSAL) {
         Refusal refusal = Refusal.decode(body);
         attemptCleanup.run();
-        result.completeExceptionally(
+        skipAddress(
             new GroupException(
                 refusal.code(),
                 "%s refused a request for a manager: %s"
@@ -130,12 +133,23 @@ final class GroupCalls {
     public void onClose(CloseReason reason, String detail) {
       attemptCleanup.run();
       if (reason == CloseReason.TLS_FAILURE) {
-        result.completeExceptionally(
+        skipAddress(
             new GroupException(ErrorCode.NOT_AUTHORIZED, addresses.getFirst() + ": " + detail));
         return;
       }
       scheduleRetry(" (%s: %s)".formatted(addresses.getFirst(), detail));
       addresses.addLast(addresses.getFirst());
+    }
+
+    /** Fails the call once every address has refused it. */
+    private void skipAddress(GroupException refusal) {
+      refusedAddresses.add(addresses.getFirst());
+      if (refusedAddresses.containsAll(addresses) || loop.getNanos() >= deadlineNanos) {
+        result.completeExceptionally(refusal);
+      } else {
+        addresses.addLast(addresses.getFirst());
+        scheduleRetry(" (%s)".formatted(refusal.getMessage()));
+      }
     }
 
     private void handleResponse(GroupResponse response) {

@@ -44,12 +44,19 @@ public final class ServerSecurity {
 
   /** Loads {@link #CA_FILE}, {@link #ACCESS_FILE}, and {@code KIND.pem} from {@code directory}. */
   public ServerSecurity(Path directory, CertificateKind kind) throws IOException {
+    this(directory, kind, null);
+  }
+
+  /** Also requires that the certificate is valid for {@code host}, if that is not null. */
+  public ServerSecurity(Path directory, CertificateKind kind, @Nullable String host)
+      throws IOException {
     this.kind = kind;
     Path certificateFile = directory.resolve(kind + ".pem");
     contexts =
         TlsContexts.loadForServer(
             directory.resolve(CA_FILE),
             certificateFile,
+            host,
             certificate -> {
               CertificateIdentity identity = CertificateIdentity.parse(certificate);
               if (identity.kind() != kind) {
@@ -133,7 +140,8 @@ public final class ServerSecurity {
       throws AuthenticationException {
     if (certificate != null && !contexts.isTrustedAuthority(certificate.issuer())) {
       throw new AuthenticationException(
-          "the issuer of %s is not in the server's %s".formatted(certificate, CA_FILE));
+          "the issuer of %s is not in the server's %s, which must hold '%.200s' itself"
+              .formatted(certificate, CA_FILE, certificate.issuer()));
     }
   }
 

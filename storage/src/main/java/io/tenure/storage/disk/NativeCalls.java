@@ -17,17 +17,29 @@ import java.nio.file.Path;
 public final class NativeCalls {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;
+  private static final int LC_MESSAGES = 5;
 
   private static final MethodHandle CALLOC = linkFunction("calloc", ADDRESS, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle FREE = linkHandle("free", FunctionDescriptor.ofVoid(ADDRESS));
   private static final MethodHandle OPEN = linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
+  private static final MethodHandle SETLOCALE =
+      linkFunction("setlocale", JAVA_LONG, JAVA_INT, ADDRESS);
   private static final MethodHandle FADVISE =
       linkFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle PREADV2 =
       linkFunction("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
 
   private NativeCalls() {}
+
+  /** Makes the C library report errors in English, by which {@code DiskErrors} classifies them. */
+  public static void disableMessageTranslation() {
+    try (Arena arena = Arena.ofConfined()) {
+      long _ = (long) SETLOCALE.invokeExact(LC_MESSAGES, arena.allocateFrom("C"));
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call setlocale", failure);
+    }
+  }
 
   /** Unlike a shared arena's, this memory is freed without a handshake with every thread. */
   public static MemorySegment allocateZeroed(long byteCount) {

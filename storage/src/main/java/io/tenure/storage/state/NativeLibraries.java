@@ -11,12 +11,14 @@ import java.time.Duration;
 import java.time.Instant;
 import net.jpountz.lz4.LZ4Factory;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads the native code of RocksDB and LZ4, and deletes the extracted copies at once. By default
- * they are deleted at exit, so each crash would leave them in the temporary directory.
+ * Loads the native code of RocksDB and LZ4. The {@code tenure} script has it on the library path.
+ * Otherwise it is extracted, and the copies are deleted at once: by default they are deleted at
+ * exit, so each crash would leave them in the temporary directory.
  */
 public final class NativeLibraries {
   private static final Logger LOG = LoggerFactory.getLogger(NativeLibraries.class);
@@ -28,7 +30,16 @@ public final class NativeLibraries {
 
   private NativeLibraries() {}
 
+  @SuppressWarnings("restricted")
   public static void loadLibraries() throws IOException {
+    try {
+      System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+    } catch (UnsatisfiedLinkError _) {
+      extractLibraries();
+    }
+  }
+
+  private static void extractLibraries() throws IOException {
     Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     try {
       NativeLibraryLoader.getInstance().loadLibrary(directory.toString());

@@ -6,6 +6,7 @@ import io.tenure.storage.disk.FileCache;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ final class Segment {
   }
 
   static String formatName(int id) {
-    return "values-%05d".formatted(id);
+    return String.format(Locale.ROOT, "values-%05d", id);
   }
 
   /** Returns the id in {@code name}, or 0 if it is not the name of a segment. */

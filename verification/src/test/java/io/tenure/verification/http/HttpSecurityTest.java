@@ -262,7 +262,7 @@ class HttpSecurityTest {
       PemFile pem = readPem(certificateFile);
       store.setKeyEntry(
           "client",
-          pem.parsePrivateKey(),
+          pem.parseKeyWithChain().getPrivateKey(),
           new char[0],
           pem.parseCertificates().toArray(Certificate[]::new));
     }

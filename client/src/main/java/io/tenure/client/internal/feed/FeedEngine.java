@@ -10,6 +10,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
@@ -356,7 +357,7 @@ public final class FeedEngine implements FollowerHost {
   }
 
   @Override
-  public @Nullable String findRefusal(int nodeId) {
+  public @Nullable Refusal findRefusal(int nodeId) {
     return getStream(nodeId).refusal;
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ interface FollowerHost {
   /** Forgets the request that {@link #trySend} sent. */
   void leaveNode(int nodeId, int partition);
 
-  /** Returns the limit by which the node last refused this reader, or null. */
-  @Nullable String findRefusal(int nodeId);
+  /** Returns why the node last refused this reader, or null. */
+  @Nullable Refusal findRefusal(int nodeId);
 
   /** Calls {@link PartitionFollower#continueSearch} at the next tick. */
   void delaySearch(PartitionFollower follower);

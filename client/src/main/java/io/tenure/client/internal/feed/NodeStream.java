@@ -1,7 +1,6 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.UnavailableException;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.feed.FeedChanges;
@@ -44,8 +43,8 @@ final class NodeStream implements ConnectionHandler {
   private final FeedEngine engine;
   private @Nullable Connection connection;
 
-  /** The node's last refusal for a limit, until it serves this stream or fails otherwise. */
-  @Nullable String refusal;
+  /** The node's last refusal, until it serves this stream or fails otherwise. */
+  @Nullable Refusal refusal;
 
   private boolean failed;
   private boolean welcomed;
@@ -149,22 +148,24 @@ final class NodeStream implements ConnectionHandler {
     return engine.getFollower(partition);
   }
 
-  private void handleRefusal(Refusal refusal) {
-    switch (refusal.code()) {
+  /** Another replica may accept the reader, whatever this node's reason is. */
+  private void handleRefusal(Refusal received) {
+    switch (received.code()) {
       case UNAVAILABLE, INVALID_ARGUMENT -> failConnection(null);
-      case OVERLOADED ->
+      default ->
           failConnection(
-              "node %d refused the feed stream: %s".formatted(nodeId, refusal.message()));
-      default -> engine.stop(Errors.toException(refusal.code(), refusal.message()));
+              new Refusal(
+                  received.code(),
+                  "node %d refused the feed stream: %s".formatted(nodeId, received.message())));
     }
   }
 
   @Override
   public void onClose(CloseReason reason, String detail) {
     if (reason == CloseReason.TLS_FAILURE) {
-      engine.stop(
-          Errors.toException(ErrorCode.NOT_AUTHORIZED, "node %d: %s".formatted(nodeId, detail)));
-    } else if (reason == CloseReason.MALFORMED) {
+      failConnection(
+          new Refusal(ErrorCode.NOT_AUTHORIZED, "node %d: %s".formatted(nodeId, detail)));
+    } else if (reason == CloseReason.MALFORMED && welcomed) {
       engine.stop(
           new UnavailableException(
               "node %d violated the feed protocol: %s".formatted(nodeId, detail)));
@@ -173,7 +174,7 @@ final class NodeStream implements ConnectionHandler {
     }
   }
 
-  private void failConnection(@Nullable String newRefusal) {
+  private void failConnection(@Nullable Refusal newRefusal) {
     refusal = newRefusal;
     closeConnection();
     failed = true;

@@ -2,7 +2,6 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
-import io.tenure.client.OverloadedException;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
@@ -10,6 +9,7 @@ import io.tenure.protocol.feed.FeedConfirm;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.IndexRange;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
@@ -259,12 +259,12 @@ final class PartitionFollower {
   private void endRound(ReplicaSearch round) {
     boolean historyMissing = round.isHistoryMissingOnInSyncSet();
     List<Integer> unresolvedNodeIds = round.getUnresolvedNodeIds();
-    String refusal =
-        unresolvedNodeIds.stream()
-            .map(host::findRefusal)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    List<Refusal> refusals =
+        unresolvedNodeIds.stream().map(host::findRefusal).filter(Objects::nonNull).toList();
+    Refusal refusal = refusals.isEmpty() ? null : refusals.get(0);
+    boolean allRefusedPermanently =
+        refusals.size() == unresolvedNodeIds.size()
+            && refusals.stream().noneMatch(each -> each.code() == ErrorCode.OVERLOADED);
     if (historyMissing
         && (unresolvedNodeIds.isEmpty()
             || ((phase == Phase.FINDING_EARLIEST || phase == Phase.FINDING_TIME)
@@ -278,8 +278,11 @@ final class PartitionFollower {
           new UnavailableException(
               "partition %d: no in-sync replica retains index %d, and nodes %s are unavailable; retry when they are back, or start from a snapshot"
                   .formatted(partition, position.index() + 1, unresolvedNodeIds)));
-    } else if (refusal != null && round.getRefusedTicks() >= REFUSAL_TIMEOUT_TICKS) {
-      host.stop(new OverloadedException("partition %d: %s".formatted(partition, refusal)));
+    } else if (refusal != null
+        && (allRefusedPermanently || round.getRefusedTicks() >= REFUSAL_TIMEOUT_TICKS)) {
+      host.stop(
+          Errors.toException(
+              refusal.code(), "partition %d: %s".formatted(partition, refusal.message())));
     } else {
       round.endRound(historyMissing, refusal != null);
       host.getClient().refreshMap();

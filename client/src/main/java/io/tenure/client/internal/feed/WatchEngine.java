@@ -5,7 +5,6 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.NodeLink;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.feed.FeedChanges;
@@ -18,10 +17,13 @@ import io.tenure.protocol.feed.WatchNotice;
 import io.tenure.protocol.feed.WatchOpen;
 import io.tenure.protocol.feed.WatchPush;
 import io.tenure.protocol.feed.WatchRefusal;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Message;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,7 @@ final class WatchEngine implements FollowerHost {
   private int streamId;
   private long streamTick;
   private long startTick;
-  private @Nullable String refusal;
+  private final Map<Integer, Refusal> refusalsByNodeId = new HashMap<>(0);
   private int progressCount;
 
   /** Whether the consumer's cursor has a position. Changes before the current state are dropped. */
@@ -163,7 +165,7 @@ final class WatchEngine implements FollowerHost {
   private void handleNotice(FeedNotice notice) {
     boolean subscribed = notice.kind() == FeedNotice.Kind.SUBSCRIBED;
     if (subscribed || notice.kind() == FeedNotice.Kind.CONFIRMED) {
-      refusal = null;
+      refusalsByNodeId.clear();
     }
     follower.handleNotice(notice, Objects.requireNonNull(link).getNodeId());
     if (subscribed && follower.getPosition().snapshotBound() == null) {
@@ -172,11 +174,9 @@ final class WatchEngine implements FollowerHost {
   }
 
   private void handleRefusal(WatchRefusal frame) {
-    if (frame.code() == ErrorCode.OVERLOADED) {
-      refusal = frame.message();
-    } else if (frame.code() != ErrorCode.UNAVAILABLE) {
-      stop(Errors.toException(frame.code(), frame.message()));
-      return;
+    if (frame.code() != ErrorCode.UNAVAILABLE) {
+      refusalsByNodeId.put(
+          Objects.requireNonNull(link).getNodeId(), new Refusal(frame.code(), frame.message()));
     }
     follower.tryNextReplica(0);
   }
@@ -192,8 +192,9 @@ final class WatchEngine implements FollowerHost {
         && (code == ErrorCode.NOT_AUTHORIZED
             || code == ErrorCode.NOT_AUTHENTICATED
             || code == ErrorCode.WRONG_CLUSTER)) {
-      stop(Errors.toException(code, failedLink.describeFailure()));
-    } else if (disconnected || watches.getTickCount() - streamTick >= MIN_STREAM_TICKS) {
+      refusalsByNodeId.put(failedLink.getNodeId(), new Refusal(code, failedLink.describeFailure()));
+    }
+    if (disconnected || watches.getTickCount() - streamTick >= MIN_STREAM_TICKS) {
       follower.tryNextReplica(1);
     }
   }
@@ -257,8 +258,8 @@ final class WatchEngine implements FollowerHost {
   }
 
   @Override
-  public @Nullable String findRefusal(int nodeId) {
-    return refusal;
+  public @Nullable Refusal findRefusal(int nodeId) {
+    return refusalsByNodeId.get(nodeId);
   }
 
   @Override

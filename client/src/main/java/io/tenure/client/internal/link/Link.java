@@ -150,6 +150,13 @@ public abstract class Link implements ConnectionHandler {
     }
   }
 
+  /** Closes a connection without a handshake, if the next one would reach another address. */
+  public void skipSilentAddress() {
+    if (connection != null && welcome == null && connection.hasAlternativeAddress()) {
+      closeConnection();
+    }
+  }
+
   /**
    * Checks a link on which something waits. Only the first call for each {@code tick} counts, so
    * the highest priority goes first.

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bootstrap {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MIN_SILENT_STEPS = 4;
 
   private final EventLoop loop;
   private final List<Link> endpoints;
@@ -27,6 +28,7 @@ public final class Bootstrap {
   private long deadlineNanos;
   private final Consumer<TenureException> onFailure;
   private int startedCount;
+  private int stepCount;
   private boolean wasQueued;
   private @Nullable ScheduledTask stepTimer;
   private boolean stopped;
@@ -55,6 +57,10 @@ public final class Bootstrap {
       return;
     }
     if (!queued && !wasQueued) {
+      // The intervals double, because a busy server is silent too.
+      if (++stepCount >= MIN_SILENT_STEPS && Integer.bitCount(stepCount) == 1) {
+        endpoints.forEach(Link::skipSilentAddress);
+      }
       requestMaps();
     }
     wasQueued = queued;

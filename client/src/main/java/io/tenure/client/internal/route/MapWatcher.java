@@ -85,8 +85,8 @@ public final class MapWatcher {
   }
 
   private RouteWatch createWatch(int partition) {
-    // A redirect has no address, so the notice of its epoch is needed for a new node.
-    boolean addressKnown = routes.findAddress(routes.getPrimary(partition)) != null;
+    // A redirect has no address, so the notice of its epoch is needed for a new or restarted node.
+    boolean addressKnown = routes.hasCurrentAddress(routes.getPrimary(partition));
     return new RouteWatch(
         partition, Math.max(0, routes.getPrimaryEpoch(partition) - (addressKnown ? 0 : 1)));
   }

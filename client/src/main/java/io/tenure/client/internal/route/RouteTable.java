@@ -7,6 +7,7 @@ import io.tenure.protocol.map.RouteUpdate;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,13 @@ public final class RouteTable {
   private final char[] secondaries;
 
   private @Nullable Address[] addresses = new Address[0];
+
+  /** By node id, the incarnation that had the stored address. */
+  private int[] addressIncarnations = new int[0];
+
+  /** The nodes that a redirect has shown in a later incarnation, which may have another address. */
+  private final BitSet restartedNodeIds = new BitSet(0);
+
   private long version;
 
   /** Has only the partitions that have had a forced recovery. */
@@ -78,6 +86,11 @@ public final class RouteTable {
     return nodeId >= 0 && nodeId < addresses.length ? addresses[nodeId] : null;
   }
 
+  /** Returns whether the node's address is known from its last incarnation that a route named. */
+  boolean hasCurrentAddress(int nodeId) {
+    return findAddress(nodeId) != null && !restartedNodeIds.get(nodeId);
+  }
+
   /** Returns a view with null for an unknown or removed node. */
   public List<@Nullable Address> getAddressesByNodeId() {
     return Collections.unmodifiableList(Arrays.asList(addresses));
@@ -109,21 +122,36 @@ public final class RouteTable {
       return false;
     }
     RouteUpdate.visitConfig(config, this::storeRoute);
+    int primary = config.primary().nodeId();
+    if (findAddress(primary) != null
+        && config.primary().incarnation() > addressIncarnations[primary]) {
+      restartedNodeIds.set(primary);
+    }
     return true;
   }
 
-  /** Applies {@code notice} and returns true if it has a new primary epoch or a missing address. */
+  /** Applies {@code notice} and returns true if it has a new primary epoch or address. */
   public boolean applyNotice(RouteNotice notice) {
-    boolean changed = applyRedirect(notice.config()) || findAddress(notice.primary().id()) == null;
-    if (changed) {
-      storeAddress(notice.primary());
+    NodeInfo primary = notice.primary();
+    Address oldAddress = findAddress(primary.id());
+    boolean newEpoch = applyRedirect(notice.config());
+    if (newEpoch
+        || oldAddress == null
+        || primary.incarnation() > addressIncarnations[primary.id()]) {
+      storeAddress(primary);
     }
-    return changed;
+    return newEpoch || !Objects.equals(oldAddress, findAddress(primary.id()));
   }
 
   private void storeAddress(NodeInfo node) {
     if (node.id() >= addresses.length) {
       addresses = Arrays.copyOf(addresses, Math.max(node.id() + 1, 2 * addresses.length));
+      addressIncarnations = Arrays.copyOf(addressIncarnations, addresses.length);
+    }
+    if (node.incarnation() != addressIncarnations[node.id()]) {
+      // A map can be older than a notice.
+      restartedNodeIds.set(node.id(), node.incarnation() < addressIncarnations[node.id()]);
+      addressIncarnations[node.id()] = (int) node.incarnation();
     }
     addresses[node.id()] = node.lifecycle() == NodeInfo.Lifecycle.REMOVED ? null : node.address();
   }

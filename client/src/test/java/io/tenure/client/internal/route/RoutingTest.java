@@ -215,4 +215,16 @@ class RoutingTest {
     cluster.await(client.getAsync(key));
     return client;
   }
+
+  @Test
+  void learnsTheAddressOfRestartedPrimaryWithoutWaitingForMap() {
+    TenureClient client = cluster.connect();
+    cluster.await(client.putAsync(key, "a"));
+    cluster.moveNode(1);
+    cluster.promoteNode(0, 1);
+
+    long startNanos = simulation.getNanos();
+    cluster.await(client.putAsync(key, "b"));
+    assertThat(cluster.getTimeSince(startNanos)).isLessThan(Duration.ofMillis(100));
+  }
 }

@@ -108,17 +108,8 @@ final class Registrar {
       sendReply(session, AttachReply.newBuilder().setRejection(error));
     } else if (previous != null && previous.getProcessId().equals(process.getProcessId())) {
       attachSession(session, request, state.getMember(nodeId));
-    } else if (previous != null
-        && !previous.getStoreId().equals(process.getStoreId())
-        && !previous.getAddress().equals(process.getAddress())
-        && state.isCurrent(state.getMember(nodeId))
-        && !links.isLinkLost(nodeId)) {
-      sendReply(
-          session,
-          AttachReply.newBuilder()
-              .setConflict(
-                  "the name '%s' belongs to a running node at %s; choose another name"
-                      .formatted(process.getName(), previous.getAddress())));
+    } else if (previous != null && isRunning(nodeId, previous, process)) {
+      sendReply(session, createConflict(previous, process));
     } else if (request.getBaseIncarnation() != baseIncarnation) {
       sendReply(session, AttachReply.newBuilder().setBaseIncarnation(baseIncarnation));
     } else {
@@ -139,6 +130,30 @@ final class Registrar {
             }
           });
     }
+  }
+
+  /**
+   * Returns whether {@code previous} keeps its name. A new leader waits for its link, unless {@code
+   * process} has the same address and so is most likely its restart.
+   */
+  private boolean isRunning(int nodeId, NodeProcess previous, NodeProcess process) {
+    return state.isCurrent(state.getMember(nodeId))
+        && (previous.getAddress().equals(process.getAddress())
+            ? links.isLinked(nodeId)
+            : !links.isLinkLost(nodeId));
+  }
+
+  private static AttachReply.Builder createConflict(NodeProcess previous, NodeProcess process) {
+    String message =
+        "the name '%s' belongs to a running node at %s"
+            .formatted(process.getName(), previous.getAddress());
+    return previous.getStoreId().equals(process.getStoreId())
+        ? AttachReply.newBuilder()
+            .setCloneConflict(
+                message
+                    + ", and this data directory is a copy of that node's; stop that node first,"
+                    + " or use another name and an empty directory")
+        : AttachReply.newBuilder().setConflict(message + "; choose another name");
   }
 
   private void attachSession(NodeSession session, AttachRequest request, Member member) {

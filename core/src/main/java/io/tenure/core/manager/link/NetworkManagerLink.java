@@ -288,11 +288,14 @@ public final class NetworkManagerLink implements ManagerLink {
     switch (reply.getOutcomeCase()) {
       case MEMBER -> completeAttach(ManagerMessages.toMember(reply.getMember()));
       case BASE_INCARNATION -> sendAttachRequest(reply.getBaseIncarnation());
-      case CONFLICT -> {
+      case CONFLICT, CLONE_CONFLICT -> {
         conflictDeadlineNanos =
             Math.min(conflictDeadlineNanos, loop.getNanos() + CONFLICT_TIMEOUT_NANOS);
         if (loop.getNanos() >= conflictDeadlineNanos) {
-          throw new IllegalStateException(reply.getConflict());
+          // A clone that kept restarting would take over at its original's next restart.
+          throw reply.hasCloneConflict()
+              ? new NodeRejectedException(reply.getCloneConflict())
+              : new IllegalStateException(reply.getConflict());
         }
         connector.reconnect();
       }
