@@ -37,5 +37,21 @@ Two limits remain. A descendant of another user cannot be signalled, and SIGKILL
 
 ## An ignored signal
 
-The deadline reaches the watchdog's `wait` as SIGUSR1. A shell cannot trap a signal that it inherits as ignored, so under a parent that ignores SIGUSR1 the watchdog never acted:
-after SIGKILL to `tenure`, the command ran on under the next holder. The launcher now restores that signal's default action, as it already cleared the signal mask.
+The deadline first reached the watchdog's `wait` as SIGUSR1. A shell cannot trap a signal that it inherits as ignored, so under a parent that ignores SIGUSR1 the watchdog never acted:
+after SIGKILL to `tenure`, the command ran on under the next holder. The watchdog below needs no signal.
+
+## Transparency
+
+The watchdog ran under `setsid` and `ProcessBuilder`, so its command had no `/dev/tty` and only three descriptors, and the launcher's `LC_ALL=C.UTF-8`.
+SIGTERM to `tenure` became SIGKILL an eighth of the period later. The options for the terminal were compared by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| The command in a group of its own, made the foreground one | Takes the terminal from the rest of a pipeline, and Ctrl-C no longer reaches the calling script |
+| Watchdog and command in the caller's group | SIGKILL to the group ends the watchdog, and leaves detached descendants |
+| **A runner in the caller's group, whose parent then leaves the session and becomes the watchdog** | Chosen. `bash` cannot wait for a child from before its `exec`, so the runner reports the exit code on a pipe |
+
+The cost is that the watchdog can no longer kill the command's group at once, and repeats its scan instead.
+
+A signal to the group reaches the command directly, so forwarding it would deliver Ctrl-C twice, which many tools take as "abort now". Java does not show a signal's target. A `cat` in the group
+does: if it dies of the same signal within 100 ms, nothing is forwarded.

@@ -11,6 +11,9 @@ import io.tenure.cli.backup.RestoreCommand;
 import io.tenure.cli.bench.BenchCommand;
 import io.tenure.cli.bench.CheckCommand;
 import io.tenure.cli.bench.DemoCommand;
+import io.tenure.cli.common.ByteStrings;
+import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.RawArguments;
 import io.tenure.cli.data.ClaimCommand;
 import io.tenure.cli.data.DeleteCommand;
 import io.tenure.cli.data.FeedCommand;
@@ -35,15 +38,12 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -59,6 +59,7 @@ import picocli.CommandLine.TypeConversionException;
     name = "tenure",
     description = "A replicated key-value store with locks, leases and a resumable change feed.",
     synopsisSubcommandLabel = "COMMAND",
+    exitCodeOnExecutionException = ExitCodes.UNAVAILABLE,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:success",
@@ -112,33 +113,43 @@ public final class TenureCommand {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
-    CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
+    Locale.setDefault(Locale.ROOT); // Some locales format numbers with other digits.
+    // The JVM would use a restarted node's old address for 30 s, which exceeds most leases.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "86400"); // While DNS is unavailable.
+
     int exitCode;
     try {
-      checkArgumentEncoding(arguments);
+      CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
       exitCode = commandLine.execute(arguments);
-    } catch (IOException | IllegalArgumentException exception) {
-      exitCode = ErrorReporter.reportFailure(exception, commandLine.getErr());
+      commandLine.getOut().flush();
+      commandLine.getErr().flush();
+    } catch (Throwable failure) { // The JVM would exit with 1, which means "not found".
+      exitCode = ErrorReporter.reportFailure(failure, createWriter(FileDescriptor.err));
     }
-    commandLine.getOut().flush();
-    commandLine.getErr().flush();
     System.exit(exitCode);
   }
 
   /**
    * The JVM replaces the bytes that it cannot decode, so using such an argument would lose them.
    */
-  private static void checkArgumentEncoding(String[] arguments) throws IOException {
-    if (Arrays.stream(arguments).noneMatch(argument -> argument.contains("\uFFFD"))) {
+  private static void checkArgumentEncoding(ParseResult parseResult) {
+    if (parseResult.originalArgs().stream().noneMatch(argument -> argument.contains("\uFFFD"))) {
       return;
     }
-    Charset charset = Charset.forName(System.getProperty("native.encoding"));
+
+    CommandLine command = parseResult.asCommandLineList().getLast();
+    int rawCount = command.getCommand() instanceof RawArguments raw ? raw.countRawArguments() : 0;
+    Charset charset = ByteStrings.getNativeCharset();
     try {
-      charset
-          .newDecoder()
-          .decode(ByteBuffer.wrap(Files.readAllBytes(Path.of("/proc/self/cmdline"))));
-    } catch (CharacterCodingException exception) {
-      throw new IllegalArgumentException(
+      List<String> arguments = ByteStrings.readCommandLine();
+      for (String argument : arguments.subList(0, arguments.size() - rawCount)) {
+        charset.newDecoder().decode(StandardCharsets.ISO_8859_1.encode(argument));
+      }
+    } catch (IOException exception) {
+      throw new ParameterException(
+          command,
           "an argument is not valid text in %s; pass a binary value on standard input"
               .formatted(charset),
           exception);
@@ -182,6 +193,7 @@ public final class TenureCommand {
             "-h and --help take no arguments; put -- before an argument that starts with -");
       }
     }
+    checkArgumentEncoding(parseResult);
     return new CommandLine.RunLast().execute(parseResult);
   }
 

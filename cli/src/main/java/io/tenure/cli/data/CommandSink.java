@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Runs a shell command for each batch, with JSON lines on its input. Exit code 0 acknowledges it.
@@ -34,9 +35,12 @@ final class CommandSink implements ChangeSink {
   }
 
   static ProcessBuilder createBuilder(String command) {
-    return new ProcessBuilder("setsid", "sh", "-c", command)
-        .inheritIO()
-        .redirectInput(ProcessBuilder.Redirect.PIPE);
+    ProcessBuilder builder =
+        new ProcessBuilder("setsid", "sh", "-c", command)
+            .inheritIO()
+            .redirectInput(ProcessBuilder.Redirect.PIPE);
+    restoreLocale(builder.environment());
+    return builder;
   }
 
   @Override
@@ -73,6 +77,14 @@ final class CommandSink implements ChangeSink {
   public synchronized void close() throws IOException {
     guardInput.close();
     guard.onExit().join();
+  }
+
+  /** Undoes the launcher's replacement of an ASCII locale. */
+  private static void restoreLocale(Map<String, String> environment) {
+    String locale = environment.remove("tenure_saved_LC_ALL");
+    if (locale != null) {
+      environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
+    }
   }
 
   private synchronized void sendToGuard(String line) throws IOException {

@@ -2,11 +2,14 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.Libc;
 import io.tenure.cli.common.PlainText;
+import io.tenure.cli.common.RawArguments;
 import io.tenure.client.Lock;
 import io.tenure.client.TenureClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +29,7 @@ import picocli.CommandLine.Parameters;
       "Run a command under a renewed lock, with TENURE_FENCING_TOKEN set.",
       "The command and its descendants are ended before the lock can be lost."
     })
-final class LockRunCommand extends ClientCommand {
+final class LockRunCommand extends ClientCommand implements RawArguments {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration MAX_GRACE_PERIOD = Duration.ofSeconds(5);
 
@@ -55,7 +58,24 @@ final class LockRunCommand extends ClientCommand {
   private boolean stopped;
 
   @Override
+  public int countRawArguments() {
+    return command.size();
+  }
+
+  @Override
   int runCommand(TenureClient client) throws IOException, InterruptedException {
+    int exitCode = runUnderLock(client);
+    if (exitCode == 128 + Libc.SIGINT && hasReceivedInterrupt()) {
+      Libc.exitBySignal(Libc.SIGINT); // After a normal exit, a calling script would continue.
+    }
+    return exitCode;
+  }
+
+  private synchronized boolean hasReceivedInterrupt() {
+    return supervisedProcess != null && supervisedProcess.hasReceived(Libc.SIGINT);
+  }
+
+  private int runUnderLock(TenureClient client) throws IOException, InterruptedException {
     Duration gracePeriod = Collections.min(List.of(acquisition.ttl.dividedBy(8), MAX_GRACE_PERIOD));
     // The watchdog starts while the lock is acquired. Its second entry ends it before the release.
     try (SupervisedProcess process = startWatchdog(gracePeriod);
@@ -95,10 +115,19 @@ final class LockRunCommand extends ClientCommand {
     }
     supervisedProcess =
         new SupervisedProcess(
-            command,
+            command.size(),
             Map.of("TENURE_LOCK", name, "TENURE_ENDPOINTS", arguments.getEndpoints()),
+            listCallerDescriptors(),
             gracePeriod);
     return supervisedProcess;
+  }
+
+  /** The {@code tenure} script lists them, because the JVM's own look the same. */
+  private static List<Integer> listCallerDescriptors() {
+    return Arrays.stream(System.getProperty("tenure.descriptors", "").split(",", -1))
+        .filter(text -> !text.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
   }
 
   /** Returns the time of SIGTERM. SIGKILL then precedes the lock's deadline by one grace period. */

@@ -1,5 +1,6 @@
 package io.tenure.cli.data;
 
+import io.tenure.cli.common.Libc;
 import io.tenure.client.Change;
 import java.io.FileDescriptor;
 import java.io.IOException;

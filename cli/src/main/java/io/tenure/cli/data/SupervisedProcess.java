@@ -1,21 +1,31 @@
 package io.tenure.cli.data;
 
+import io.tenure.cli.common.ByteStrings;
+import io.tenure.cli.common.Libc;
 import io.tenure.cli.local.JavaCommand;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command that ends, with all its descendants, by a deadline that the caller keeps extending.
  *
- * <p>Its parent is a watchdog process, which enforces the deadline also when this JVM is killed or
- * paused. If the watchdog is killed or paused instead, this JVM ends every descendant that it has,
- * so it must have no other children.
+ * <p>Its parent is a runner, which reports its pid and exit code. The runner's parent is a
+ * watchdog, which enforces the deadline also when this JVM is killed or paused. If the watchdog is
+ * killed or paused instead, this JVM ends every descendant that it has, so it must have no other
+ * children.
  */
 final class SupervisedProcess implements AutoCloseable {
   /** Variables that only the command gets, because they configure the launcher's JVM or bash. */
@@ -28,13 +38,28 @@ final class SupervisedProcess implements AutoCloseable {
           "POSIXLY_CORRECT",
           "TMOUT");
 
+  /** Each bash on the way overwrites these with its own options. */
+  private static final List<String> REMOVED_VARIABLES = List.of("SHELLOPTS", "BASHOPTS");
+
   private final Duration gracePeriod;
   private final Libc.Pipe controlPipe;
-  private final Process watchdog;
+  private final ProcessHandle watchdog;
+  private final CompletableFuture<Integer> commandPid = new CompletableFuture<>();
+  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+  private @Nullable SignalForwarder signalForwarder;
   private boolean closed;
 
-  /** Starts the watchdog. The command waits for {@link #startCommand} and a future deadline. */
-  SupervisedProcess(List<String> command, Map<String, String> environment, Duration gracePeriod)
+  /**
+   * Starts the watchdog. The command waits for {@link #startCommand} and a future deadline.
+   *
+   * @param commandLength how many of this process's last arguments are the command
+   * @param descriptors what the command inherits beside the standard three
+   */
+  SupervisedProcess(
+      int commandLength,
+      Map<String, String> variables,
+      List<Integer> descriptors,
+      Duration gracePeriod)
       throws IOException {
     if (!Files.exists(Path.of("/proc/thread-self/children"))) {
       throw new IOException(
@@ -44,47 +69,76 @@ final class SupervisedProcess implements AutoCloseable {
     this.gracePeriod = gracePeriod;
     Libc.becomeSubreaper();
     controlPipe = Libc.createPipe();
-    ProcessBuilder builder = new ProcessBuilder("setsid").inheritIO();
-    builder
-        .command()
-        .addAll(
-            JavaCommand.createCommand(
-                List.of(
-                    "-XX:+UseSerialGC",
-                    "-XX:TieredStopAtLevel=1",
-                    "-Xmx32m",
-                    "-cp",
-                    System.getProperty("java.class.path")),
-                SubreaperLauncher.class.getName(),
-                List.of(
-                    "bash",
-                    "-p", // Ignores BASH_ENV and exported functions.
-                    "-c",
-                    Scripts.readScript("watchdog.bash"),
-                    "tenure",
-                    "/proc/%d/fd/%d"
-                        .formatted(ProcessHandle.current().pid(), controlPipe.readDescriptor()),
-                    Long.toString(gracePeriod.toMillis() / 10))));
-    builder.command().addAll(command);
-    builder.environment().putAll(environment);
-    isolateWatchdog(builder.environment());
-    watchdog = builder.start();
+    Libc.setNonBlocking(controlPipe.writeDescriptor());
+    Libc.Pipe statusPipe = Libc.createPipe();
+    BufferedReader status =
+        Files.newBufferedReader(Path.of("/proc/self/fd/" + statusPipe.readDescriptor()));
+
+    List<Integer> pipeEnds = List.of(controlPipe.readDescriptor(), statusPipe.writeDescriptor());
+    List<String> launcherCommand =
+        JavaCommand.createCommand(
+            List.of(
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-MaxFDLimit",
+                "-Xmx32m",
+                "-cp",
+                System.getProperty("java.class.path")),
+            SubreaperLauncher.class.getName(),
+            Stream.of(
+                    pipeEnds,
+                    List.of(gracePeriod.toMillis() / 10, ProcessHandle.current().pid()),
+                    List.of(commandLength),
+                    descriptors)
+                .flatMap(List::stream)
+                .map(String::valueOf)
+                .toList());
+    Libc.setInheritedDescriptors(Stream.concat(pipeEnds.stream(), descriptors.stream()).toList());
+    long watchdogPid =
+        Libc.spawnProcess(
+            launcherCommand.stream().map(ByteStrings::encodeText).toList(),
+            createEnvironment(variables));
+    watchdog = ProcessHandle.of(watchdogPid).orElseThrow();
+    pipeEnds.forEach(Libc::closeDescriptor);
+    var _ = watchdog.onExit().thenRun(this::reportLostSupervision);
+    Thread.ofPlatform().name("command-status").daemon().start(() -> readStatus(status));
   }
 
-  private static void isolateWatchdog(Map<String, String> environment) {
-    // Each bash on the way overwrites these with its own options.
-    environment.remove("SHELLOPTS");
-    environment.remove("BASHOPTS");
-    for (String name : SAVED_VARIABLES) {
-      String value = environment.remove(name);
-      if (value != null) {
-        environment.put("tenure_saved_" + name, value);
+  private static List<String> createEnvironment(Map<String, String> variables) throws IOException {
+    List<String> environment = new ArrayList<>();
+    for (String entry : ByteStrings.readEnvironment()) {
+      String name = entry.split("=", 2)[0];
+      if (!REMOVED_VARIABLES.contains(name) && !variables.containsKey(name)) {
+        environment.add(SAVED_VARIABLES.contains(name) ? "tenure_saved_" + entry : entry);
       }
+    }
+    variables.forEach((name, value) -> environment.add(ByteStrings.encodeText(name + "=" + value)));
+    return environment;
+  }
+
+  private void readStatus(BufferedReader status) {
+    try (status) {
+      commandPid.complete(Integer.parseInt(status.readLine()));
+      exitCode.complete(Integer.parseInt(status.readLine()));
+    } catch (IOException | NumberFormatException _) {
+      reportLostSupervision();
     }
   }
 
-  /** Lets the command start, with {@code variables} added to its environment. */
-  synchronized void startCommand(Map<String, Long> variables) {
+  private void reportLostSupervision() {
+    exitCode.completeExceptionally(
+        new IOException("a process that supervises the command has exited; the command was ended"));
+  }
+
+  /**
+   * Lets the command start, with {@code variables} added to its environment. From now on, it gets
+   * this process's signals.
+   */
+  synchronized void startCommand(Map<String, Long> variables) throws IOException {
+    if (closed) {
+      throw new IOException("the process is exiting");
+    }
+    signalForwarder = new SignalForwarder(this::sendSignal);
     sendLine(
         variables.entrySet().stream()
             .map(variable -> variable.getKey() + "=" + variable.getValue())
@@ -99,13 +153,23 @@ final class SupervisedProcess implements AutoCloseable {
     sendLine(Long.toString(toUptimeCentiseconds(deadlineNanos)));
   }
 
-  /** Returns whether the watchdog has exited, which it does after the last descendant. */
+  /** Returns whether the command has exited, or is no longer supervised. */
   boolean waitForExit(Duration timeout) throws InterruptedException {
-    return watchdog.waitFor(timeout);
+    try {
+      exitCode.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // getExitCode reports the failure.
+    }
+    return exitCode.isDone();
   }
 
+  /** Throws if the runner or the watchdog has exited before the command. */
   int getExitCode() {
-    return watchdog.exitValue();
+    return exitCode.join();
+  }
+
+  synchronized boolean hasReceived(int signal) {
+    return signalForwarder != null && signalForwarder.hasReceived(signal);
   }
 
   /** Ends whatever still runs, and waits for that, also for a process that it may not signal. */
@@ -116,15 +180,26 @@ final class SupervisedProcess implements AutoCloseable {
     }
     closed = true;
     Libc.closeDescriptor(controlPipe.writeDescriptor());
+    if (signalForwarder != null) {
+      signalForwarder.close();
+    }
     watchdog
         .onExit()
         .completeOnTimeout(watchdog, gracePeriod.toNanos(), TimeUnit.NANOSECONDS)
         .join();
-    watchdog.destroyForcibly().onExit().join();
     do {
       ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     } while (Libc.waitForChild());
-    Libc.closeDescriptor(controlPipe.readDescriptor());
+  }
+
+  private void sendSignal(int signal) {
+    var _ =
+        commandPid.thenAccept(
+            pid -> {
+              if (!exitCode.isDone()) {
+                Libc.sendSignal(pid, signal);
+              }
+            });
   }
 
   private void sendLine(String line) {

@@ -20,6 +20,9 @@ public final class JavaCommand {
           "-Dio.netty.jfr.enabled=false",
           "-Dio.netty.leakDetection.level=disabled");
 
+  private static final List<String> INHERITED_PROPERTIES =
+      List.of("java.library.path", "java.io.tmpdir");
+
   private JavaCommand() {}
 
   /** Returns a mutable list. */
@@ -32,6 +35,7 @@ public final class JavaCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
+    INHERITED_PROPERTIES.forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     command.addAll(javaOptions);
     command.add(mainClass);
     command.addAll(arguments);

@@ -1,11 +1,11 @@
 package io.tenure.cli.local;
 
+import io.tenure.cli.common.Libc;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.DataDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -49,7 +49,10 @@ public final class LocalProcess {
     this.address = address;
     command =
         JavaCommand.createCommand(
-            Stream.concat(LOG_OPTIONS.stream(), javaOptions.stream()).toList(), arguments);
+            JavaOptions.resolveConflicts(
+                Stream.concat(LOG_OPTIONS.stream(), javaOptions.stream()).toList(),
+                System.getenv()),
+            arguments);
     command.addAll(List.of("--listen", address.toString(), "--data-dir", directory.toString()));
   }
 
@@ -135,12 +138,12 @@ public final class LocalProcess {
 
   /** Sends SIGSTOP. */
   public void pause() {
-    sendSignal("STOP");
+    sendSignal(Libc.SIGSTOP);
   }
 
   /** Sends SIGCONT. */
   public void resume() {
-    sendSignal("CONT");
+    sendSignal(Libc.SIGCONT);
   }
 
   /** Kills the process if it is running, and starts it again. */
@@ -204,19 +207,8 @@ public final class LocalProcess {
     return Objects.requireNonNull(child, () -> getName() + " has not been started");
   }
 
-  private void sendSignal(String signalName) {
-    findHandle()
-        .ifPresent(
-            handle -> {
-              try {
-                new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + handle.pid())
-                    .start()
-                    .onExit()
-                    .join();
-              } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-              }
-            });
+  private void sendSignal(int signal) {
+    findHandle().ifPresent(handle -> Libc.sendSignal(handle.pid(), signal));
   }
 
   /** Quotes {@code argument} for a POSIX shell. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -138,7 +139,9 @@ public final class DevCommand implements Callable<Integer> {
             layout.partitionCount(),
             gatewayCount == 0 ? "" : " gateways=" + cluster.getGatewayEndpoints());
     for (LocalProcess process : cluster.getProcesses()) {
-      var _ = process.getExitCode().thenAcceptAsync(exitCode -> reportExit(process, exitCode));
+      // A report blocks during the shutdown, which needs the threads of the common pool.
+      CompletableFuture<Integer> exitCode = process.getExitCode();
+      Thread.ofPlatform().daemon().start(() -> reportExit(process, exitCode.join()));
     }
     Thread.currentThread().join();
   }

@@ -1,10 +1,10 @@
-# Runs the command of `tenure lock run`, and ends all its descendants when it exits, when the control
-# pipe closes or when the deadline passes. This process is a subreaper, so a descendant stays in its
-# tree whatever session it joins and whichever of its parents exit.
+# Lets the command of `tenure lock run` start, and ends all descendants when the control pipe closes
+# or the deadline passes. This process is a subreaper, so a descendant stays in its tree whatever
+# session it joins and whichever of its parents exit.
 #
-# Arguments: the control pipe, the grace period in centiseconds, and the command. The pipe's first
-# line has the command's variables. Each further line is a deadline in centiseconds of /proc/uptime.
-# The exit code is the command's. The command gets each variable tenure_saved_NAME as NAME.
+# Arguments: the control descriptor, the runner's start descriptor, and the grace period in
+# centiseconds. The first control line has the command's variables. Each further line is a deadline
+# in centiseconds of /proc/uptime.
 
 read_uptime() {
   read -r tenure_uptime _ </proc/uptime
@@ -41,44 +41,24 @@ signal_descendants() {
   return 0
 }
 
-exec {tenure_control}<"$1" {tenure_stderr}>&2 2>/dev/null || exit
-tenure_grace=$2
-shift 2
-
-read -r -u "$tenure_control" -a tenure_variables || exit
-tenure_deadline=0
-until compute_timeout; do
-  read -r -u "$tenure_control" tenure_deadline || exit
-done
-
-# A signal interrupts the wait below. It must not end this process before its descendants.
-trap : HUP INT QUIT TERM USR1
-
-set -m # Without job control, the command would ignore SIGINT and read /dev/null.
-(
-  export "${tenure_variables[@]}"
-  exec 2>&"$tenure_stderr" {tenure_stderr}>&- {tenure_control}<&-
-  for tenure_name in "${!tenure_saved_@}"; do
-    export "${tenure_name#tenure_saved_}=${!tenure_name}"
-    unset "$tenure_name"
+# Starts the command once there is a future deadline, and returns when the last one has passed.
+supervise_command() {
+  read -r -u "$tenure_control" tenure_variables || return
+  tenure_deadline=0
+  until compute_timeout; do
+    read -r -u "$tenure_control" tenure_deadline || return
   done
-  exec -- "$@"
-) &
-tenure_command=$!
-set +m
-
-# The signal is repeated, because the wait may not have begun.
-{
+  echo "$tenure_variables" >&"$tenure_start"
   while compute_timeout && read -r -u "$tenure_control" -t "$tenure_timeout" tenure_deadline; do :; done
-  while kill -USR1 $$; do sleep 0.01; done
-} &
-wait "$tenure_command"
-trap '' HUP INT QUIT TERM USR1
+}
+
+trap '' HUP INT QUIT TERM USR1 USR2 PIPE # This process must not end before its descendants.
+exec 2>/dev/null
+tenure_control=$1 tenure_start=$2 tenure_grace=$3
+supervise_command
 
 read_uptime
 tenure_deadline=$((tenure_uptime + tenure_grace))
 signal_descendants TERM
 while compute_timeout && signal_descendants 0; do sleep 0.01; done
-kill -KILL -- "-$tenure_command" # The kernel signals a group at once, however fast it forks.
 while signal_descendants KILL; do sleep 0.01; done
-wait "$tenure_command"

@@ -86,6 +86,8 @@ class DevCommandTest {
     List<String> command =
         JavaProcesses.createBuilder(TenureCommand.class, "dev", "--data-dir=" + directory)
             .command();
+    // With one thread in the common pool, any task that blocks it would stall the shutdown.
+    command.add(1, "-Djava.util.concurrent.ForkJoinPool.common.parallelism=1");
     command.addAll(List.of(options));
     return startProcess(command);
   }

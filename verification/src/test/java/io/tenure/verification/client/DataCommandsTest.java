@@ -181,7 +181,7 @@ class DataCommandsTest {
     Process run =
         commands.startCommand(
             "lock run " + signal + " --ttl 3s -- sh -c",
-            "trap '' TERM; (while echo >>\"$0\"; do sleep 0.01; done &); sleep 60",
+            "(trap '' TERM; while echo >>\"$0\"; do sleep 0.01; done &); sleep 60",
             output.toString());
     waitUntil(() -> Files.exists(output));
     assertThat(

@@ -74,7 +74,7 @@ class ScriptCommandsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"client,KILL", "client,STOP", "watchdog,KILL", "command,KILL"})
+  @CsvSource({"client,KILL", "client,STOP", "watchdog,KILL", "runner,KILL", "command,KILL"})
   void endsDetachedDescendantBeforeNextGrant(String target, String signal) throws Exception {
     String lockName = target + signal;
     Process run = startDetachedDescendant(lockName, Map.of());
@@ -125,7 +125,8 @@ class ScriptCommandsTest {
     return commands.createCommand(
         "lock run " + lockName + " --ttl 4s -- sh -c",
         """
-        trap '' TERM; cd "$0"; echo $PPID >watchdog; echo $$ >command
+        trap '' TERM; cd "$0"; echo $$ >command; echo $PPID >runner
+        cut -d ' ' -f 4 /proc/$PPID/stat >watchdog
         (setsid sh -c 'echo $$ >pid.tmp; mv pid.tmp pid; exec sleep 100' &); sleep 100
         """,
         directory.toString());
@@ -188,21 +189,77 @@ class ScriptCommandsTest {
   @ValueSource(booleans = {false, true})
   void startsCommandOnlyBeforeItsDeadline(boolean deadlineExtended) throws Exception {
     Path script = Path.of("../cli/src/main/resources/io/tenure/cli/data/watchdog.bash");
-    Path marker = directory.resolve("marker");
-    // The command ignores SIGTERM, so that it would leave the marker even after a late start.
-    Process watchdog =
-        new ProcessBuilder(
-                "sh",
-                "-c",
-                "trap '' TERM; exec bash \"$0\" /dev/stdin 500 touch \"$1\"",
-                script.toString(),
-                marker.toString())
-            .start();
+    Process watchdog = new ProcessBuilder("bash", script.toString(), "0", "1", "500").start();
     try (Writer control = watchdog.outputWriter()) {
       control.write("TOKEN=1\n1\n" + (deadlineExtended ? "99999999999\n" : ""));
     }
-    assertThat(watchdog.waitFor()).isEqualTo(deadlineExtended ? 0 : 1);
-    assertThat(Files.exists(marker)).isEqualTo(deadlineExtended);
+    // The runner starts the command only after this line.
+    assertThat(watchdog.inputReader().readAllAsString())
+        .isEqualTo(deadlineExtended ? "TOKEN=1\n" : "");
+  }
+
+  @Test
+  void keepsLockWhileCommandCleansUpAfterSigterm() throws Exception {
+    Process run =
+        commands.startCommand(
+            "lock run cleanup --ttl 2s -- sh -c",
+            "trap 'echo cleaning; read line; exit 9' TERM; echo started; sleep 100 & wait");
+    assertThat(run.inputReader().readLine()).isEqualTo("started");
+    sendSignal("TERM", run.pid());
+    assertThat(run.inputReader().readLine()).isEqualTo("cleaning");
+
+    LockOptions options = LockOptions.defaults().waitUpTo(Duration.ofMillis(2500));
+    assertThat(client.tryAcquireLock("cleanup", options)).isEmpty();
+    run.getOutputStream().close();
+    assertThat(run.waitFor()).isEqualTo(9);
+    assertThat(client.getLockInfo("cleanup")).isEmpty();
+  }
+
+  /** The command ends at a SIGUSR1 that it sends to the client after the interrupt. */
+  @Test
+  void givesCommandTheTerminalAndEachInterruptOnce() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run terminal -- python3 -c",
+            """
+            import os, signal, sys
+            signals = [signal.SIGINT, signal.SIGUSR1]
+            signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+            print("password:", flush=True)
+            print("read", open("/dev/tty").readline().strip(), flush=True)
+            while (number := signal.sigwait(signals)) == signal.SIGINT:
+                print("interrupt", flush=True)
+                os.kill(os.getsid(0), signal.SIGUSR1)
+            """);
+    builder
+        .command()
+        .addAll(0, List.of("python3", "-c", "import pty, sys; pty.spawn(sys.argv[1:])"));
+    Process run = commands.startProcess(builder);
+
+    assertThat(run.inputReader().readLine()).isEqualTo("password:");
+    run.outputWriter().append("secret\n").flush();
+    assertThat(run.inputReader().lines().limit(2)).containsExactly("secret", "read secret");
+    run.outputWriter().append("\003").flush();
+    assertThat(run.inputReader().readAllAsString()).containsOnlyOnce("interrupt");
+  }
+
+  @Test
+  void passesDescriptorsAndUndecodableBytesOnToLockRunCommand() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run bytes -- sh -c", "ls /proc/$$/fd; printf %s \"$0$LATIN\" | od -An -to1 >&5");
+    builder.command().add(1, "-Dtenure.descriptors=0,1,2,5,");
+    builder
+        .command()
+        .addAll(
+            0,
+            List.of(
+                "sh",
+                "-c",
+                "LATIN=$(printf '\\351') exec \"$@\" \"$(printf '\\377')\" 5>&1",
+                "sh"));
+    assertThat(commands.startProcess(builder).inputReader().lines())
+        .containsExactly("0", "1", "2", "5", " 377 351");
   }
 
   @ParameterizedTest

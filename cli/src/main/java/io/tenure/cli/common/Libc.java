@@ -1,0 +1,194 @@
+package io.tenure.cli.common;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The functions of Linux's C library that the JDK does not offer. Each character of a command or an
+ * environment stands for one byte; see {@link ByteStrings}.
+ */
+public final class Libc {
+  public static final int SIGINT = 2;
+  public static final int SIGQUIT = 3;
+  public static final int SIGCONT = 18;
+  public static final int SIGSTOP = 19;
+
+  private static final int PR_SET_CHILD_SUBREAPER = 36;
+  private static final int O_NONBLOCK = 0x800;
+  private static final int O_CLOEXEC = 0x80000;
+  private static final int F_SETFD = 2;
+  private static final int F_SETFL = 4;
+  private static final int FD_CLOEXEC = 1;
+  private static final int SIG_SETMASK = 2;
+  private static final int SIG_DFL = 0;
+  private static final int SIG_IGN = 1;
+  private static final int SIGNAL_SET_BYTES = 128;
+
+  public record Pipe(int readDescriptor, int writeDescriptor) {}
+
+  private Libc() {}
+
+  /** Makes orphaned descendants children of this process. It lasts through {@link #execute}. */
+  public static void becomeSubreaper() throws IOException {
+    checkResult("prctl", call("prctl", PR_SET_CHILD_SUBREAPER, 1));
+  }
+
+  /** Leaves the process group and the terminal. */
+  public static void createSession() throws IOException {
+    checkResult("setsid", call("setsid"));
+  }
+
+  /** Reaps one child, waiting for its exit. Returns false if there is none. */
+  public static boolean waitForChild() {
+    return call("waitpid", -1, 0, 0) > 0;
+  }
+
+  public static boolean isTerminal(int descriptor) {
+    return call("isatty", descriptor) == 1;
+  }
+
+  public static Pipe createPipe() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment descriptors = arena.allocate(JAVA_INT, 2);
+      checkResult("pipe2", call("pipe2", descriptors.address(), O_CLOEXEC));
+      return new Pipe(descriptors.getAtIndex(JAVA_INT, 0), descriptors.getAtIndex(JAVA_INT, 1));
+    }
+  }
+
+  public static void setNonBlocking(int descriptor) throws IOException {
+    checkResult("fcntl", call("fcntl", descriptor, F_SETFL, O_NONBLOCK));
+  }
+
+  /** Writes a short line to a non-blocking pipe atomically, or not at all if the pipe is full. */
+  public static void writeLine(int descriptor, String line) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment text = arena.allocateFrom(line + "\n", StandardCharsets.US_ASCII);
+      call("write", descriptor, text.address(), text.byteSize() - 1);
+    }
+  }
+
+  public static void closeDescriptor(int descriptor) {
+    call("close", descriptor);
+  }
+
+  /** Lets a child inherit the standard three descriptors and {@code inherited}, and no others. */
+  public static void setInheritedDescriptors(Collection<Integer> inherited) {
+    for (int descriptor : listDescriptors()) {
+      call("fcntl", descriptor, F_SETFD, inherited.contains(descriptor) ? 0 : FD_CLOEXEC);
+    }
+  }
+
+  /** Unblocks every signal in this thread, whose mask a child inherits. */
+  public static void unblockSignals() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment emptySet = arena.allocate(SIGNAL_SET_BYTES, Long.BYTES);
+      checkResult("sigprocmask", call("sigprocmask", SIG_SETMASK, emptySet.address(), 0));
+    }
+  }
+
+  public static void ignoreSignal(int signal) {
+    call("signal", signal, SIG_IGN);
+  }
+
+  /** Ends this process by {@code signal}, without shutdown hooks. */
+  public static void exitBySignal(int signal) {
+    call("signal", signal, SIG_DFL);
+    call("raise", signal);
+  }
+
+  /** Does nothing if the process has exited. */
+  public static void sendSignal(long pid, int signal) {
+    call("kill", pid, signal);
+  }
+
+  /** Starts a child and returns its pid. Unlike {@link ProcessBuilder}, it closes no descriptor. */
+  public static long spawnProcess(List<String> command, List<String> environment)
+      throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment pid = arena.allocate(JAVA_INT);
+      MemorySegment arguments = allocateStrings(arena, command);
+      int errorNumber =
+          call(
+              "posix_spawnp",
+              pid.address(),
+              arguments.get(ADDRESS, 0).address(),
+              0,
+              0,
+              arguments.address(),
+              allocateStrings(arena, environment).address());
+      checkResult("posix_spawnp " + command.getFirst(), -errorNumber);
+      return pid.get(JAVA_INT, 0);
+    }
+  }
+
+  /** Replaces this process with {@code command}. It returns only by throwing. */
+  public static void execute(List<String> command, List<String> environment) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment arguments = allocateStrings(arena, command);
+      checkResult(
+          "execvpe " + command.getFirst(),
+          call(
+              "execvpe",
+              arguments.get(ADDRESS, 0).address(),
+              arguments.address(),
+              allocateStrings(arena, environment).address()));
+    }
+  }
+
+  private static List<Integer> listDescriptors() {
+    return Arrays.stream(Objects.requireNonNull(new File("/proc/self/fd").list()))
+        .map(Integer::valueOf)
+        .filter(descriptor -> descriptor > 2)
+        .toList();
+  }
+
+  private static MemorySegment allocateStrings(Arena arena, List<String> strings) {
+    MemorySegment array = arena.allocate(ADDRESS, strings.size() + 1L);
+    for (int index = 0; index < strings.size(); index++) {
+      array.setAtIndex(
+          ADDRESS, index, arena.allocateFrom(strings.get(index), StandardCharsets.ISO_8859_1));
+    }
+    return array;
+  }
+
+  private static void checkResult(String function, int result) throws IOException {
+    if (result < 0) {
+      throw new IOException("the system call %s failed".formatted(function));
+    }
+  }
+
+  /**
+   * Calls a function whose arguments are integers or addresses, which 64-bit Linux passes alike.
+   */
+  private static int call(String name, long... arguments) {
+    Linker linker = Linker.nativeLinker();
+    MemoryLayout[] layouts =
+        Collections.nCopies(arguments.length, JAVA_LONG).toArray(MemoryLayout[]::new);
+    try {
+      return (int)
+          linker
+              .downcallHandle(
+                  linker.defaultLookup().findOrThrow(name),
+                  FunctionDescriptor.of(JAVA_INT, layouts))
+              .asSpreader(long[].class, arguments.length)
+              .invokeExact(arguments);
+    } catch (Throwable exception) {
+      throw new IllegalStateException("cannot call " + name, exception);
+    }
+  }
+}
