@@ -280,7 +280,7 @@ paths:
         - {name: cursor, in: query, description: Overrides from., schema: {type: string}}
         - $ref: '#/components/parameters/Prefix'
         - {name: kinds, in: query, description: Comma-separated kinds of change., schema: {type: string}}
-        - {name: partitions, in: query, description: Comma-separated partitions., schema: {type: string}}
+        - {name: partitions, in: query, description: 'Comma-separated partitions or ranges, such as 0,8-15.', schema: {type: string}}
         - {name: until_caught_up, in: query, schema: {type: boolean, default: false}}
         - {name: snapshot_if_expired, in: query, schema: {type: boolean, default: false}}
       responses:
@@ -533,7 +533,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Identical requests with this key take effect once and get the same result, on any node, for 60 s after the first send.
+      description: Identical requests with this key take effect once and get the same result, on any node, for 60 s after the first send. Other parameters or another body on the same method, path and partition get 422.
       schema: {type: string, minLength: 1, maxLength: 256}
     ReleaseSecret:
       name: Tenure-Release-Secret
@@ -584,7 +584,7 @@ components:
       description: |
         400 invalid_argument, wrong_cluster; 401 not_authenticated; 403 not_authorized, cross_origin;
         404 not_found, lease_not_found, unknown_path; 405 method_not_allowed; 409 condition_failed, lock_held, stale_token;
-        410 cursor_expired; 413 body_too_large; 415 unsupported_media_type; 429 overloaded; 431 headers_too_large;
+        410 cursor_expired; 413 body_too_large; 415 unsupported_media_type; 422 idempotency_key_reused; 429 overloaded; 431 headers_too_large;
         500 internal; 503 unavailable; 504 outcome_unknown; 507 disk_full.
         Only with 500 and 504 can the request have had an effect.
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
@@ -603,7 +603,7 @@ components:
           type: string
           enum: [invalid_argument, wrong_cluster, not_authenticated, not_authorized, cross_origin, not_found, lease_not_found,
                  unknown_path, method_not_allowed, condition_failed, lock_held, stale_token, cursor_expired, body_too_large,
-                 unsupported_media_type, overloaded, headers_too_large, internal, unavailable, outcome_unknown, disk_full]
+                 unsupported_media_type, idempotency_key_reused, overloaded, headers_too_large, internal, unavailable, outcome_unknown, disk_full]
         message: {type: string}
         current_version: {type: integer, format: int64, description: With condition_failed.}
         wait_id: {type: string, description: With lock_held after keep_queued.}

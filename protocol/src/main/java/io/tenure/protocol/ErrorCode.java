@@ -22,7 +22,9 @@ public enum ErrorCode {
   UNSUPPORTED_VERSION,
   NOT_AUTHORIZED,
   /** A node does not accept the credential that a gateway or an HTTP server has forwarded. */
-  NOT_AUTHENTICATED;
+  NOT_AUTHENTICATED,
+  /** The request's idempotency key has a record with other content. */
+  IDEMPOTENCY_KEY_REUSED;
 
   private static final ErrorCode[] VALUES = values();
 

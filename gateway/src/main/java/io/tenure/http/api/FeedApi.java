@@ -18,6 +18,7 @@ import io.tenure.protocol.access.Permission;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -236,10 +237,29 @@ public final class FeedApi {
     if (parameters.hasField("partitions")) {
       options =
           options.partitions(
-              parseList(parameters, "partitions", "integers such as 0,1", Integer::valueOf));
+              parseList(
+                      parameters,
+                      "partitions",
+                      "integers or ranges such as 0,8-15",
+                      FeedApi::parseRange)
+                  .stream()
+                  .collect(BitSet::new, BitSet::or, BitSet::or)
+                  .stream()
+                  .boxed()
+                  .toList());
     }
     options = parameters.getBoolean("snapshot_if_expired") ? options.snapshotIfExpired() : options;
     return parameters.getBoolean("until_caught_up") ? options.untilCaughtUp() : options;
+  }
+
+  private static BitSet parseRange(String text) {
+    String[] bounds = text.split("-", 2);
+    int first = Integer.parseInt(bounds[0]);
+    int last = Integer.parseInt(bounds[bounds.length - 1]);
+    Limits.checkRange("partition", last, first, Limits.MAX_PARTITIONS - 1L);
+    BitSet range = new BitSet();
+    range.set(first, last + 1);
+    return range;
   }
 
   private static Optional<FeedCursor> findCursor(Parameters parameters, String lastEventId) {

@@ -24,6 +24,10 @@ final class ResultJson {
       failure.getBody().put("current_version", conflict.currentVersion());
       throw failure;
     }
+    if (result instanceof Result.Failure failure
+        && failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED) {
+      throw new ApiException(ApiError.IDEMPOTENCY_KEY_REUSED, failure.message());
+    }
     return Errors.requireResult(result, expectedType);
   }
 

@@ -100,8 +100,8 @@ public final class Exchange {
   }
 
   /**
-   * Derives the request id from the idempotency key and the whole request. The primary adds the
-   * principal.
+   * Derives the request id from the idempotency key with the method and path, and from the
+   * parameters and body. The primary adds the principal.
    */
   public @Nullable IdempotencyKey findIdempotencyKey() {
     String key = headers.get("Idempotency-Key");
@@ -110,17 +110,15 @@ public final class Exchange {
     }
     Limits.checkRange("the length of Idempotency-Key", key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
     MessageDigest digest = Sha256.createDigest();
-    digest.update(
-        Json.toBytes(
-            target
-                .query()
-                .arrayNode()
-                .add(key)
-                .add(route.method())
-                .add(target.path())
-                .add(target.query())));
-    return IdempotencyKey.fromHash(
-        digest.digest(body), System.nanoTime() + (writeDeadlineNanos - connection.getNanos()));
+    byte[] keyHash =
+        digest.digest(
+            Json.toBytes(
+                target.query().arrayNode().add(key).add(route.method()).add(target.path())));
+    digest.update(Json.toBytes(target.query()));
+    return IdempotencyKey.fromHashes(
+        keyHash,
+        digest.digest(body),
+        System.nanoTime() + (writeDeadlineNanos - connection.getNanos()));
   }
 
   /** Returns a future that completes if the connection closes before the response is complete. */
@@ -147,7 +145,7 @@ public final class Exchange {
     if (!streaming) {
       streaming = true;
       status = 200;
-      connection.writeAndWait(Responses.createEventStream());
+      connection.startEventStream();
     }
     connection.writeAndWait(new DefaultHttpContent(Unpooled.wrappedBuffer(parts)));
   }

@@ -70,6 +70,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private State state = State.AWAITING_HEADERS;
   private volatile long deadlineNanos;
   private boolean keepAlive;
+  private boolean headRequest;
   private @Nullable Exchange exchange;
   private @Nullable HttpCredential credential;
 
@@ -219,6 +220,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     channel.eventLoop().execute(() -> writeResponse(response));
   }
 
+  /** Sends the headers of an event stream, which end the response to a HEAD request. */
+  void startEventStream() {
+    HttpResponse response = Responses.createEventStream();
+    if (headRequest) {
+      response.headers().set("Connection", "close");
+    }
+    writeAndWait(response);
+    if (headRequest) {
+      channel.close();
+    }
+  }
+
   /** Blocks the handler's thread until the socket has taken {@code part} or is closed. */
   void writeAndWait(HttpObject part) {
     setTimeout(TRANSFER_TIMEOUT);
@@ -299,6 +312,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             principal,
             caller,
             Objects.requireNonNull(requestStartNanos));
+    headRequest = request.method().equals(HttpMethod.HEAD);
     state = State.READING_BODY;
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
@@ -309,9 +323,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void checkBodyHeaders(HttpRequest request) {
     long contentLength = HttpUtil.getContentLength(request, 0L);
     checkBodySize(contentLength);
-    if (request.method().equals(HttpMethod.GET)) {
+    if (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD)) {
       if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
-        throw new IllegalArgumentException("a GET request must have no body");
+        throw new IllegalArgumentException(
+            "a %s request must have no body".formatted(request.method()));
       }
       if (credential != null) {
         server.checkBufferedBytes();

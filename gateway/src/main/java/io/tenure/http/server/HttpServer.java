@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ProcessLimits;
+import io.tenure.server.process.Ports;
 import io.tenure.server.security.ServerSecurity;
 import java.time.Duration;
 import java.util.Collection;
@@ -159,7 +160,7 @@ public final class HttpServer {
                     addConnection(channel);
                   }
                 })
-            .bind(address.host(), address.port())
+            .bind(Ports.findListenAddress(address))
             .syncUninterruptibly();
     var _ = group.scheduleWithFixedDelay(this::checkConnections, 0, 1, TimeUnit.SECONDS);
     return this;
@@ -178,8 +179,9 @@ public final class HttpServer {
   }
 
   @Nullable Route findRoute(String method, String path) {
+    String routeMethod = method.equals("HEAD") ? "GET" : method;
     for (Route route : routes) {
-      if (route.method().equals(method) && route.matchPath(path) != null) {
+      if (route.method().equals(routeMethod) && route.matchPath(path) != null) {
         return route;
       }
     }
@@ -190,7 +192,7 @@ public final class HttpServer {
     String methods =
         routes.stream()
             .filter(route -> route.matchPath(path) != null)
-            .map(Route::method)
+            .map(route -> route.method().equals("GET") ? "GET, HEAD" : route.method())
             .distinct()
             .collect(Collectors.joining(", "));
     if (methods.isEmpty()) {

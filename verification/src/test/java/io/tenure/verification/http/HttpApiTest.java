@@ -205,7 +205,77 @@ class HttpApiTest {
         .expectError(409, "condition_failed", "PUT", "/v1/keys/replayed?if_version=0", "2");
     otherNode
         .withIdempotencyKey("k")
-        .expectSuccess("PUT", "/v1/keys/replayed?if_version=0", "another request");
+        .expectError(422, "idempotency_key_reused", "PUT", "/v1/keys/replayed?if_version=0", "3");
+    node.expectError(404, "not_found", "GET", "/v1/keys/replayed", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          PUT  | /v1/keys/reused     | a | ?ttl_ms=60000 | a
+          POST | /v1/counters/reuses | {'delta': 1} | `` | {'delta': 2}
+          POST | /v1/locks/reused    | {'ttl_ms': 60000} | `` | {'ttl_ms': 70000}
+          POST | /v1/leases          | {'partition_key': 'a'} | `` | {'partition_key': 'a', 'ttl_ms': 70000}
+          POST | /v1/transactions    | {'operations': [{'delete': '{u}/a'}]} | `` | {'operations': [{'delete': '{u}/b'}]}
+          POST | /v1/claims          | {'prefix': '{u}/q/'} | `` | {'prefix': '{u}/q/', 'wait_ms': 600000}
+          """)
+  void refusesIdempotencyKeyWithOtherContent(
+      String method, String path, String body, String otherQuery, String otherBody)
+      throws IOException {
+    node.expectSuccess("PUT", "/v1/keys/{u}/q/1", "job");
+    node.withIdempotencyKey("reused").expectSuccess(method, path, body);
+    otherNode
+        .withIdempotencyKey("reused")
+        .expectError(422, "idempotency_key_reused", method, path + otherQuery, otherBody);
+    otherNode.withIdempotencyKey("reused").expectSuccess(method, path, body);
+  }
+
+  @Test
+  void appliesOneOfConcurrentBodiesWithTheSameIdempotencyKey() throws Exception {
+    List<FutureTask<String>> responses = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      String request =
+          "PUT /v1/keys/concurrent HTTP/1.1\r\n"
+              + "Idempotency-Key: k\r\n"
+              + "Connection: close\r\n"
+              + "Content-Length: 2\r\n\r\n"
+              + (10 + index);
+      responses.add(new FutureTask<>(() -> readRawResponse(request)));
+    }
+    responses.forEach(Thread::startVirtualThread);
+
+    List<String> statuses = new ArrayList<>();
+    for (FutureTask<String> response : responses) {
+      statuses.add(response.get().split(" ", -1)[1]);
+    }
+    assertThat(statuses).containsOnly("200", "422").containsOnlyOnce("200");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/keys/head,200,Content-Length",
+    "/v1/keys/absent,404,Content-Length",
+    "/,200,text/html",
+    "/v1/feed,200,text/event-stream",
+    "/v1/watch?key=head,200,text/event-stream",
+    "/v1/transactions,405,Allow: POST"
+  })
+  void answersHeadWithoutBody(String path, int status, String expectedHeader) throws IOException {
+    node.expectSuccess("PUT", "/v1/keys/head", "value");
+    assertThat(readRawResponse("HEAD " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 " + status)
+        .contains(expectedHeader)
+        .containsOnlyOnce("\r\n\r\n")
+        .endsWith("\r\n\r\n");
+  }
+
+  private String readRawResponse(String request) throws IOException {
+    try (var socket = sendRawRequest(request)) {
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   @Test
@@ -259,6 +329,8 @@ class HttpApiTest {
       quoteCharacter = '`',
       textBlock =
           """
+          GET    | /v1/feed?partitions=3-1                    | `` | ranges
+          GET    | /v1/feed?partitions=0-16                   | `` | 16
           PUT    | /v1/keys/invalid?if_verison=1              | `` | if_verison
           PUT    | /v1/keys/invalid?if_version=               | `` | if_version
           PUT    | /v1/keys/invalid?if_version=1&if_version=0 | `` | twice

@@ -7,6 +7,9 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.MalformedDataException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ final class CursorCodec {
   private static final int ALL_KINDS = 0;
   private static final int KEEPS_VERSION_1_IDS = 1;
   private static final int EXACT_NAME = 2;
+  private static final int OMITS_UNREAD = 4;
 
   private static final int HAS_ORDINAL = 1;
   private static final int HAS_SNAPSHOT_BOUND = 2;
@@ -36,12 +40,16 @@ final class CursorCodec {
     writer.writeString(filter.prefix());
     writer.writeVarInt(
         filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
+    @Nullable Position[] positions = cursor.copyPositions();
+    boolean omitsUnread = omitUnreadPositions(positions);
     writer.writeByte(
-        (cursor.keepsVersion1Ids() ? KEEPS_VERSION_1_IDS : 0) | (filter.exact() ? EXACT_NAME : 0));
+        (cursor.keepsVersion1Ids() ? KEEPS_VERSION_1_IDS : 0)
+            | (filter.exact() ? EXACT_NAME : 0)
+            | (omitsUnread ? OMITS_UNREAD : 0));
     filter.encodeAlternatives(writer);
     int skippedCount = 0;
     long previousIndex = 0;
-    for (Position position : cursor.copyPositions()) {
+    for (Position position : positions) {
       if (position == null) {
         skippedCount++;
       } else {
@@ -52,6 +60,19 @@ final class CursorCodec {
     }
     writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
     return writer.toByteArray();
+  }
+
+  /**
+   * Clears the unread positions after the first if they are the majority of a cursor of all
+   * partitions, as under a hash-tagged prefix. Returns whether it did.
+   */
+  private static boolean omitUnreadPositions(@Nullable Position[] positions) {
+    List<@Nullable Position> list = Arrays.asList(positions);
+    if (list.contains(null) || Collections.frequency(list, Position.UNREAD) <= list.size() / 2) {
+      return false;
+    }
+    Collections.replaceAll(list.subList(1, list.size()), Position.UNREAD, null);
+    return true;
   }
 
   /** The index is a difference, because a restore or a recovery raises all partitions alike. */
@@ -112,6 +133,9 @@ final class CursorCodec {
       filter = filter.decodeAlternatives(reader);
     }
     Position[] positions = new Position[partitionCount];
+    if ((flags & OMITS_UNREAD) != 0) {
+      Arrays.fill(positions, Position.UNREAD);
+    }
     long partition = -1;
     long index = 0;
     do {

@@ -32,6 +32,8 @@ public final class Errors {
       case STALE_TOKEN -> new StaleTokenException(message);
       case LEASE_NOT_FOUND -> new LeaseNotFoundException(message);
       case NOT_AUTHENTICATED -> new NotAuthenticatedException(message);
+      case IDEMPOTENCY_KEY_REUSED ->
+          new RefusedException(TenureException.Code.INVALID_ARGUMENT, message);
       default -> new RefusedException(TenureException.Code.valueOf(code.name()), message);
     };
   }

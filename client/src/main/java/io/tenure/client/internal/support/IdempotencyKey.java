@@ -2,6 +2,7 @@ package io.tenure.client.internal.support;
 
 import io.tenure.protocol.request.Request;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * A request id (R10) that any client can derive, so that a write takes effect once through several
@@ -13,9 +14,15 @@ import java.nio.ByteBuffer;
 public record IdempotencyKey(long clientId, long sequence, long deadlineNanos) {
   /** Takes 126 bits of {@code hash}. */
   public static IdempotencyKey fromHash(byte[] hash, long deadlineNanos) {
-    ByteBuffer buffer = ByteBuffer.wrap(hash);
+    return fromHashes(hash, Arrays.copyOfRange(hash, Long.BYTES, hash.length), deadlineNanos);
+  }
+
+  /** The primary refuses a {@code contentHash} if it has recorded another for {@code keyHash}. */
+  public static IdempotencyKey fromHashes(byte[] keyHash, byte[] contentHash, long deadlineNanos) {
     return new IdempotencyKey(
-        buffer.getLong(), Request.MIN_KEYED_SEQUENCE | (buffer.getLong() >>> 2), deadlineNanos);
+        ByteBuffer.wrap(keyHash).getLong(),
+        Request.MIN_KEYED_SEQUENCE | (ByteBuffer.wrap(contentHash).getLong() >>> 2),
+        deadlineNanos);
   }
 
   public IdempotencyKey withDeadline(long newDeadlineNanos) {

@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class PositionCursorTest {
   private static FeedCursor createCursor(Random random) {
@@ -155,5 +156,15 @@ class PositionCursorTest {
     Position[] positions = new Position[2];
     positions[partition] = new Position(1, 1, 0, null);
     return new PositionCursor(new UUID(1, 1), new FeedFilter(prefix, kindMask), positions);
+  }
+
+  @Test
+  void keepsCursorOfHashTaggedPrefixShort() {
+    Position[] positions = new Position[4096];
+    Arrays.fill(positions, Position.UNREAD);
+    positions[3000] = new Position(1L << 40, 7, 0, null);
+    FeedCursor cursor = new PositionCursor(new UUID(1, 1), new FeedFilter("{a}/", 1), positions);
+    assertThat(cursor.toString()).hasSizeLessThan(100);
+    assertThat(FeedCursor.parse(cursor.toString())).isEqualTo(cursor);
   }
 }

@@ -61,7 +61,7 @@ final class SpeculativeState {
     private boolean hasRequestId(Request request) {
       return cause != null
           && cause.clientId() == request.clientId()
-          && cause.sequence() == request.getIdSequence();
+          && (request.hasIdempotencyKey() || cause.sequence() == request.sequence());
     }
   }
 
@@ -162,13 +162,19 @@ final class SpeculativeState {
     return committed.rows.getLatestRow(key);
   }
 
+  /** For an idempotency key, the record may have another sequence, and so other content. */
   @Nullable PendingRecord findPendingRecord(Request request) {
-    int hash = pendingByRequestId.computeHash(request.clientId(), request.getIdSequence());
+    int hash = hashRequestId(request, request.sequence());
     PendingRecord pending = pendingByRequestId.findFirst(hash);
     while (pending != null && (pending.hash != hash || !pending.hasRequestId(request))) {
       pending = pending.next;
     }
     return pending;
+  }
+
+  private int hashRequestId(Request request, long sequence) {
+    return pendingByRequestId.computeHash(
+        request.clientId(), request.hasIdempotencyKey() ? 0 : sequence);
   }
 
   /** Returns the highest sequence of the client's ordered writes with uncommitted records, or 0. */
@@ -252,7 +258,7 @@ final class SpeculativeState {
             cause,
             call,
             result,
-            pendingByRequestId.computeHash(request.clientId(), sequence));
+            hashRequestId(request, sequence));
     pendingRecords.add(pending);
     pendingByRequestId.addEntry(pending);
     if (cause.ordered()) {

@@ -14,6 +14,7 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WriteOrder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,12 @@ final class WriteAdmission {
       new Result.NotEvaluated(Result.NotEvaluated.Reason.PREDECESSOR_MISSING);
   private static final Result ORIGIN_TOO_OLD =
       new Result.NotEvaluated(Result.NotEvaluated.Reason.ORIGIN_TOO_OLD);
+
+  private static final Result KEY_REUSED =
+      new Result.Failure(
+          ErrorCode.IDEMPOTENCY_KEY_REUSED,
+          "the idempotency key was used with other parameters or another body; this request had no"
+              + " effect");
 
   /** About the most that one write makes a replica retain, apart from its names. */
   private static final int WRITE_BYTES = 512;
@@ -131,25 +138,37 @@ final class WriteAdmission {
 
   private boolean answerDuplicate(ClientCall call, @Nullable DeduplicationSession session) {
     Request request = call.getRequest();
-    Result committedResult = session == null ? null : session.findResult(request.getIdSequence());
+    Result committedResult = findCommittedResult(request, session);
     if (committedResult != null) {
       sendOriginalResult(call, state.committed.header.appliedIndex, committedResult);
       return true;
     }
     SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
     if (pending != null) {
-      sendOriginalResult(call, pending.record.getIndex(), pending.result);
+      sendOriginalResult(call, pending.record.getIndex(), getPendingResult(request, pending));
     }
     return pending != null;
   }
 
   /** Returns the result in the record of {@code request}, committed or not, or null without one. */
   @Nullable Result findRecordedResult(Request request) {
-    DeduplicationSession session = requests.findSession(request.clientId());
     SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
     return pending != null
+        ? getPendingResult(request, pending)
+        : findCommittedResult(request, requests.findSession(request.clientId()));
+  }
+
+  /** An idempotency key has a session of its own, whose only sequence is a hash of its content. */
+  private static @Nullable Result findCommittedResult(
+      Request request, @Nullable DeduplicationSession session) {
+    Result result = session == null ? null : session.findResult(request.getIdSequence());
+    return result == null && session != null && request.hasIdempotencyKey() ? KEY_REUSED : result;
+  }
+
+  private static Result getPendingResult(Request request, SpeculativeState.PendingRecord pending) {
+    return Objects.requireNonNull(pending.cause).sequence() == request.getIdSequence()
         ? pending.result
-        : session == null ? null : session.findResult(request.getIdSequence());
+        : KEY_REUSED;
   }
 
   /** Answers an evaluated write without effects, through a record if its result must be kept. */

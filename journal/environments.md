@@ -1,0 +1,25 @@
+# Hosts, names and certificates that differ
+
+Each fault below was reproduced on real processes. The rejected options were reasoned about, not built.
+
+| Fault | Chosen | Rejected |
+| --- | --- | --- |
+| A server exited with 2, and stayed down, while DNS, its address or the clock was not ready | Exit code 3, which supervisors restart | Waiting in the process: a mistyped address would hang instead of failing |
+| Only a name's first address was tried | Staggered attempts, and each connection starts at the next address | Attempts alone: a paused node's kernel completes the connection, so the first address always wins |
+| A redirect names a primary but not its address, and the client waited up to 4 s for a map | The redirect's incarnation marks the address as unconfirmed, and the route watch fetches it | Confirming after every failure, which adds a round trip to each failover |
+| A clone and its original superseded each other every 4 to 9 s | A linked node keeps its name, and the clone exits with 2 | Exit code 3: the clone would take over at the original's next restart |
+| Four libraries extract native code to the temporary directory | The build unpacks it to `lib/native` | The data directory, which may be `noexec` too, and which a client lacks |
+| Errors were classified by translated text | Sockets by error number; servers set `LC_MESSAGES` to `C`, because Java shows no number for a file error | `LC_MESSAGES` in the launcher, which `LC_ALL` overrides |
+| A JVM that cannot start exits with 1, which means "not found" | A dry run if the environment has JVM options or memory limits | A shell that stays and maps the code: SIGKILL to it would leave the JVM. A dry run always: every command would pay for it |
+| One caller reloaded a rotated certificate while the other connections used the expired one | All wait for the reload, and a feed reader ends only if every replica refuses it | |
+| A chain under a root loaded, and peers then refused it | It is refused at load until `ca.pem` has the direct issuer | Trusting any path to the root: every intermediate of a shared root could issue a node's certificate |
+
+## Idempotency keys
+
+The request id was one hash of the key and the whole request. Now the client id hashes the key, method and path, and the sequence hashes the parameters and body, so the primary sees a reuse
+as a session with another sequence. That needs no new field or record. A reuse in another partition goes unnoticed; noticing it would take a second write, in the key's own partition, for every request.
+
+## Cursors and proxies
+
+A cursor of 4,096 partitions cannot fit 8 KB. A short event id would have to name a cursor that Tenure stores: a replicated write of 11 to 33 KB for each event, and an id that expires.
+Named consumers already store positions, and `POST /v1/feed` takes a cursor of any size. That leaves `EventSource`, which can follow ranges of partitions.
