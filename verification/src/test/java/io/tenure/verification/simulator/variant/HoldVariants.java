@@ -122,6 +122,9 @@ final class HoldVariants {
         new BrokenVariant(
                 "ShedLock trusts a single write",
                 "ShedLockTest.returnsAWholePeriodAfterAFreezeOfThePrimary")
+            // The primary's own guard hides this defect for a freeze longer than its read lease.
+            .replaceSource("core.state.serving.FenceQueue", "put.ttlMillis() > 0", "false")
+            .replaceSource("core.peer.PeerLink", "> MAX_CLOCK_GAIN_NANOS", "> Long.MAX_VALUE")
             .replaceSource(
                 "shedlock.Acquisition",
                 "(writeCount > 0 && timely)",
@@ -143,6 +146,9 @@ final class HoldVariants {
         new BrokenVariant(
                 "ShedLock's first write moves the deadline back",
                 "ShedLockTest.keepsTheLockWhenAFreezeOfThePrimaryExceedsTheExtension")
+            // The primary's own guard hides this defect for a freeze longer than its read lease.
+            .replaceSource("core.state.serving.FenceQueue", "put.ttlMillis() > 0", "false")
+            .replaceSource("core.peer.PeerLink", "> MAX_CLOCK_GAIN_NANOS", "> Long.MAX_VALUE")
             .replaceSource("shedlock.Acquisition", "writeCount == 0 ? currentTtlNanos : 0", "0"),
         new BrokenVariant("ShedLock keeps the key of a failed call", seededRuns)
             .replaceSource(

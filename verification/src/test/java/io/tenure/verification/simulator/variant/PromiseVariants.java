@@ -16,7 +16,7 @@ final class PromiseVariants {
                 "Secondary acknowledges before its sync",
                 "EvictionTest.evictsSecondaryThatAnswersHeartbeatsButCannotSync")
             .replaceSource(
-                SECONDARY, "Math.min(matchedIndex, log.getSyncedIndex())", "matchedIndex")
+                SECONDARY, "Math.min(matchedIndex, log.getAcknowledgeableIndex())", "matchedIndex")
             .replaceSource(SECONDARY, "&& endIndex <= lastIndexBefore", ""),
         new BrokenVariant(
                 "Primary commits before its own sync",
