@@ -25,13 +25,17 @@ MANAGER_PORT_OFFSET = 5
 MANAGER_HOSTS = "abc"
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
+# Set by a signal, so that each drill ends and stops its processes.
+INTERRUPTED = threading.Event()
+
 
 def wait_until(description: str, condition: Callable[[], object], timeout: float = 240) -> None:
     deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"not within {timeout} s: {description}")
-        time.sleep(0.5)
+        if INTERRUPTED.wait(0.5):
+            raise InterruptedError(f"interrupted before: {description}")
 
 
 class Cluster:
@@ -80,6 +84,8 @@ class Cluster:
         self.wait_for_healthy()
         self.run("put", "stored", "before the incident")
         wait_until("Prometheus scrapes every process", lambda: self.query("min(up)") == [1])
+        # Else a drill could take an alert of the start-up for its own. A busy machine has slow syncs.
+        wait_until("no alert is active", lambda: self.query("max(tenure_healthy)") == [1] and not self.query('ALERTS{alertname!="TenureSlowSync"}'))
         self.incident_time = time.monotonic()
 
     def create_security_files(self) -> None:
@@ -135,7 +141,7 @@ class Cluster:
         interval = "15s" if self.real_time else "7s"
         config = {"global": {"scrape_interval": interval, "evaluation_interval": "2s"}, "rule_files": ["alerts.yaml"], "scrape_configs": [job]}
         (self.directory / "prometheus.yaml").write_text(json.dumps(config))
-        self.start_process("prometheus", ["prometheus", "--config.file=prometheus.yaml", f"--web.listen-address={self.get_prometheus_address()}"])
+        self.start_process("prometheus", ["prometheus", "--config.file=prometheus.yaml", "--storage.tsdb.path=metrics", f"--web.listen-address={self.get_prometheus_address()}"])
         wait_until("Prometheus starts", lambda: "Server is ready" in (self.directory / "prometheus.log").read_text())
 
     def get_prometheus_address(self) -> str:

@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 
-from .cluster import MANAGER_HOSTS, Cluster, wait_until
+from .cluster import HTTP_PORT_OFFSET, MANAGER_HOSTS, Cluster, wait_until
 
 
 def drill_node_down(cluster: Cluster) -> None:
@@ -103,6 +103,8 @@ def drill_slow_disk(cluster: Cluster) -> None:
     cluster.start("abcd", disk_faults=True)
     with cluster.run_writes():
         cluster.set_disk_fault("d", sync_delay_millis=200)
+        instance = f"127.0.0.1:{cluster.get_node_port('d') + HTTP_PORT_OFFSET}"
+        wait_until("the alert names d-0", lambda: cluster.query(f'ALERTS{{alertname="TenureSlowSync", instance="{instance}"}}'))
         cluster.wait_for_alert("TenureSlowSync")
         cluster.wait_for_alert("TenureNodeSuppressed")
         cluster.wait_for_status("d-0 is slow")

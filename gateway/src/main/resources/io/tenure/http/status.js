@@ -45,7 +45,7 @@ function createProblem(problem) {
   const details = {
     'Action': capitalizeText(problem.action),
     'Servers': problem.servers.join(', '),
-    'Partitions': problem.partitions.length > 0 && `${formatRanges(problem.partitions)} (${formatCount(problem.partitions.length)} in all)`,
+    'Partitions': problem.partitions.length > 0 && `${formatCount(problem.partitions.length)} in all: ${formatRanges(problem.partitions)}`,
     'Runbook': problem.alert,
   };
   return createElement('article', '',

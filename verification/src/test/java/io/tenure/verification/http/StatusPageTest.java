@@ -161,7 +161,7 @@ class StatusPageTest {
     browser.waitForText("problems", "node-3 is down; 2 replicas are in sync");
     assertThat(browser.getText("health")).isEqualTo("degraded Not safe to restart a machine");
     assertThat(browser.getText("problems"))
-        .contains("Start it at " + node.getAddress(), "(48 in all)", "TenurePartitionsDegraded");
+        .contains("Start it at " + node.getAddress(), "48 in all", "TenurePartitionsDegraded");
     assertThat(getBadgeSymbol("#nodes .unavailable"))
         .isNotEqualTo(getBadgeSymbol("#nodes .healthy"))
         .isNotEqualTo(getBadgeSymbol("#health .degraded"));
