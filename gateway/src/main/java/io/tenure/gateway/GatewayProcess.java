@@ -1,6 +1,5 @@
 package io.tenure.gateway;
 
-import io.netty.util.NetUtil;
 import io.tenure.gateway.forward.Gateway;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
@@ -14,7 +13,6 @@ import io.tenure.server.security.ServerSecurity;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,8 +102,7 @@ public final class GatewayProcess extends ServerProcess {
 
   /** Gateways on different machines may all listen on the wildcard address. */
   private String formatAddress() throws IOException {
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(listenAddress.host());
-    return literal != null && literal.isAnyLocalAddress()
+    return listenAddress.isWildcard()
         ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
             + ":"
             + listenAddress.port()

@@ -32,6 +32,11 @@ public record Address(String host, int port) {
     return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();
   }
 
+  /** Returns whether a socket that binds this address listens on every interface. */
+  public boolean isWildcard() {
+    return List.of("0.0.0.0", "::", "[::]").contains(host);
+  }
+
   @Override
   public String toString() {
     return host + ":" + port;

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +28,6 @@ import picocli.CommandLine.Option;
     description = "Run a node. On SIGTERM it hands its primaries over and exits.",
     sortOptions = false)
 final class NodeRunCommand implements Callable<Integer> {
-  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "[::]");
 
   @Option(
       names = "--name",
@@ -90,7 +88,7 @@ final class NodeRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Address address = Objects.requireNonNullElse(advertisedAddress, listenAddress);
-    if (WILDCARD_HOSTS.contains(address.host())) {
+    if (address.isWildcard()) {
       throw new IllegalArgumentException(
           "peers cannot connect to %s; pass a reachable address as --advertise".formatted(address));
     }

@@ -4,7 +4,6 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
-import io.tenure.core.manager.health.NodeProbes;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;

@@ -430,7 +430,14 @@ class HttpApiTest {
     assertThat(new YAMLMapper().readTree(node.getText("/openapi.yaml")))
         .isEqualTo(OpenApi.DOCUMENT);
     Set<String> documentedPaths =
-        new TreeSet<>(Set.of("/", "/status.js", "/status.css", "/openapi.yaml"));
+        new TreeSet<>(
+            Set.of(
+                "/",
+                "/status.js",
+                "/status-dom.js",
+                "/status-locks.js",
+                "/status.css",
+                "/openapi.yaml"));
     for (Map.Entry<String, JsonNode> item : OpenApi.DOCUMENT.get("paths").properties()) {
       documentedPaths.add(item.getKey());
       for (String method : List.of("GET", "PUT", "POST", "DELETE")) {

@@ -1,5 +1,6 @@
-package io.tenure.core.manager.health;
+package io.tenure.http.monitor;
 
+import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
