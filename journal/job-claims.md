@@ -18,7 +18,7 @@ The record stores only the grant, as for any acquisition. A retry finds the key 
 ## Scans per node
 
 The request lists the node's partitions with a start key each, and the reply has a page for each, up to 1 MiB. Merging on the node was rejected: with large values
-it would read a row from every partition to return one. A scan thread takes up to 32 small pages per turn.
+it would read a row from every partition to return one. A scan thread takes up to 64 small pages per turn.
 
 ## Mistakes
 
@@ -45,4 +45,45 @@ The gateway's pass ran second, over the first pass's deleted keys. Each cell has
 
 200 workers claimed and finished 18,500 jobs/s from one queue, and 17,200 through the gateway.
 
-Fewer calls did not make a scan fast. A node still opens a view and an iterator for each of its 1,365 partitions, which is the likely cost; it was not profiled.
+## Why a scan of 4,096 partitions stays slow
+
+Fewer calls did not make a scan fast. A node still opens a view and an iterator for each of its 1,365 partitions, and each passed four times between threads.
+The guess was that those wake-ups dominate. So `CoalescingWorker` passes a turn's partitions together, a turn has 64 instead of 32, and a scan for at most
+a sixteenth as many rows as there are partitions reads two from each instead of four. The three changes were measured only together.
+
+Both versions ran at the same time on a 32-core machine with a load average near 90, in three rounds of 40 scans for 100 rows, over 1,000 and 100,000 keys.
+The table has the CPU time per scan in ms, summed over three nodes, with their idle work:
+
+| Threads | Before | After |
+| --- | --- | --- |
+| Event loops | 297, 201, 199 | 211, 152, 130 |
+| Scan threads | 299, 194, 207 | 222, 271, 255 |
+
+The loops do about 30% less, but the latency did not measurably change, so the guess was wrong. In a profile, a scan thread spends half of its time in RocksDB,
+with no single hot function. It also pays for a seek in a partition that has no matching key. Not built: one iterator for a whole turn, or an index that is
+ordered by key across a node's partitions. Only the index would remove the cost per partition, and every write would pay for it.
+
+Scans have no cursor: a page continues from `next_start_after`, which is one key.
+
+## Python and Go
+
+The same program, with the conformance adapters as its last arguments, on 4,096 partitions without a gateway. That machine's load average was 90 to 120, so
+only the order of magnitude counts. Medians in ms of one run. The adapters' times include a pipe and hexadecimal values.
+
+| Call | Java | HTTP | Go | Python | Command |
+| --- | --- | --- | --- | --- | --- |
+| Last 100, 1,000 keys | 331 | 384 | 289 | 211 | 2,483 |
+| Delete prefix, 1,000 keys | 376 | 594 | 571 | 549 | 1,644 |
+| Claim, 1,000 jobs of 100 B | 3.9 | 13 | 10 | 13 | 1,484 |
+| Last 100, 100,000 keys | 592 | 259 | 235 | 608 | 3,472 |
+| Delete prefix, 100,000 keys | 10,432 | 28,712 | 11,668 | 19,960 | 9,308 |
+| Claim, 100,000 jobs of 100 B | 4.3 | 13 | 7.7 | 11 | 2,321 |
+| Claim, 900 jobs of 1 MiB | 16 | 30 | 90 | 72 | 2,752 |
+| Increment | 3.0 | 8.2 | 5.7 | 6.5 | 1,433 |
+
+Neither client adds much to the HTTP call, except at 1 MiB, where the share of the hexadecimal encoding was not measured.
+The worst gap was that they had no limit, end key, reverse order or delete by prefix: the last 100 keys
+took a listing of all. They now have these.
+
+A lock wait over HTTP rejoined the queue every 30 s, because an idempotency key lasts 60 s. One long request would not notice a frozen server, and a second
+acquisition under the same lease is refused. So `keep_queued` and `wait_id` continue one wait in requests of half a lease period.

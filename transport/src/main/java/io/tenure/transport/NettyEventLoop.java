@@ -333,7 +333,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private synchronized LoopThread startThreadIfAbsent() {
     LoopThread current = thread;
     if (current == null) {
-      current = new LoopThread(threadName, this::runThread, backend, tasks::isEmpty, onDemand);
+      try {
+        current = new LoopThread(threadName, this::runThread, backend, tasks::isEmpty, onDemand);
+      } catch (NoClassDefFoundError | IncompatibleClassChangeError error) {
+        throw new IllegalStateException(
+            "the jars of a server build need their own Netty 4.2 on the class path; the"
+                + " tenure-client from `mvn install` works with any version",
+            error);
+      }
       current.start();
       thread = current;
     }

@@ -76,17 +76,10 @@ public final class SharedRuntimes {
 
     synchronized ClientRuntime selectRuntime() {
       int index = nextIndex;
-      if (index == runtimes.size()) {
-        try {
-          runtimes.add(createRuntime(threadNamePrefix + index));
-        } catch (NoClassDefFoundError | IncompatibleClassChangeError error) {
-          throw new IllegalStateException(
-              "the jars of a server build need Netty 4.2 on the class path; the tenure-client from"
-                  + " `mvn install` includes its own Netty",
-              error);
-        }
-      }
       nextIndex = (index + 1) % LOOP_COUNT;
+      if (index == runtimes.size()) {
+        runtimes.add(createRuntime(threadNamePrefix + index));
+      }
       return runtimes.get(index);
     }
 
