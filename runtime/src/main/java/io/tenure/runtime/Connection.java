@@ -26,8 +26,8 @@ public interface Connection {
   }
 
   /**
-   * Encodes {@code message} now and writes it by the end of the iteration, or of the next one under
-   * load. Does nothing once closed.
+   * Encodes {@code message} now and writes it by the end of the iteration. Does nothing once
+   * closed.
    */
   void send(Message message);
 

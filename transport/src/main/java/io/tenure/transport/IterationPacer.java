@@ -13,9 +13,6 @@ import java.util.concurrent.TimeUnit;
 final class IterationPacer {
   static final long MIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
-  /** Syncs, and the writes to one client's socket, are this far apart: every second iteration. */
-  static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
-
   /** Linux's default timer slack, which it adds to every sleep. */
   static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 

@@ -84,7 +84,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean receivedInput;
   private int maxInboundFrameBytes = MAX_FRAME_BYTES;
   private int readsPerIteration = 1;
-  private long lastFlushNanos = Long.MIN_VALUE;
   private boolean open = true;
   private boolean connected;
   private boolean reading = true;
@@ -376,18 +375,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   boolean hasPriority() {
     return readsPerIteration == PRIORITY_READS_PER_ITERATION;
-  }
-
-  /** Returns false if the queued frames wait, because the last write was too recent. */
-  boolean flushFramesIfDue(long nowNanos, long minIntervalNanos) {
-    if (outboundFrames != null && !hasPriority()) {
-      if (lastFlushNanos > nowNanos - minIntervalNanos) {
-        return false;
-      }
-      lastFlushNanos = nowNanos;
-    }
-    flushFrames();
-    return true;
   }
 
   /** Passes the queued frames to the socket in one write. */

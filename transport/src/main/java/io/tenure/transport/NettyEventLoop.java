@@ -72,7 +72,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private volatile boolean stopped;
   private boolean pacingEnabled;
-  private long nextBatchNanos;
   private boolean closing;
   private boolean timersPostponed;
 
@@ -424,7 +423,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       runTask(tasks.remove());
     }
     if (paced) {
-      serveReplication(pollStartNanos);
+      serveReplication();
     }
     // A timer runs only after a recent poll that started past its deadline. After a process pause,
     // a timeout therefore sees the replies that arrived during the pause.
@@ -442,8 +441,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       runDeferredTasks();
     }
     if (!stopped) {
-      network.flushConnections(pollStartNanos, batching ? IterationPacer.BATCH_INTERVAL_NANOS : 0);
-
+      network.flushPriorityConnections();
+      network.flushConnections();
       if (batching) {
         LockSupport.parkNanos(wakeNanos - getNanos());
       }
@@ -451,11 +450,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** Starts the sync and answers the peers before the clients' calls are evaluated. */
-  private void serveReplication(long pollStartNanos) {
-    if (!batchTasks.isEmpty() && pollStartNanos >= nextBatchNanos) {
-      nextBatchNanos = pollStartNanos + IterationPacer.BATCH_INTERVAL_NANOS;
-      runBatchTasks();
-    }
+  private void serveReplication() {
+    runBatchTasks();
     if (!stopped) {
       network.flushPriorityConnections();
     }

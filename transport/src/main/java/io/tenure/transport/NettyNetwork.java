@@ -47,7 +47,6 @@ final class NettyNetwork implements Network {
   private final IoBackend backend;
   private final SharedBuffers buffers;
   private final ArrayDeque<NettyConnection> unflushedConnections;
-  private final ArrayDeque<NettyConnection> delayedConnections = new ArrayDeque<>();
 
   /** Has only the hosts with several IP addresses. */
   private final Map<Address, Integer> connectCounts;
@@ -143,18 +142,10 @@ final class NettyNetwork implements Network {
     };
   }
 
-  /**
-   * Writes the queued frames. A connection without priority that was written less than {@code
-   * minIntervalNanos} ago keeps them for a later call.
-   */
-  void flushConnections(long nowNanos, long minIntervalNanos) {
-    unflushedConnections.addAll(delayedConnections);
-    delayedConnections.clear();
+  /** Writes the queued frames. */
+  void flushConnections() {
     while (!unflushedConnections.isEmpty()) {
-      NettyConnection connection = unflushedConnections.remove();
-      if (!connection.flushFramesIfDue(nowNanos, minIntervalNanos)) {
-        delayedConnections.add(connection);
-      }
+      unflushedConnections.remove().flushFrames();
     }
   }
 

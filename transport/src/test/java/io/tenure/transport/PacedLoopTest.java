@@ -43,7 +43,7 @@ class PacedLoopTest {
     exchangeFrames(() -> maxTaskDelayNanos.get() > 0);
 
     assertThat(maxTaskDelayNanos.get())
-        .isBetween(READING_NANOS, 2 * IterationPacer.BATCH_INTERVAL_NANOS);
+        .isBetween(READING_NANOS, 2 * IterationPacer.MIN_PERIOD_NANOS);
   }
 
   @Test

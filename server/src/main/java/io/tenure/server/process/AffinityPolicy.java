@@ -26,6 +26,12 @@ final class AffinityPolicy {
   private static final double MIN_LOOP_FRACTION_TO_PIN = 0.25;
   private static final double MIN_LOOP_FRACTION_TO_STAY = 0.15;
 
+  /**
+   * A busier loop shares its CPU with no thread. It has little time to spare, and it rarely sleeps,
+   * so even a thread of the lowest priority would keep the CPU until the next scheduler tick.
+   */
+  private static final double MAX_LOOP_FRACTION_TO_SHARE = 0.6;
+
   /** A pinned loop may wait behind other processes for this fraction of the time. */
   private static final double MAX_FOREIGN_QUEUE_FRACTION = 0.2;
 
@@ -81,6 +87,10 @@ final class AffinityPolicy {
       loopCpu = usedCpus.stream().toArray()[random.nextInt(cpuCount)];
     }
 
+    if (loop != null && loop.runFraction > MAX_LOOP_FRACTION_TO_SHARE) {
+      sharingEndsByThreadId.clear();
+      return;
+    }
     sharingEndsByThreadId.values().removeIf(end -> end <= updateCount);
     for (Usage thread : otherThreads) {
       if (thread.queueFraction > thread.priority.maxQueueFraction) {

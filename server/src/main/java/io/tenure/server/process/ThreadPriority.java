@@ -11,8 +11,11 @@ enum ThreadPriority {
   /** Requests wait for the thread. */
   NORMAL(0, 0.4),
 
-  /** Every thread stalls if it falls behind. Its weight is a third of a normal thread's. */
-  COLLECTOR(5, 0.5),
+  /**
+   * The collector and the optimizing compiler, whose backlog slows every thread. Its weight is a
+   * third of a normal thread's.
+   */
+  JVM(5, 0.5),
 
   /** The thread has a backlog of seconds. Its weight is a tenth of a normal thread's. */
   LOW(10, 0.5),
@@ -25,7 +28,6 @@ enum ThreadPriority {
 
   private static final List<String> LOW_PREFIXES =
       List.of(
-          "C2 Compiler",
           "rocksdb:high",
           NettyEventLoop.OFFLOAD_THREAD_NAME,
           "feed-",
@@ -52,8 +54,8 @@ enum ThreadPriority {
     if (LOWEST_PREFIXES.stream().anyMatch(threadName::startsWith)) {
       return LOWEST;
     }
-    if (threadName.startsWith("ZWorker")) {
-      return COLLECTOR;
+    if (threadName.startsWith("ZWorker") || threadName.startsWith("C2 Compiler")) {
+      return JVM;
     }
     return LOW_PREFIXES.stream().anyMatch(threadName::startsWith) ? LOW : NORMAL;
   }

@@ -62,7 +62,8 @@ class AffinityPolicyTest {
   @ParameterizedTest
   @EnumSource
   void letsAStarvingThreadShareTheCpuOfTheLoopForALimitedTime(ThreadPriority priority) {
-    policy.updateUsage(TWO_CPUS, BUSY_LOOP, List.of(new Usage(THREAD_ID, priority, 0.1, 0.9)));
+    policy.updateUsage(
+        TWO_CPUS, createLoopUsage(0.4, 0.02), List.of(new Usage(THREAD_ID, priority, 0.1, 0.9)));
     List<Usage> sharingThread = List.of(new Usage(THREAD_ID, priority, 0.4, 0.3));
     for (int count = 0; count < AffinityPolicy.SHARING_UPDATE_COUNT; count++) {
       assertThat(policy.getThreadCpus(THREAD_ID)).isEqualTo(TWO_CPUS);
@@ -70,6 +71,18 @@ class AffinityPolicyTest {
       policy.updateUsage(TWO_CPUS, createLoopUsage(0.6, 0.3), sharingThread);
     }
     assertThat(policy.getThreadCpus(THREAD_ID).cardinality()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void stopsSharingTheCpuOfALoopThatBecomesBusy(ThreadPriority priority) {
+    List<Usage> starvingThread = List.of(new Usage(THREAD_ID, priority, 0.1, 0.9));
+    policy.updateUsage(TWO_CPUS, createLoopUsage(0.4, 0.02), starvingThread);
+    assertThat(policy.getThreadCpus(THREAD_ID)).isEqualTo(TWO_CPUS);
+
+    policy.updateUsage(TWO_CPUS, BUSY_LOOP, starvingThread);
+
+    assertThat(policy.getThreadCpus(THREAD_ID).intersects(policy.getLoopCpus())).isFalse();
   }
 
   @Test
