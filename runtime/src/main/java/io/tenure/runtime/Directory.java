@@ -30,6 +30,9 @@ public interface Directory {
     deleteFile(name);
   }
 
+  /** Hints that the synced file {@code name} need not stay in the page cache. It may be absent. */
+  default void evictFile(String name) {}
+
   void sync() throws IOException;
 
   long getFreeBytes() throws IOException;

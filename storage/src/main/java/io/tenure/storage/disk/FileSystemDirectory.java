@@ -85,6 +85,13 @@ public final class FileSystemDirectory implements Directory {
   }
 
   @Override
+  public void evictFile(String name) {
+    FileCache cache = new LinuxFileCache(path.resolve(name));
+    cache.evictRange(0, Long.MAX_VALUE);
+    cache.close();
+  }
+
+  @Override
   public void sync() throws IOException {
     syncDirectory(path);
   }

@@ -20,6 +20,12 @@ final class ArchiveWriter {
   private static final int PACED_SYNC_BYTES = 256 << 10;
   private static final int MAX_SKIPPED_BLOCKS = 63;
 
+  /**
+   * Only readers that are far behind read older files, whose pages would displace stored values
+   * from the page cache.
+   */
+  private static final int CACHED_FILE_COUNT = 4;
+
   /** A shorter block says little about how well the next one compresses. */
   private static final int MIN_SAMPLE_BYTES = 2048;
 
@@ -82,6 +88,9 @@ final class ArchiveWriter {
           writer.addRun(run);
         }
         written.add(writer.finishFile(prepended, storeNanos - AgeSplitter.getNewestAgeNanos(runs)));
+        if (fileId > CACHED_FILE_COUNT) {
+          directory.directory().evictFile(ArchiveFile.formatName(fileId - CACHED_FILE_COUNT));
+        }
       } catch (DiskFullException failure) {
         for (int createdId = firstFileId; createdId <= fileId; createdId++) {
           directory.directory().deleteFile(ArchiveFile.formatName(createdId));
