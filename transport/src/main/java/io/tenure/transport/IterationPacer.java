@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * rate held.
  */
 final class IterationPacer {
-  static final long MIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  static final long MIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   /** Linux's default timer slack, which it adds to every sleep. */
   static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);

@@ -65,9 +65,9 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
   /**
    * While the thread that writes the sockets is this late on most ticks, the commit limit falls,
-   * but never to zero.
+   * but never to zero. A checkpoint beside it causes shorter delays.
    */
-  private static final long MAX_OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MAX_OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private static final double THROTTLE_STEP = 0.02;
   private static final double MAX_THROTTLE = 0.85;

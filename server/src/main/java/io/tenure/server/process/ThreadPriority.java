@@ -17,24 +17,26 @@ enum ThreadPriority {
    */
   JVM(5, 0.5),
 
-  /** The thread has a backlog of seconds. Its weight is a tenth of a normal thread's. */
-  LOW(10, 0.5),
+  /**
+   * Feed readers wait for the thread, and its backlog slows the writers. It outweighs all lower
+   * threads together, because a checkpoint runs them at once.
+   */
+  FEED(7, 0.5),
+
+  /**
+   * The thread has a backlog of seconds. Its weight is a twentieth of a normal thread's. The
+   * heavier it is, the more often a waking normal thread has to wait for the next scheduler tick.
+   */
+  LOW(13, 0.5),
 
   /**
    * The thread has a backlog of minutes. It gets what the others leave, and its backlog slows the
    * writers.
    */
-  LOWEST(18, 0.5);
+  LOWEST(19, 0.5);
 
   private static final List<String> LOW_PREFIXES =
-      List.of(
-          "rocksdb:high",
-          NettyEventLoop.OFFLOAD_THREAD_NAME,
-          "feed-",
-          "archive-",
-          "state-writer",
-          "state-collector",
-          "state-flusher");
+      List.of("rocksdb:high", "feed-", "archive-", "state-writer", "state-flusher");
   private static final List<String> LOWEST_PREFIXES =
       List.of("rocksdb:low", "rocksdb:bottom", "state-collector", "state-digester", "huge-pages");
 
@@ -56,6 +58,10 @@ enum ThreadPriority {
     }
     if (threadName.startsWith("ZWorker") || threadName.startsWith("C2 Compiler")) {
       return JVM;
+    }
+    if (threadName.equals(NettyEventLoop.OFFLOAD_THREAD_NAME)
+        || threadName.startsWith("feed-live")) {
+      return FEED;
     }
     return LOW_PREFIXES.stream().anyMatch(threadName::startsWith) ? LOW : NORMAL;
   }

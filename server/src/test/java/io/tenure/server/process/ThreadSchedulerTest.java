@@ -30,8 +30,9 @@ class ThreadSchedulerTest {
     "journal-sync, 0",
     "state-reader-0, 0",
     "ZWorkerYoung, 5",
-    "archive-write, 10",
-    "state-digester, 18"
+    "feed-live, 7",
+    "archive-write, 13",
+    "state-digester, 19"
   })
   void lowersOnlyThePriorityOfBackgroundWorkers(String workerName, int expectedIncrement)
       throws IOException {
