@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A server that answers each request from a batch task. Each reading advances its clock. */
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PacedLoopTest {
   private static final int FRAME_BYTES = 9;
   private static final long READING_NANOS = 30_000;
@@ -109,11 +109,17 @@ class PacedLoopTest {
     @Override
     public void onFrame(int type, ByteReader body) {
       Response response = new Response(body.readInt());
-      long arrivalNanos = clockNanos.get();
-      loop.deferBatch(
+      AtomicLong arrivalNanos = new AtomicLong();
+      Runnable answer =
           () -> {
-            maxTaskDelayNanos.accumulateAndGet(clockNanos.get() - arrivalNanos, Math::max);
+            maxTaskDelayNanos.accumulateAndGet(clockNanos.get() - arrivalNanos.get(), Math::max);
             connection.send(response);
+          };
+      // A node too evaluates a call after the poll, and syncs its record in a batch task.
+      loop.defer(
+          () -> {
+            arrivalNanos.set(clockNanos.get());
+            loop.deferBatch(answer);
           });
     }
 

@@ -62,6 +62,18 @@ class FileSystemDirectoryTest {
   }
 
   @Test
+  void evictsAFileWithoutChangingOrCreatingIt() throws IOException {
+    Directory directory = FileSystemDirectory.open(root);
+    Files.writeString(root.resolve("present"), "content");
+
+    directory.evictFile("present");
+    directory.evictFile("absent");
+
+    assertThat(directory.listFiles()).containsExactly("present");
+    assertThat(root.resolve("present")).hasContent("content");
+  }
+
+  @Test
   void keepsOpenFileUsableAfterRenameAndDelete() throws IOException {
     Directory directory = FileSystemDirectory.open(root);
     directory.openFile("c").close();
