@@ -37,12 +37,6 @@ public interface StateStore extends Closeable {
   }
 
   /**
-   * Hints that the rows from {@code fromKey} inclusive to {@code toKey} exclusive will be read
-   * soon. It does not block.
-   */
-  default void prefetchRows(byte[] fromKey, byte[] toKey) {}
-
-  /**
    * Measures the key rows of the keyspace whose section of keys starts at {@code sectionStart}. It
    * does not block, and the result may be that of an earlier measurement.
    */

@@ -11,9 +11,6 @@ public interface FileCache {
    */
   boolean tryRead(long offset, byte[] target);
 
-  /** Starts to load a range. */
-  void prefetchRange(long offset, long length);
-
   /** Drops the synced pages of a range. */
   void evictRange(long offset, long length);
 

@@ -14,11 +14,7 @@ import java.util.Objects;
  */
 public final class LinuxFileCache implements FileCache {
   private static final int FADV_RANDOM = 1;
-  private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
-
-  /** The kernel cuts a longer {@code FADV_WILLNEED} to the device's readahead size. */
-  private static final int MAX_PREFETCH_BYTES = 128 << 10;
 
   private static final int IOVEC_BYTES = 2 * Long.BYTES;
 
@@ -46,14 +42,6 @@ public final class LinuxFileCache implements FileCache {
     }
     MemorySegment.copy(buffer, JAVA_BYTE, IOVEC_BYTES, target, 0, target.length);
     return true;
-  }
-
-  @Override
-  public void prefetchRange(long offset, long length) {
-    for (long done = 0; done < length; done += MAX_PREFETCH_BYTES) {
-      NativeCalls.adviseRange(
-          descriptor, offset + done, Math.min(MAX_PREFETCH_BYTES, length - done), FADV_WILLNEED);
-    }
   }
 
   @Override

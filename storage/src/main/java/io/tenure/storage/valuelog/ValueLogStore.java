@@ -37,7 +37,6 @@ public final class ValueLogStore implements StateStore {
   /** The collector's pause after each chunk, at a pressure of 1. It is 0 from 1.5 on. */
   private static final long MAX_STEP_PAUSE_NANOS = 60_000_000;
 
-  private static final long PREFETCH_PAUSE_NANOS = 20_000_000;
   private static final long IDLE_PAUSE_NANOS = 200_000_000;
 
   /** Above this pressure the writer collects too, which slows it and so the clients. */
@@ -49,7 +48,6 @@ public final class ValueLogStore implements StateStore {
   private final ValueLog log;
   private final RowIndex index;
   private final GarbageCollector collector;
-  private final Prefetcher prefetcher;
   private final InlineRowCounter inlineRows;
   private final Set<ValueLogView> openViews = ConcurrentHashMap.newKeySet();
   private final RecordBuffer records = new RecordBuffer();
@@ -63,7 +61,6 @@ public final class ValueLogStore implements StateStore {
     this.log = log;
     this.index = index;
     this.collector = new GarbageCollector(log, index);
-    this.prefetcher = new Prefetcher(log);
     this.inlineRows = new InlineRowCounter(ordered);
   }
 
@@ -102,7 +99,7 @@ public final class ValueLogStore implements StateStore {
     }
   }
 
-  /** Starts the thread that collects garbage and prefetches. */
+  /** Starts the thread that collects garbage. */
   public void startBackgroundWork() {
     backgroundThread.start();
   }
@@ -142,15 +139,6 @@ public final class ValueLogStore implements StateStore {
     }
     long location = group.findLocation(index.hasher.computeHash(key), /* mayBlock= */ true);
     return location == Location.NONE ? group.hasInlineRows : Location.hasDeadline(location);
-  }
-
-  @Override
-  public void prefetchRows(byte[] fromKey, byte[] toKey) {
-    for (RowGroup group : index.findGroups(fromKey, toKey)) {
-      group.cold = false;
-      prefetcher.addGroup(group);
-    }
-    LockSupport.unpark(backgroundThread);
   }
 
   @Override
@@ -255,14 +243,6 @@ public final class ValueLogStore implements StateStore {
     return collector.runStep();
   }
 
-  /** Runs one step of the prefetcher, and returns false if it has nothing to do. */
-  boolean prefetchRecords() {
-    // Only the collector deletes segments.
-    synchronized (collector) {
-      return prefetcher.runStep();
-    }
-  }
-
   /** Runs one step of the requested counts. */
   void countInlineRows() {
     inlineRows.runStep();
@@ -331,10 +311,10 @@ public final class ValueLogStore implements StateStore {
   private void runBackgroundWork() {
     try {
       while (!closed) {
-        long pauseNanos = prefetchRecords() ? PREFETCH_PAUSE_NANOS : IDLE_PAUSE_NANOS;
+        long pauseNanos = IDLE_PAUSE_NANOS;
         if (collectGarbage()) {
           double slack = Math.clamp(2 * (1.5 - collector.measurePressure()), 0, 1);
-          pauseNanos = Math.min(pauseNanos, (long) (slack * MAX_STEP_PAUSE_NANOS));
+          pauseNanos = (long) (slack * MAX_STEP_PAUSE_NANOS);
         }
         countInlineRows();
         LockSupport.parkNanos(pauseNanos);

@@ -47,7 +47,6 @@ final class SimulatedValueLog {
   double flushProbability;
   double cacheHitProbability = 1;
   boolean callsBarrier = true;
-  long prefetchedBytes;
   long evictedBytes;
   int orderedBatchCount;
 
@@ -175,11 +174,6 @@ final class SimulatedValueLog {
       } catch (IOException _) {
         return false;
       }
-    }
-
-    @Override
-    public void prefetchRange(long offset, long length) {
-      prefetchedBytes += length;
     }
 
     @Override

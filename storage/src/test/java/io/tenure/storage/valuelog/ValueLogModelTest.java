@@ -190,9 +190,6 @@ final class ValueLogModelTest {
         view.view.close();
         views.remove(view);
       }
-    } else if (choice < 77) {
-      node.store.prefetchRows(drawKey(), MAX_KEY);
-      node.store.prefetchRecords();
     } else {
       checkReads(Stream.generate(this::drawKey).limit(10).toList());
     }

@@ -212,7 +212,7 @@ final class ValueLogStoreTest {
   }
 
   @Test
-  void evictsColdRowsAndPrefetchesOnePartition() throws IOException {
+  void evictsColdRows() throws IOException {
     node.options = new ValueLogOptions(1 << 20, 1 << 20, 1 << 18);
     ValueLogStore store = node.openStore();
     putRows(0, 0, 1000, 400);
@@ -224,11 +224,6 @@ final class ValueLogStoreTest {
           batch.put(createKey(1, 0), node.createValue(100_000), 0, 100_000);
         });
     assertThat(node.evictedBytes).isEqualTo(node.getUsedBytes() - firstBytes);
-
-    store.prefetchRows(createKey(1, 0), MAX_KEY);
-    assertThat(store.prefetchRecords()).isTrue();
-    assertThat(store.prefetchRecords()).isFalse();
-    assertThat(node.prefetchedBytes).isEqualTo(node.evictedBytes);
   }
 
   @Test

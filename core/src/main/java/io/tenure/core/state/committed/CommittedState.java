@@ -62,13 +62,6 @@ public final class CommittedState {
     this.loads = new LoadQueue(rows, resources.loader);
   }
 
-  /** Prepares for a primary's calls, which are about to read the stored rows. */
-  public void startServing() {
-    leases.startServing();
-    resources.store.prefetchRows(
-        keyspace.getSectionStart(Keyspace.KEYS), keyspace.getSectionStart(Keyspace.SECTION_COUNT));
-  }
-
   /**
    * Applies the next record, and returns the earliest TTL deadline that it sets, or {@code
    * Long.MAX_VALUE}. Its request id is charged to {@code account}.

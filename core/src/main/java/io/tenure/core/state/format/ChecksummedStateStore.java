@@ -38,11 +38,6 @@ public final class ChecksummedStateStore implements StateStore {
   }
 
   @Override
-  public void prefetchRows(byte[] fromKey, byte[] toKey) {
-    store.prefetchRows(fromKey, toKey);
-  }
-
-  @Override
   public List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException {
     return getLeadingValues(keys, Long.MAX_VALUE);
   }

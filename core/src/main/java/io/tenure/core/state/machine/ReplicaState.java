@@ -78,7 +78,7 @@ final class ReplicaState implements PartitionState {
   @Override
   public void startServing(PrimaryLog log) {
     checkNotServing();
-    committed.startServing();
+    committed.leases.startServing();
     primary = new PrimaryState(resources, committed, log);
   }
 
