@@ -41,3 +41,21 @@ The runs of [thread-scheduling.md](thread-scheduling.md), in µs per operation o
 
 A saturated loop has no time to sleep, so pacing neither helps nor harms it. Below saturation it saved 15% of the loops' CPU and 9% of the total.
 The median second's p99 was 12.5 ms against 9.5, among single seconds of 4 to 38 ms.
+
+## The length of the period
+
+In the production shape at 25,000 per core, a temporary switch changed the period every 4 s. Each cell has two runs, on an idle machine.
+
+| Minimum period, µs | Mean iteration, µs | Put p50, ms | Median second's p99 of a put | Of a fenced put in another partition |
+| --- | --- | --- | --- | --- |
+| 100 | 299; 246 | 2.6; 2.7 | 6.8; 7.7 | 9.6; 10.0 |
+| 400 | 474; 458 | 3.0; 3.2 | 7.5; 9.0 | 10.0; 12.1 |
+| 650 | 613; 598 | 3.6; 3.5 | 7.0; 8.3 | 10.0; 11.8 |
+
+A put passes about five iterations and a fenced put in another partition about ten, so the period sets their medians. It is now 250 µs. Separate intervals of 700 µs between
+syncs, and between writes to one client, added latency and saved the loop no time; they are removed.
+
+From 25,000 to 36,000 per core an iteration grew from 460 µs for 27 calls to about 820 µs for 68. That is 220 µs per iteration and 9 µs per call, so a loop is 90% busy at both rates, and its CPU
+per operation says little about its reserve. The profile stays flat: sockets and TLS take a quarter, and no Java method over 3%.
+
+Huge pages for the JVM's code and for `malloc` gave no clear gain in one run (17.6 µs against 18.4), and the loop waited longer for its CPU: 6% of the time against 1%.

@@ -46,3 +46,27 @@ the policy every 5 s within one run. Figures are medians of 15 single seconds.
 These differences are within the noise, so the evidence for a gain is the prototype's. At saturation the policy does little: many threads starve, so they all share the loop's CPU. In that run a cold node fell behind under `CpuReservation`,
 was evicted, and needed 14 s to recover, mostly under this policy. Nice 10 and 19 may protect the loop better, but leave a compaction 1.5% beside a busy process.
 Four and eight CPUs and a CPU quota were not measured.
+
+## Waits for the scheduler's tick
+
+With the loop pinned, the journal's thread shares the other CPU with all background work. Linux's scheduler lets it preempt that work only if it has
+not had more than its share. Otherwise it waits for the next tick, which is 4 ms here. In a separate test, a thread that woke for 30 µs at a time spent 8% of
+its time in such waits beside three busy threads at nice 10, and 0.9% beside three at nice 19. `SCHED_IDLE` gave 6%. These are single seconds on a busy machine.
+
+A temporary switch then changed the policy every 4 s, in the production shape on an idle machine. Figures are of one run per rate, with about 20 and 12 seconds per cell.
+
+| Journal and readers run on | Nice of JVM, low and lowest threads | Put p99 at 25,000 per core, ms: median second, third quartile | Median at 36,000 |
+| --- | --- | --- | --- |
+| The other CPU | 5, 10, 18 | 7.6, 12 | 27 |
+| | 13, 16, 19 | 7.2, 9 | 17 |
+| The loop's CPU | 5, 10, 18 | 10.4, 12 | 20 |
+| | 13, 16, 19 | 10.2, 12 | 18 |
+| Both | 5, 10, 18 | 12.4, 16 | 25 |
+| | 13, 16, 19 | 10.0, 12 | 40 |
+
+- **A wrong guess:** that the journal belongs on the loop's CPU. On a busy machine with the data in memory, that cut its waits from 8.6% of the time to 0.3%. On the idle
+  machine those waits were under 1%, and the loop had no time to give.
+- Lighter background threads help a little, so they now have 13 and 19. The collector and the compiler stay at 5, because on one CPU they would get 5% beside a busy loop.
+- With equal weights, a checkpoint's four threads could leave the feed less than the fifth of a CPU that it needs, and a late feed lowers the commit limit. Feed lag p99 was 561 ms
+  in the first run, and in another, gets and puts waited 870 ms for three seconds while no loop stalled. The feed now has nice 7, and may be 40 ms late instead of 15. That this was the
+  cause is an inference, and the two changes were not measured apart.

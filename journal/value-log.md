@@ -43,6 +43,12 @@ most of RocksDB's compactions.
 **The value log stays** for uniform keys, where it served 2.7 to 6.5 times as much, and for the isolated results. The tuned RocksDB also keeps
 its indexes in memory without a limit, and would need a conversion of 0.1.0's rows.
 
+## The page cache
+
+- **Archive files leave it** once four newer ones exist. They are written at 10 MB/s per node under `factory`, and competed with values that are read once in minutes. Its gain was not measured alone.
+- **Reading a partition's values ahead at a promotion is removed.** Partitions share segments, so it read far more than the partition. On 24 nodes, in one pair of runs, a power loss cost
+  596,000 failed requests and 414 MiB/s of reads with it, and 453,000 and 80 MiB/s without.
+
 ## When the index is full
 
 `bench/StoreProbe.java` inserted 200 million rows of 16 B with `state_memory_bytes` at 1,638 MiB, at which the index takes 23 million small rows.
