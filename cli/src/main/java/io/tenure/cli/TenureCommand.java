@@ -32,6 +32,7 @@ import io.tenure.cli.server.HostCommand;
 import io.tenure.cli.server.InitCommand;
 import io.tenure.cli.server.ManagerCommand;
 import io.tenure.cli.server.NodeCommand;
+import io.tenure.cli.server.ServerCommand;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Units;
 import java.io.FileDescriptor;
@@ -69,6 +70,8 @@ import picocli.CommandLine.TypeConversionException;
       "4:not authorized"
     })
 public final class TenureCommand {
+  private static final Duration SERVER_OUTPUT_TIMEOUT = Duration.ofSeconds(1);
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           PutCommand.class,
@@ -194,6 +197,11 @@ public final class TenureCommand {
       }
     }
     checkArgumentEncoding(parseResult);
+    if (parseResult.asCommandLineList().getLast().getCommand() instanceof ServerCommand) {
+      CommandLine root = parseResult.commandSpec().commandLine();
+      root.setOut(new PrintWriter(new TimedWriter(root.getOut(), SERVER_OUTPUT_TIMEOUT), true));
+      root.setErr(new PrintWriter(new TimedWriter(root.getErr(), SERVER_OUTPUT_TIMEOUT), true));
+    }
     return new CommandLine.RunLast().execute(parseResult);
   }
 

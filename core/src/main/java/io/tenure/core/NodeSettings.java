@@ -8,6 +8,8 @@ import java.time.Duration;
  * modified after the node starts.
  */
 public final class NodeSettings {
+  public static final long MIN_CALLER_MEMORY_BYTES = 64 << 10;
+
   /**
    * The upper limit of {@link #readLease}. A restarted node assumes that it granted leases this
    * long.
@@ -103,6 +105,11 @@ public final class NodeSettings {
 
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {
+    validate(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Like {@link #validate()}, for a node with another heap than this process. */
+  public void validate(long heapBytes) {
     Limits.checkRange("read_lease in ms", readLease.toMillis(), 0, MAX_READ_LEASE.toMillis());
     Limits.checkRange("failure_timeout in ms", failureTimeout.toMillis(), 50, 600_000);
     Limits.checkRange(
@@ -123,9 +130,9 @@ public final class NodeSettings {
     Limits.checkRange("retention in s", retention.toSeconds(), 1, 3660 * 86_400);
     Limits.checkRange("retention_bytes", retentionBytes, 0, 1L << 50);
     Limits.checkRange("disk_reserve_bytes", diskReserveBytes, 0, 1L << 50);
-    Limits.checkRange("row_cache_bytes", rowCacheBytes, 1024, Runtime.getRuntime().maxMemory() / 2);
+    Limits.checkRange("row_cache_bytes", rowCacheBytes, 1024, heapBytes / 2);
     Limits.checkRange(
-        "caller_memory_bytes", callerMemoryBytes, 64 << 10, Runtime.getRuntime().maxMemory() / 2);
+        "caller_memory_bytes", callerMemoryBytes, MIN_CALLER_MEMORY_BYTES, heapBytes / 2);
     Limits.checkRange("state_memory_bytes", stateMemoryBytes, 16 << 20, 1L << 40);
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.StallDetector;
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
@@ -156,8 +157,17 @@ public final class FeedCommand extends ClientCommand {
     try (FeedConsumer consumer =
         new Consumers(client).openInstance(name, ConsumerOptions.of(createOptions(null)))) {
       long remainingCount = limit;
+      StallDetector stalls = new StallDetector(arguments.getStallTimeout());
       while (remainingCount > 0 && !stopRequested && !consumer.isFinished()) {
         List<Change> changes = consumer.poll(POLL_TIMEOUT);
+        // Without changes, the instance may also be waiting for a shard that another one owns.
+        if (untilCaughtUp
+            && stalls.recordPoll(!changes.isEmpty(), POLL_TIMEOUT)
+            && new Consumers(client)
+                .listShards(name).stream()
+                    .anyMatch(shard -> shard.lag().unavailablePartitionCount() > 0)) {
+          throw stalls.createException();
+        }
         int endIndex = (int) Math.min(changes.size(), remainingCount);
         int deliveredCount = 0;
         while (deliveredCount < endIndex && !stopRequested) {
@@ -203,6 +213,7 @@ public final class FeedCommand extends ClientCommand {
     long nextSaveNanos = System.nanoTime();
     FeedBatch batch = null;
     int deliveredCount = 0;
+    StallDetector stalls = new StallDetector(arguments.getStallTimeout());
     boolean inSnapshot = !reader.cursor().isSnapshotComplete();
     try {
       while (remainingCount > 0 && !stopRequested && !reader.isFinished()) {
@@ -216,6 +227,9 @@ public final class FeedCommand extends ClientCommand {
         List<Change> changes = next == null ? List.of() : next.changes();
         batch = next;
         deliveredCount = 0;
+        if (untilCaughtUp && stalls.recordPoll(next != null || reader.isFinished(), POLL_TIMEOUT)) {
+          throw stalls.createException();
+        }
         int endIndex = (int) Math.min(changes.size(), remainingCount);
         while (deliveredCount < endIndex && !stopRequested) {
           deliveredCount += sink.deliverChanges(changes.subList(deliveredCount, endIndex));

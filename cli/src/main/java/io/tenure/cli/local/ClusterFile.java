@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.http.HttpConfig;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.server.settings.SettingsBinder;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterFile {
   private static final int MAX_NODES_PER_HOST = 100;
-  private static final int MAX_PORT = 65_535;
+  private static final int MAX_PORT = 65_535 - HttpConfig.DEFAULT_PORT_OFFSET;
 
   public int partitions = 1024;
   public int scatterWidth = ClusterSettings.DEFAULT_SCATTER_WIDTH;
@@ -62,8 +63,12 @@ public final class ClusterFile {
     @JsonDeserialize(using = StrictYaml.SizeDeserializer.class)
     public @Nullable Long memory;
 
+    public String getAddress() {
+      return Objects.requireNonNullElse(address, name);
+    }
+
     private Address createAddress(int port) {
-      return new Address(Objects.requireNonNullElse(address, name), port);
+      return new Address(getAddress(), port);
     }
   }
 
@@ -103,7 +108,7 @@ public final class ClusterFile {
     return hosts.stream().mapToInt(this::countNodes).sum();
   }
 
-  int countNodes(Host host) {
+  public int countNodes(Host host) {
     return Objects.requireNonNullElse(host.nodes, host.gateway ? 0 : nodesPerHost);
   }
 
@@ -146,10 +151,12 @@ public final class ClusterFile {
               Stream.concat(
                   host.manager ? Stream.of(getManagerAddress(host)) : Stream.empty(),
                   host.gateway ? Stream.of(getGatewayAddress(host)) : Stream.empty()))
+          .flatMap(address -> Stream.of(address, HttpConfig.getDefaultAddress(address)))
           .forEach(
               address ->
                   checkArgument(
-                      addresses.add(address), "two processes have the address " + address));
+                      addresses.add(address),
+                      "two processes have the address %s, counting HTTP ports".formatted(address)));
     }
     int managerCount = listManagerAddresses().size();
     checkArgument(
@@ -163,7 +170,8 @@ public final class ClusterFile {
         insecure == (securityDir == null),
         "expected exactly one of security_dir and 'insecure: true'");
     var _ = new ClusterSettings(partitions, countNodes(), scatterWidth, 0, false);
-    // Node settings are validated by each node, because their limits depend on its heap.
+    // Node settings are validated by HostCheck and each node, because their limits depend on its
+    // heap.
     ManagerSettings managerSettings = new ManagerSettings();
     SettingsBinder.bindValues(settings, new NodeSettings(), managerSettings);
     managerSettings.validate();
@@ -175,6 +183,10 @@ public final class ClusterFile {
         "host name '%s' must be 1 to 60 letters, digits, dots, underscores or hyphens"
             .formatted(host.name));
     String suffix = " of host " + host.name;
+    checkArgument(
+        !host.createAddress(1).isWildcard(),
+        "address%s is %s; expected one that others can connect to"
+            .formatted(suffix, host.getAddress()));
     Limits.checkRange(
         "nodes" + suffix,
         countNodes(host),

@@ -12,9 +12,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives the command lines of one host's processes from a {@link ClusterFile}. */
 record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory) {
+  HostProcesses(ClusterFile file, ClusterFile.Host host) {
+    this(file, host, file.getDataDirectory(host).normalize());
+  }
+
+  /** Returns the processes in the order in which they start. */
+  List<LocalProcess> createProcesses() {
+    return Stream.of(createManagers(), createNodes(), createGateways())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Takes the name of the process's directory, or a node's name in the cluster. */
+  LocalProcess createProcess(String name) {
+    List<LocalProcess> processes = createProcesses();
+    return processes.stream()
+        .filter(
+            process ->
+                name.equalsIgnoreCase(process.getName())
+                    || name.equalsIgnoreCase(process.getName().replace("node", host.name)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "host %s has no process '%s'; it has %s"
+                        .formatted(
+                            host.name,
+                            name,
+                            processes.stream().map(LocalProcess::getName).toList())));
+  }
+
   List<LocalProcess> createManagers() {
     if (!host.manager) {
       return List.of();
@@ -52,23 +83,31 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
         .toList();
   }
 
-  private LocalProcess createNode(int index, Address address) {
-    MemoryPlan memory =
-        MemoryPlan.divideMemory(
-            Objects.requireNonNullElse(
-                    host.memory,
-                    ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                        .getTotalMemorySize())
-                - (host.gateway ? MemoryPlan.GATEWAY_BYTES : 0),
-            file.countNodes(host),
-            host.manager);
+  /** Assumes this machine's memory for a host without {@code memory}. */
+  MemoryPlan planMemory() {
+    return MemoryPlan.divideMemory(
+        Objects.requireNonNullElse(
+                host.memory,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize())
+            - (host.gateway ? MemoryPlan.GATEWAY_BYTES : 0),
+        file.countNodes(host),
+        host.manager);
+  }
+
+  private List<String> listNodeJavaOptions() {
+    MemoryPlan memory = planMemory();
     List<String> javaOptions = new ArrayList<>(LocalCluster.NODE_JAVA_OPTIONS);
     javaOptions.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmx"));
     javaOptions.add("-Xms" + (memory.heapBytes() >> 20) + "m");
     javaOptions.add("-Xmx" + (memory.heapBytes() >> 20) + "m");
 
     javaOptions.addAll(file.nodeJavaOptions);
+    return javaOptions;
+  }
 
+  private LocalProcess createNode(int index, Address address) {
+    MemoryPlan memory = planMemory();
     Map<String, String> settings = new HashMap<>(file.settings);
     settings.putIfAbsent("state_memory_bytes", Long.toString(memory.stateMemoryBytes()));
     List<String> arguments = new ArrayList<>(List.of("node", "run", formatSecurityOption()));
@@ -78,7 +117,7 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
     arguments.add("--managers=" + LocalCluster.joinAddresses(file.listManagerAddresses()));
     arguments.addAll(LocalCluster.formatSettings(settings, new NodeSettings()));
     return new LocalProcess(
-        dataDirectory.resolve("node-" + index), address, javaOptions, arguments);
+        dataDirectory.resolve("node-" + index), address, listNodeJavaOptions(), arguments);
   }
 
   private String formatSecurityOption() {

@@ -5,8 +5,8 @@ import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,31 +24,31 @@ public final class HostSupervisor implements AutoCloseable {
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
 
+  private final Path clusterFile;
+  private final String hostName;
   private final DataDirectory directory;
-  private final List<LocalProcess> managers;
-  private final List<LocalProcess> nodes;
-  private final List<LocalProcess> gateways;
   private final Consumer<String> eventSink;
-  private final List<Restarter> restarters = new ArrayList<>();
+
+  /** The managers, the nodes and the gateways. */
+  private final List<List<Restarter>> groups;
+
   private boolean closed;
 
   /**
    * Locks the host's data directory, and starts no process yet. {@code eventSink} receives a line
-   * for each start and exit.
+   * for each start and exit, and must not block.
    */
-  public HostSupervisor(ClusterFile file, ClusterFile.Host host, Consumer<String> eventSink)
+  public HostSupervisor(Path clusterFile, String hostName, Consumer<String> eventSink)
       throws IOException {
-    HostProcesses processes =
-        new HostProcesses(file, host, file.getDataDirectory(host).normalize());
-    this.managers = processes.createManagers();
-    this.nodes = processes.createNodes();
-    this.gateways = processes.createGateways();
+    this.clusterFile = clusterFile;
+    this.hostName = hostName;
     this.eventSink = eventSink;
+    HostProcesses processes = readProcesses();
+    this.groups =
+        Stream.of(processes.createManagers(), processes.createNodes(), processes.createGateways())
+            .map(group -> group.stream().map(Restarter::new).toList())
+            .toList();
     this.directory = DataDirectory.lockDirectory(processes.dataDirectory());
-    Stream.of(managers, nodes, gateways)
-        .flatMap(List::stream)
-        .map(Restarter::new)
-        .forEach(restarters::add);
   }
 
   /**
@@ -86,10 +86,11 @@ public final class HostSupervisor implements AutoCloseable {
     if (closed) {
       return false;
     }
-    for (Restarter restarter : List.copyOf(restarters)) {
+    List<Restarter> restarters = groups.stream().flatMap(List::stream).toList();
+    for (Restarter restarter : restarters) {
       restarter.pollProcess(System.nanoTime());
     }
-    if (restarters.isEmpty()) {
+    if (restarters.stream().allMatch(restarter -> restarter.state == State.MISCONFIGURED)) {
       throw new ConfigurationException("no process of this host can run");
     }
     return true;
@@ -97,31 +98,102 @@ public final class HostSupervisor implements AutoCloseable {
 
   /** Stops the nodes first, because their handovers need the managers. */
   private void stopProcesses() {
-    for (List<LocalProcess> processes : List.of(gateways, nodes, managers)) {
+    for (List<Restarter> group : groups.reversed()) {
+      List<LocalProcess> processes = group.stream().map(restarter -> restarter.process).toList();
       LocalProcess.terminateAll(processes, STOP_TIMEOUT);
       processes.forEach(LocalProcess::kill);
     }
   }
 
+  private HostProcesses readProcesses() throws IOException {
+    ClusterFile file = ClusterFile.readFile(clusterFile);
+    return new HostProcesses(file, file.getHost(hostName));
+  }
+
+  private enum State {
+    SUPERVISED,
+    MISCONFIGURED,
+    STOPPING,
+    STOPPED
+  }
+
   /** The restart state of one process. */
   private final class Restarter {
-    private final LocalProcess process;
+    private final StopMarker marker;
+    private LocalProcess process;
+    private State state = State.SUPERVISED;
+    private long killNanos;
     private @Nullable CompletableFuture<Integer> exitCode;
     private long startNanos = System.nanoTime();
     private long delayNanos;
 
     Restarter(LocalProcess process) {
       this.process = process;
+      this.marker = new StopMarker(process);
     }
 
     void pollProcess(long nowNanos) throws IOException {
+      if (marker.isRequested() || marker.isConfirmed()) {
+        advanceStop(nowNanos);
+        return;
+      }
+      if (state == State.STOPPING || state == State.STOPPED) {
+        resumeSupervision(nowNanos);
+      }
+      if (state == State.SUPERVISED) {
+        restartIfExited(nowNanos);
+      }
+    }
+
+    private void advanceStop(long nowNanos) throws IOException {
+      if (!process.isAlive()) {
+        if (marker.isRequested()) {
+          marker.confirmStop();
+        }
+        if (state != State.STOPPED) {
+          state = State.STOPPED;
+          eventSink.accept(
+              "%s is stopped until 'tenure host start %<s'".formatted(process.getName()));
+        }
+      } else if (state == State.SUPERVISED) {
+        state = State.STOPPING;
+        killNanos = nowNanos + STOP_TIMEOUT.toNanos();
+        var _ = process.terminate();
+      } else if (state == State.STOPPING && nowNanos - killNanos >= 0) {
+        process.kill();
+      }
+    }
+
+    /** Takes the process's options from the present cluster file. */
+    private void resumeSupervision(long nowNanos) {
+      if (process.isAlive()) {
+        process.kill(); // The marker was deleted by hand, before the exit.
+      }
+      state = State.SUPERVISED;
+      exitCode = null;
+      startNanos = nowNanos;
+      delayNanos = 0;
+      try {
+        LocalProcess updated = readProcesses().createProcess(process.getName());
+        if (!updated.getDirectory().equals(process.getDirectory())) {
+          throw new IllegalArgumentException("a new data_dir needs a restart of 'host run'");
+        }
+        process = updated;
+      } catch (IOException | IllegalArgumentException exception) {
+        eventSink.accept(
+            "%s keeps its earlier options: %s"
+                .formatted(process.getName(), exception.getMessage()));
+      }
+    }
+
+    private void restartIfExited(long nowNanos) throws IOException {
       if (exitCode != null && exitCode.isDone()) {
         String description = "%s exited with code %d".formatted(process.getName(), exitCode.join());
         if (exitCode.join() == ExitCodes.INVALID_INPUT) {
           eventSink.accept(
               "%s and is not restarted; %s ends with:%n%s"
                   .formatted(description, process.getLogFile(), process.readLogTail()));
-          restarters.remove(this);
+          state = State.MISCONFIGURED;
           return;
         }
         exitCode = null;

@@ -9,7 +9,7 @@ import java.util.List;
  * CLASSPATH}.
  */
 public final class JavaCommand {
-  private static final String MAIN_CLASS = "io.tenure.cli.TenureCommand";
+  static final String MAIN_CLASS = "io.tenure.cli.TenureCommand";
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",

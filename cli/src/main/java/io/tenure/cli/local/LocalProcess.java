@@ -160,6 +160,11 @@ public final class LocalProcess {
         .join();
   }
 
+  /** Returns the JVM's path and options. */
+  List<String> getJvmCommand() {
+    return command.subList(0, command.indexOf(JavaCommand.MAIN_CLASS));
+  }
+
   /** Returns the last three lines of the log. */
   String readLogTail() throws IOException {
     try (InputStream input = Files.newInputStream(getLogFile())) {

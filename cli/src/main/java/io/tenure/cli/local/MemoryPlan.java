@@ -13,7 +13,7 @@ record MemoryPlan(long heapBytes, long stateMemoryBytes) {
   private static final long MANAGER_BYTES = MANAGER_HEAP_BYTES + (128L << 20);
   private static final long MIN_NODE_BYTES = 512L << 20;
 
-  private static final long MAX_HEAP_BYTES = 8L << 30;
+  static final long MAX_HEAP_BYTES = 8L << 30;
 
   /** Divides {@code hostBytes} equally among {@code nodeCount} nodes, after the manager's part. */
   static MemoryPlan divideMemory(long hostBytes, int nodeCount, boolean hasManager) {

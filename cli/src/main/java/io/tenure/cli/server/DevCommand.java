@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ import picocli.CommandLine.Spec;
       "On an existing --data-dir it resumes that cluster, whose layout replaces the defaults."
     },
     sortOptions = false)
-public final class DevCommand implements Callable<Integer> {
+public final class DevCommand implements ServerCommand {
   @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. Default: 3.")
   @Nullable Integer nodeCount;
 

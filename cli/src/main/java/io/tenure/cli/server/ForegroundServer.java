@@ -46,9 +46,6 @@ final class ForegroundServer {
       server.getTermination().join();
       return ExitCodes.SUCCESS;
     } catch (CompletionException exception) {
-      // Reporting the failure blocks if standard error is not read.
-      CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          .execute(() -> haltProcess(ExitCodes.UNAVAILABLE));
       if (exception.getCause() instanceof ConfigurationException cause) {
         throw cause;
       }

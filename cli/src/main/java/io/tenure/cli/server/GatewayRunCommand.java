@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +26,7 @@ import picocli.CommandLine.Spec;
       "On SIGTERM it asks its clients to move to another gateway, and exits."
     },
     sortOptions = false)
-final class GatewayRunCommand implements Callable<Integer> {
+final class GatewayRunCommand implements ServerCommand {
   @Option(
       names = "--listen",
       defaultValue = "127.0.0.1:7450",

@@ -7,5 +7,11 @@ import picocli.CommandLine.Command;
     name = "host",
     description = "Run a machine's processes from a cluster file.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = HostRunCommand.class)
+    subcommands = {
+      HostRunCommand.class,
+      HostCheckCommand.class,
+      HostProcessCommand.Stop.class,
+      HostProcessCommand.Start.class,
+      HostProcessCommand.Restart.class
+    })
 public final class HostCommand {}

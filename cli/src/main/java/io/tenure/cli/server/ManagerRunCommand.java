@@ -10,7 +10,6 @@ import io.tenure.server.settings.SettingsBinder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +19,7 @@ import picocli.CommandLine.Option;
     name = "run",
     description = "Run a manager. A new one waits for 'tenure init'.",
     sortOptions = false)
-final class ManagerRunCommand implements Callable<Integer> {
+final class ManagerRunCommand implements ServerCommand {
   @Option(
       names = "--data-dir",
       required = true,

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "run",
     description = "Run a node. On SIGTERM it hands its primaries over and exits.",
     sortOptions = false)
-final class NodeRunCommand implements Callable<Integer> {
+final class NodeRunCommand implements ServerCommand {
 
   @Option(
       names = "--name",

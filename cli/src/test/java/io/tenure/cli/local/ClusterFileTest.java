@@ -60,6 +60,7 @@ class ClusterFileTest {
           name: c        | name: A                     | host A appears twice
           name: c        | name: ../c                  | host name '../c'
           name: c        | name: c, address: 127.0.0.1 | two processes have the address 127.0.0.1:7400
+          7500,          | 7500, gateway: true, gateway_port: 8001, | two processes have the address b:8001
           name: c        | name: c, manager: true      | 2 hosts have 'manager: true'
           zone: east     | nodes: 0                    | 2 hosts have nodes
           nodes: 3       | nodes: many                 | hosts[1].nodes is 'many'; expected an integer

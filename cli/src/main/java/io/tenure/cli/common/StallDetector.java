@@ -1,0 +1,28 @@
+package io.tenure.cli.common;
+
+import java.time.Duration;
+
+/** Ends a copy that makes no progress. It adds up the waits of the caller's polls. */
+public final class StallDetector {
+  private final Duration timeout;
+  private Duration stalledTime = Duration.ZERO;
+
+  public StallDetector(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /** Returns whether the polls since the last progress or stall have taken the timeout. */
+  public boolean recordPoll(boolean progressed, Duration pollTimeout) {
+    stalledTime = progressed ? Duration.ZERO : stalledTime.plus(pollTimeout);
+    boolean stalled = stalledTime.compareTo(timeout) >= 0;
+    stalledTime = stalled ? Duration.ZERO : stalledTime;
+    return stalled;
+  }
+
+  public CommandException createException() {
+    return new CommandException(
+        ExitCodes.UNAVAILABLE,
+        "no progress for %d ms; 'tenure status' shows unavailable partitions"
+            .formatted(timeout.toMillis()));
+  }
+}

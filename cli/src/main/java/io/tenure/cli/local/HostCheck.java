@@ -1,0 +1,113 @@
+package io.tenure.cli.local;
+
+import io.tenure.core.NodeSettings;
+import io.tenure.core.manager.ManagerSettings;
+import io.tenure.runtime.Units;
+import io.tenure.server.security.CertificateKind;
+import io.tenure.server.security.ServerSecurity;
+import io.tenure.server.settings.SettingsBinder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Finds what would keep a host's processes from starting, beyond the syntax of its cluster file.
+ */
+public final class HostCheck {
+  private static final int JVM_TIMEOUT_SECONDS = 30;
+
+  private final ClusterFile file;
+  private final ClusterFile.Host host;
+  private final boolean local;
+
+  /** {@code local} is whether {@code host} is this machine. */
+  public HostCheck(ClusterFile file, ClusterFile.Host host, boolean local) {
+    this.file = file;
+    this.host = host;
+    this.local = local;
+  }
+
+  /** Checks the memory and the node settings, and returns each node's heap if that is known. */
+  public OptionalLong checkSettings() {
+    if (file.countNodes(host) == 0) {
+      return OptionalLong.empty();
+    }
+    try {
+      OptionalLong heapBytes = findConfiguredHeapBytes();
+      if (local || host.memory != null) {
+        MemoryPlan plan = new HostProcesses(file, host).planMemory();
+        heapBytes = OptionalLong.of(heapBytes.orElse(plan.heapBytes()));
+      }
+      NodeSettings settings = new NodeSettings();
+      // Their defaults follow the heap of this process, and fit any node's own.
+      settings.rowCacheBytes = NodeSettings.MIN_CALLER_MEMORY_BYTES;
+      settings.callerMemoryBytes = NodeSettings.MIN_CALLER_MEMORY_BYTES;
+      SettingsBinder.bindValues(file.settings, settings, new ManagerSettings());
+      settings.validate(heapBytes.orElse(MemoryPlan.MAX_HEAP_BYTES));
+      return heapBytes;
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "host %s: %s".formatted(host.name, exception.getMessage()), exception);
+    }
+  }
+
+  /** Checks this machine's address, security files and JVM. Its processes may be running. */
+  @SuppressWarnings("AddressSelection") // The transport binds the first address too.
+  public void checkMachine() throws IOException, InterruptedException {
+    try {
+      new ServerSocket(0, 1, InetAddress.getByName(host.getAddress())).close();
+    } catch (IOException exception) {
+      throw new IllegalArgumentException(
+          "this machine cannot listen on the address %s of host %s: %s"
+              .formatted(host.getAddress(), host.name, exception.getMessage()),
+          exception);
+    }
+    if (host.manager) {
+      checkSecurityFiles(CertificateKind.MANAGER);
+    }
+    if (host.gateway) {
+      checkSecurityFiles(CertificateKind.GATEWAY);
+    }
+    if (file.countNodes(host) > 0) {
+      checkSecurityFiles(CertificateKind.NODE);
+      checkJavaOptions();
+    }
+  }
+
+  private OptionalLong findConfiguredHeapBytes() {
+    return file.nodeJavaOptions.reversed().stream()
+        .filter(option -> option.matches("-Xmx[0-9]+[kmgKMG]?"))
+        .mapToLong(
+            option -> Units.parseSize(option.substring("-Xmx".length()).replaceAll("\\D$", "$0iB")))
+        .findFirst();
+  }
+
+  private void checkSecurityFiles(CertificateKind kind) throws IOException {
+    if (file.securityDir != null) {
+      var _ = new ServerSecurity(Path.of(file.securityDir), kind);
+    }
+  }
+
+  private void checkJavaOptions() throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(new HostProcesses(file, host).createNodes().getFirst().getJvmCommand());
+    command.addAll(List.of("-Xms16m", "-XX:-AlwaysPreTouch", "-version"));
+    Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
+    // An option such as a debugger's can make it wait.
+    var _ =
+        java.onExit()
+            .completeOnTimeout(java, JVM_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .thenAccept(process -> process.toHandle().destroyForcibly());
+    String output = java.inputReader().lines().collect(Collectors.joining(" "));
+    if (java.waitFor() != 0) {
+      throw new IllegalArgumentException(
+          "the JVM does not start with node_java_options: " + output);
+    }
+  }
+}
