@@ -72,7 +72,7 @@ public final class TopCommand implements Callable<Integer> {
           Stream.concat(
                   Stream.of(
                       String.format(Locale.ROOT, "%.1f", rate),
-                      String.format(Locale.ROOT, "%.1f%%", 100 * rate / totalRate)),
+                      String.format(Locale.ROOT, "%.1f%%", Math.min(100, 100 * rate / totalRate))),
                   Stream.of(fieldNames).map(name -> formatCell(row.path(name))))
               .toList());
     }

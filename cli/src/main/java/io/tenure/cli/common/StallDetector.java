@@ -2,7 +2,7 @@ package io.tenure.cli.common;
 
 import java.time.Duration;
 
-/** Ends a copy that makes no progress. It adds up the waits of the caller's polls. */
+/** Ends a copy that makes no progress. It counts only the time in the caller's polls. */
 public final class StallDetector {
   private final Duration timeout;
   private Duration stalledTime = Duration.ZERO;
@@ -12,8 +12,9 @@ public final class StallDetector {
   }
 
   /** Returns whether the polls since the last progress or stall have taken the timeout. */
-  public boolean recordPoll(boolean progressed, Duration pollTimeout) {
-    stalledTime = progressed ? Duration.ZERO : stalledTime.plus(pollTimeout);
+  public boolean recordPoll(boolean progressed, long pollStartNanos) {
+    stalledTime =
+        progressed ? Duration.ZERO : stalledTime.plusNanos(System.nanoTime() - pollStartNanos);
     boolean stalled = stalledTime.compareTo(timeout) >= 0;
     stalledTime = stalled ? Duration.ZERO : stalledTime;
     return stalled;

@@ -159,10 +159,11 @@ public final class FeedCommand extends ClientCommand {
       long remainingCount = limit;
       StallDetector stalls = new StallDetector(arguments.getStallTimeout());
       while (remainingCount > 0 && !stopRequested && !consumer.isFinished()) {
+        long pollStartNanos = System.nanoTime();
         List<Change> changes = consumer.poll(POLL_TIMEOUT);
         // Without changes, the instance may also be waiting for a shard that another one owns.
         if (untilCaughtUp
-            && stalls.recordPoll(!changes.isEmpty(), POLL_TIMEOUT)
+            && stalls.recordPoll(!changes.isEmpty(), pollStartNanos)
             && new Consumers(client)
                 .listShards(name).stream()
                     .anyMatch(shard -> shard.lag().unavailablePartitionCount() > 0)) {
@@ -223,11 +224,13 @@ public final class FeedCommand extends ClientCommand {
           cursorFile.saveCursor(reader.cursor());
           nextSaveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
         }
+        long pollStartNanos = System.nanoTime();
         FeedBatch next = reader.poll(POLL_TIMEOUT).orElse(null);
         List<Change> changes = next == null ? List.of() : next.changes();
         batch = next;
         deliveredCount = 0;
-        if (untilCaughtUp && stalls.recordPoll(next != null || reader.isFinished(), POLL_TIMEOUT)) {
+        if (untilCaughtUp
+            && stalls.recordPoll(next != null || reader.isFinished(), pollStartNanos)) {
           throw stalls.createException();
         }
         int endIndex = (int) Math.min(changes.size(), remainingCount);

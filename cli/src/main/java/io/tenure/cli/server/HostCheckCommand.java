@@ -81,7 +81,8 @@ final class HostCheckCommand implements Callable<Integer> {
                 spec.commandLine()
                     .getErr()
                     .printf(
-                        "warning: zone '%s' has a majority of the managers, so no partition can fail over without it%n",
+                        "warning: zone '%s' has a majority of the managers, so no partition can"
+                            + " fail over without it%n",
                         PlainText.escapeText(zone));
               }
             });

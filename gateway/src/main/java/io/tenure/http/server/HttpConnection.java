@@ -266,6 +266,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         RequestTarget.parse(BrowserGuard.isForStatusPage(request) ? "/" : request.uri());
     Route route = server.findRoute(request.method().name(), target.path());
     keepAlive = HttpUtil.isKeepAlive(request) && request.protocolVersion().isKeepAliveDefault();
+    server.recordRequest(/* probe= */ route != null && route.access() == Route.Access.OPEN);
     Principal principal;
     if (route != null && route.access() == Route.Access.OPEN) {
       principal = Principal.ANONYMOUS;

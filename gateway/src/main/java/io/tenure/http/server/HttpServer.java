@@ -40,9 +40,6 @@ public final class HttpServer {
   /** The main port may take half of the descriptors, and storage and peers need the rest. */
   private static final int MAX_CONNECTIONS = Math.min(16_384, ProcessLimits.MAX_DESCRIPTORS / 4);
 
-  /** The time that a load balancer has to notice a failing readiness probe. */
-  private static final Duration STOP_NOTICE = Duration.ofSeconds(1);
-
   private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 256;
@@ -78,6 +75,7 @@ public final class HttpServer {
   private @Nullable Channel serverChannel;
   private final LongSupplier clock;
   private final ArrivalBound acceptQueue;
+  private final StopNotice stopNotice;
   private volatile boolean used;
   private volatile boolean stopping;
   private int maxConnections = MAX_CONNECTIONS;
@@ -92,6 +90,7 @@ public final class HttpServer {
       LongSupplier clock) {
     this.clock = clock;
     this.acceptQueue = new ArrivalBound(clock.getAsLong());
+    this.stopNotice = new StopNotice(clock.getAsLong());
     this.routes = List.copyOf(routes);
     this.security = security;
     this.guard = new BrowserGuard(allowedHosts, security != null);
@@ -105,8 +104,9 @@ public final class HttpServer {
    */
   public void drain(CompletableFuture<?> processExit) throws InterruptedException {
     stopping = true;
-    if (used) {
-      Thread.sleep(STOP_NOTICE);
+    long stopNanos = getNanos();
+    while (used && !stopNotice.hasEnded(stopNanos, getNanos())) {
+      Thread.sleep(STOP_POLL_INTERVAL);
     }
     processExit.join();
     while (group.submit(this::requestStop).sync().getNow() || handlerCount.get() > 0) {
@@ -126,6 +126,10 @@ public final class HttpServer {
   /** Call this before {@link #listen}. */
   void setMaxConnections(int maxConnections) {
     this.maxConnections = maxConnections;
+  }
+
+  void recordRequest(boolean probe) {
+    stopNotice.recordRequest(probe, getNanos());
   }
 
   boolean isStopping() {
