@@ -25,12 +25,16 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code top}, {@code lock show} and the audit log name the caller, also behind a gateway. */
 @Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CallerAttributionTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String DIRECT = "127\\.0\\.0\\.1:\\d+";
@@ -94,6 +98,7 @@ class CallerAttributionTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE) // It leaves the cluster degraded.
   void namesTheHolderAndWaitersAlsoAfterAFailover() throws Exception {
     Lock lock = shop.acquireLock("shop/lock", LONG_HOLD.holder("first"));
     var nextLock =
@@ -123,18 +128,6 @@ class CallerAttributionTest {
     assertThat(shop.listLocks("shop/lock"))
         .map(LockInfo::address)
         .containsExactly(before.waiters().getFirst().address());
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () ->
-                MAPPER
-                    .readTree(
-                        CommandRunner.executeCommand(
-                                "status --json" + formatConnectionOptions("admin"))
-                            .output())
-                    .path("health")
-                    .asText()
-                    .equals("healthy"));
   }
 
   @Test
