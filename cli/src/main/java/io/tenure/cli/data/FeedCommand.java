@@ -1,7 +1,6 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.common.ExitCodes;
-import io.tenure.cli.common.StallDetector;
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
@@ -157,7 +156,7 @@ public final class FeedCommand extends ClientCommand {
     try (FeedConsumer consumer =
         new Consumers(client).openInstance(name, ConsumerOptions.of(createOptions(null)))) {
       long remainingCount = limit;
-      StallDetector stalls = new StallDetector(arguments.getStallTimeout());
+      StallDetector stalls = new StallDetector(arguments.getTimeout());
       while (remainingCount > 0 && !stopRequested && !consumer.isFinished()) {
         long pollStartNanos = System.nanoTime();
         List<Change> changes = consumer.poll(POLL_TIMEOUT);
@@ -214,7 +213,7 @@ public final class FeedCommand extends ClientCommand {
     long nextSaveNanos = System.nanoTime();
     FeedBatch batch = null;
     int deliveredCount = 0;
-    StallDetector stalls = new StallDetector(arguments.getStallTimeout());
+    StallDetector stalls = new StallDetector(arguments.getTimeout());
     boolean inSnapshot = !reader.cursor().isSnapshotComplete();
     try {
       while (remainingCount > 0 && !stopRequested && !reader.isFinished()) {

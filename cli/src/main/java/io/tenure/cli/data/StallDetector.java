@@ -1,18 +1,20 @@
-package io.tenure.cli.common;
+package io.tenure.cli.data;
 
+import io.tenure.cli.common.CommandException;
+import io.tenure.cli.common.ExitCodes;
 import java.time.Duration;
 
 /** Ends a copy that makes no progress. It counts only the time in the caller's polls. */
-public final class StallDetector {
+final class StallDetector {
   private final Duration timeout;
   private Duration stalledTime = Duration.ZERO;
 
-  public StallDetector(Duration timeout) {
+  StallDetector(Duration timeout) {
     this.timeout = timeout;
   }
 
   /** Returns whether the polls since the last progress or stall have taken the timeout. */
-  public boolean recordPoll(boolean progressed, long pollStartNanos) {
+  boolean recordPoll(boolean progressed, long pollStartNanos) {
     stalledTime =
         progressed ? Duration.ZERO : stalledTime.plusNanos(System.nanoTime() - pollStartNanos);
     boolean stalled = stalledTime.compareTo(timeout) >= 0;
@@ -20,7 +22,7 @@ public final class StallDetector {
     return stalled;
   }
 
-  public CommandException createException() {
+  CommandException createException() {
     return new CommandException(
         ExitCodes.UNAVAILABLE,
         "no progress for %d ms; 'tenure status' shows unavailable partitions"
