@@ -2,7 +2,6 @@ package io.tenure.cli.local;
 
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ManagerSettings;
-import io.tenure.runtime.Units;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
@@ -39,7 +38,7 @@ public final class HostCheck {
       return OptionalLong.empty();
     }
     try {
-      OptionalLong heapBytes = findConfiguredHeapBytes();
+      OptionalLong heapBytes = JavaOptions.findMaxHeapBytes(file.nodeJavaOptions);
       if (local || host.memory != null) {
         MemoryPlan plan = new HostProcesses(file, host).planMemory();
         heapBytes = OptionalLong.of(heapBytes.orElse(plan.heapBytes()));
@@ -78,14 +77,6 @@ public final class HostCheck {
       checkSecurityFiles(CertificateKind.NODE);
       checkJavaOptions();
     }
-  }
-
-  private OptionalLong findConfiguredHeapBytes() {
-    return file.nodeJavaOptions.reversed().stream()
-        .filter(option -> option.matches("-Xmx[0-9]+[kmgKMG]?"))
-        .mapToLong(
-            option -> Units.parseSize(option.substring("-Xmx".length()).replaceAll("\\D$", "$0iB")))
-        .findFirst();
   }
 
   private void checkSecurityFiles(CertificateKind kind) throws IOException {

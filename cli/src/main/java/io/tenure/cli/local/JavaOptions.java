@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +72,11 @@ public final class JavaOptions {
       resolved.removeIf(option -> option.startsWith("-XX:AOTCache="));
     }
     return resolved;
+  }
+
+  static OptionalLong findMaxHeapBytes(List<String> options) {
+    int index = findLastIndex(options, MAX_HEAP);
+    return index < 0 ? OptionalLong.empty() : OptionalLong.of(parseHeapBytes(options.get(index)));
   }
 
   private static List<String> splitOptions(String text) {
