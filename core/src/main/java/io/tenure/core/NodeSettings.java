@@ -99,9 +99,10 @@ public final class NodeSettings {
 
   /**
    * The memory that callers can make this node hold: a third for requests, responses and streams,
-   * and the rest for retry records, leases and locks. The default is three eighths of the heap.
+   * and the rest for retry records, leases and locks. The default is 15/32 of the heap, with which
+   * a heap of 2 GiB holds a million locks.
    */
-  @PerMachine public long callerMemoryBytes = Runtime.getRuntime().maxMemory() / 8 * 3;
+  @PerMachine public long callerMemoryBytes = Runtime.getRuntime().maxMemory() / 32 * 15;
 
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {

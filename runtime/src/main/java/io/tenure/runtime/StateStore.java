@@ -124,6 +124,16 @@ public interface StateStore extends Closeable {
 
   /** Receives the rows of a scan. */
   interface RowVisitor {
+    int LARGE_VALUE_BYTES = 64 << 10;
+
     boolean visitRow(byte[] key, byte[] value);
+
+    /**
+     * Returns false to end the scan before {@code key}. A store may ask before it reads a value of
+     * more than {@link #LARGE_VALUE_BYTES}.
+     */
+    default boolean acceptLargeRow(byte[] key) {
+      return true;
+    }
   }
 }

@@ -44,6 +44,11 @@ final class NodeScan {
     }
 
     @Override
+    public boolean defersLargeRows() {
+      return true;
+    }
+
+    @Override
     public boolean isExpired() {
       return answered || call.isExpired() || !call.isConnected();
     }

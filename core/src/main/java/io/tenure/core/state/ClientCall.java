@@ -23,6 +23,11 @@ public interface ClientCall {
     return "";
   }
 
+  /** Returns whether a scan's page ends before its first large value. */
+  default boolean defersLargeRows() {
+    return false;
+  }
+
   /**
    * Returns whether the caller may show and block the leases of other principals, as everyone may
    * without authentication.

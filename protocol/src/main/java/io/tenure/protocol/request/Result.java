@@ -291,10 +291,19 @@ public sealed interface Result {
 
   /**
    * Keys as of {@code readIndex}. A page ends at the limit or after about 1 MiB, and is not empty
-   * if {@code hasMore}.
+   * if {@code hasMore}. In a scan of several partitions, a page also ends before a large value, and
+   * may then be empty.
+   *
+   * @param largeRowKey the next key if it has a large value, and otherwise empty. A caller that
+   *     merges partitions fetches that value only when its turn has come.
    */
-  record KeyPage(List<ScanRow> rows, boolean hasMore, long readIndex) implements Result {
+  record KeyPage(List<ScanRow> rows, boolean hasMore, long readIndex, byte[] largeRowKey)
+      implements Result {
     static final int TYPE = 6;
+
+    public KeyPage(List<ScanRow> rows, boolean hasMore, long readIndex) {
+      this(rows, hasMore, readIndex, new byte[0]);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -304,13 +313,19 @@ public sealed interface Result {
 
     private static KeyPage decodeFields(ByteReader reader) {
       return new KeyPage(
-          reader.readStructures(ScanRow::decode), reader.readBoolean(), reader.readVarLong());
+          reader.readStructures(ScanRow::decode),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.getRemaining() == 0 ? new byte[0] : reader.readBytes());
     }
 
     private void encodeFields(ByteWriter writer) {
       writer.writeStructures(rows, ScanRow::encode);
       writer.writeBoolean(hasMore);
       writer.writeVarLong(readIndex);
+      if (largeRowKey.length > 0) {
+        writer.writeBytes(largeRowKey);
+      }
     }
   }
 

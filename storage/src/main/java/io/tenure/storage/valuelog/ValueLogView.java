@@ -107,6 +107,8 @@ final class ValueLogView implements StateStore.View {
                     hasher.computeHash(key), undoTable, /* mayBlock= */ true);
         if (location == Location.NONE) {
           reads.addValue(key, null);
+        } else if (Location.getRecordBytes(location) > LARGE_VALUE_BYTES) {
+          addLargeRow(key, location);
         } else {
           reads.addLocation(key, location);
         }
@@ -115,22 +117,38 @@ final class ValueLogView implements StateStore.View {
       }
       if (reads.getRowCount() >= readAheadRows || reads.getByteCount() >= MAX_READ_AHEAD_BYTES) {
         readAheadRows = Math.min(MAX_READ_AHEAD_ROWS, 2 * readAheadRows);
-        try {
-          visitReadRows();
-        } catch (IOException failure) {
-          throw new UncheckedIOException(failure);
-        }
+        visitReadRows();
       }
       return !stopped;
     }
 
-    void visitReadRows() throws IOException {
-      for (int i = 0; i < reads.getRowCount() && !stopped; i++) {
-        byte[] value = reads.getValue(i);
-        if (value == null) {
-          throw new DamagedRowException(reads.getKey(i));
+    /** Reads the value only if the visitor accepts it after the earlier rows. */
+    private void addLargeRow(byte[] key, long location) {
+      boolean accepted = false;
+      try {
+        visitReadRows();
+        accepted = !stopped && visitor.acceptLargeRow(key);
+      } finally {
+        if (accepted) {
+          reads.addLocation(key, location);
+        } else {
+          stopped = true;
+          log.getSegment(location).releaseReference();
         }
-        stopped = !visitor.visitRow(reads.getKey(i), value);
+      }
+    }
+
+    void visitReadRows() {
+      try {
+        for (int i = 0; i < reads.getRowCount() && !stopped; i++) {
+          byte[] value = reads.getValue(i);
+          if (value == null) {
+            throw new DamagedRowException(reads.getKey(i));
+          }
+          stopped = !visitor.visitRow(reads.getKey(i), value);
+        }
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
       }
       reads.removeRows();
     }

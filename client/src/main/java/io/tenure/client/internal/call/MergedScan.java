@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Merges the sorted listings of partitions, with bounded memory. Runs on the event loop.
  *
  * <p>Rows that exceed the buffer limit are dropped. The partition then keeps only the first dropped
- * key, and is read again when the merge reaches it.
+ * key, and is read again when the merge reaches it. Nodes drop large values in the same way.
  *
  * <p>All scans share a {@link ScanMemory}. While that is full, they drop more rows and deliver
  * shorter pages. A scan has no close, so it drops all its rows when it has been idle for long.
@@ -60,7 +60,9 @@ public final class MergedScan<T> {
     }
   }
 
-  public record Page<T>(List<Row<T>> rows, boolean hasMore) {}
+  /** {@code deferredKey} is the key after {@code rows} if its value is large, or else empty. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Page<T>(List<Row<T>> rows, boolean hasMore, byte[] deferredKey) {}
 
   /** Creates the operation that lists one partition. */
   public interface OperationFactory {
@@ -212,7 +214,8 @@ public final class MergedScan<T> {
               (int) Math.min(computeFetchSize(), remainingCount));
       engine.startCall(
           cursors.get(0).partition,
-          operation instanceof Operation.Scan scan
+          // Only a scan of one partition returns large values.
+          operation instanceof Operation.Scan scan && cursors.get(0).droppedKey == null
               ? addCursorsOfSameNode(scan, cursors)
               : operation,
           Call.Priority.WINDOWED,
@@ -338,7 +341,7 @@ public final class MergedScan<T> {
 
   private void storePage(Cursor cursor, Page<T> fetched) {
     byte[] awaitedKey = cursor.droppedKey;
-    cursor.droppedKey = null;
+    cursor.droppedKey = fetched.deferredKey().length == 0 ? null : fetched.deferredKey();
     cursor.hasMore = fetched.hasMore();
     long limitBytes = getBufferLimitBytes();
     for (Row<T> row : fetched.rows()) {

@@ -129,7 +129,8 @@ public final class Results {
         page.rows().stream()
             .map(row -> new MergedScan.Row<>(row.key(), row.value().length, toEntry(row)))
             .toList(),
-        page.hasMore());
+        page.hasMore(),
+        page.largeRowKey());
   }
 
   public static MergedScan.Page<LockInfo> toLockPage(Result result) {
@@ -139,7 +140,8 @@ public final class Results {
             .map(
                 lock -> new MergedScan.Row<>(lock.name(), lock.holder().length(), toLockInfo(lock)))
             .toList(),
-        page.hasMore());
+        page.hasMore(),
+        new byte[0]);
   }
 
   private static String decodeText(byte[] bytes) {

@@ -147,12 +147,20 @@ public final class ChecksummedStateStore implements StateStore {
           fromKey,
           toKey,
           reverse,
-          (key, stored) -> {
-            if (isIntact(key, stored)) {
-              return visitor.visitRow(key, removeChecksum(stored));
+          new RowVisitor() {
+            @Override
+            public boolean visitRow(byte[] key, byte[] stored) {
+              if (isIntact(key, stored)) {
+                return visitor.visitRow(key, removeChecksum(stored));
+              }
+              damagedKeys.add(key);
+              return false;
             }
-            damagedKeys.add(key);
-            return false;
+
+            @Override
+            public boolean acceptLargeRow(byte[] key) {
+              return visitor.acceptLargeRow(key);
+            }
           });
       if (!damagedKeys.isEmpty()) {
         throw new DamagedRowException(damagedKeys.getFirst());

@@ -37,6 +37,7 @@ final class KeyScanner {
     final List<Key> dueKeys = new ArrayList<>();
     int byteCount;
     boolean hasMore;
+    byte[] largeRowKey = new byte[0];
 
     // The state that the view had.
     long readIndex;
@@ -128,7 +129,9 @@ final class KeyScanner {
           responder.createContinuation(call, () -> scanAfterCommit(scanCall)));
     } else {
       responder.sendObservedResult(
-          call, page.readIndex, new Result.KeyPage(page.rows, page.hasMore, page.readIndex));
+          call,
+          page.readIndex,
+          new Result.KeyPage(page.rows, page.hasMore, page.readIndex, page.largeRowKey));
     }
   }
 
@@ -149,41 +152,63 @@ final class KeyScanner {
     if (upperBound.length > 0 && Arrays.compareUnsigned(upperKey, toKey) < 0) {
       toKey = upperKey;
     }
-    boolean includesInternalKeys = Keys.isInternal(scan.prefix());
-    if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
-      return page;
+    if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
+      view.scanRows(fromKey, toKey, scan.reverse(), new PageReader(scanCall, timeMicros, page));
     }
-    view.scanRows(
-        fromKey,
-        toKey,
-        scan.reverse(),
-        (storeKey, value) -> {
-          byte[] key = Arrays.copyOfRange(storeKey, Keyspace.SUFFIX_OFFSET, storeKey.length);
-          if (!includesInternalKeys && Keys.isInternal(key)) {
-            return true;
-          }
-          page.hasMore =
-              page.rows.size() >= scan.limit()
-                  || page.byteCount >= MAX_PAGE_BYTES
-                  || page.dueKeys.size() == ExpiryPacer.TURN_EFFECTS;
-          if (page.hasMore) {
-            return false;
-          }
-          Row row = Row.decode(value);
-          if (row.isTtlExpired(scanCall.arrivalMicros)) {
-            page.dueKeys.add(new Key(key));
-          } else {
-            page.rows.add(
-                new ScanRow(
-                    key,
-                    row.copyValue(),
-                    row.getVersion(),
-                    row.leaseId(),
-                    row.getRemainingTtlMillis(timeMicros)));
-          }
-          page.byteCount += key.length + value.length + ROW_OVERHEAD_BYTES;
-          return true;
-        });
     return page;
+  }
+
+  private record PageReader(ScanCall scanCall, long timeMicros, StoredPage page)
+      implements StateStore.RowVisitor {
+    @Override
+    public boolean visitRow(byte[] storeKey, byte[] value) {
+      byte[] key = copyKey(storeKey);
+      if (isHidden(key)) {
+        return true;
+      }
+      if (!tryContinuePage(key, value.length > LARGE_VALUE_BYTES)) {
+        return false;
+      }
+      Row row = Row.decode(value);
+      if (row.isTtlExpired(scanCall.arrivalMicros)) {
+        page.dueKeys.add(new Key(key));
+      } else {
+        page.rows.add(
+            new ScanRow(
+                key,
+                row.copyValue(),
+                row.getVersion(),
+                row.leaseId(),
+                row.getRemainingTtlMillis(timeMicros)));
+      }
+      page.byteCount += key.length + value.length + ROW_OVERHEAD_BYTES;
+      return true;
+    }
+
+    @Override
+    public boolean acceptLargeRow(byte[] storeKey) {
+      byte[] key = copyKey(storeKey);
+      return isHidden(key) || tryContinuePage(key, /* isLarge= */ true);
+    }
+
+    private boolean tryContinuePage(byte[] key, boolean isLarge) {
+      page.hasMore =
+          page.rows.size() >= scanCall.scan.limit()
+              || page.byteCount >= MAX_PAGE_BYTES
+              || page.dueKeys.size() == ExpiryPacer.TURN_EFFECTS
+              || (isLarge && scanCall.call.defersLargeRows());
+      if (page.hasMore && isLarge) {
+        page.largeRowKey = key;
+      }
+      return !page.hasMore;
+    }
+
+    private boolean isHidden(byte[] key) {
+      return Keys.isInternal(key) && !Keys.isInternal(scanCall.scan.prefix());
+    }
+
+    private static byte[] copyKey(byte[] storeKey) {
+      return Arrays.copyOfRange(storeKey, Keyspace.SUFFIX_OFFSET, storeKey.length);
+    }
   }
 }
