@@ -13,6 +13,12 @@ import java.util.function.DoubleSupplier;
 public final class CommitWindow {
   static final long FLOOR_BYTES = 256 << 10;
 
+  /**
+   * While commits are prompt, the limit rises to this without use. The writes that a failover has
+   * held up then commit in one batch.
+   */
+  public static final int BURST_BYTES = 4 << 20;
+
   /** What a record costs beyond its bytes. */
   static final int RECORD_OVERHEAD_BYTES = 512;
 
@@ -146,7 +152,7 @@ public final class CommitWindow {
     baseDelayNanos = Math.min(baseDelayNanos, minDelayNanos);
     if (minDelayNanos - baseDelayNanos <= TARGET_NANOS) {
       intervalStartNanos = nowNanos;
-      if (wasFull && limitBytes == effectiveLimitBytes) {
+      if ((wasFull || limitBytes < BURST_BYTES) && limitBytes == effectiveLimitBytes) {
         limitBytes = (long) (limitBytes / STEP_FACTOR);
       }
       return true;

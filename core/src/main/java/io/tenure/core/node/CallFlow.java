@@ -48,6 +48,7 @@ final class CallFlow extends FairQueue.Flow {
   }
 
   void addLast(PendingCall call) {
+    owner.queues.addQueuedBytes(call.memoryBytes);
     if (last == null) {
       first = call;
       activate();
@@ -59,6 +60,7 @@ final class CallFlow extends FairQueue.Flow {
 
   /** Returns a call to the flow. It is served once the flow is activated. */
   void addFirst(PendingCall call) {
+    owner.queues.addQueuedBytes(call.memoryBytes);
     call.next = first;
     first = call;
     if (last == null) {
@@ -78,6 +80,7 @@ final class CallFlow extends FairQueue.Flow {
 
   /** Removes {@code call}, which is the first. */
   void removeFirst(PendingCall call) {
+    owner.queues.addQueuedBytes(-call.memoryBytes);
     first = call.next;
     call.next = null;
     if (first == null) {

@@ -3,6 +3,7 @@ package io.tenure.core.node;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.protocol.access.Principal;
@@ -30,6 +31,7 @@ final class CallQueues {
   private final Map<String, Map<CallKind, FairQueue>> queuesByPrincipal = new HashMap<>();
   private List<ResponseBuffer> watchedBuffers = new ArrayList<>();
   private long callerCount;
+  private long queuedBytes;
   private long tickNanos;
 
   CallQueues(NodeContext context, Consumer<PendingCall> router) {
@@ -66,6 +68,18 @@ final class CallQueues {
   /** Returns the time of the last tick, which is precise enough for queue delays. */
   long getTickNanos() {
     return tickNanos;
+  }
+
+  void addQueuedBytes(long byteCount) {
+    queuedBytes += byteCount;
+  }
+
+  /**
+   * Returns whether the callers together have queued more than a burst. Below that, smaller windows
+   * would save little memory, and slow the catch-up after a stall.
+   */
+  boolean isCongested() {
+    return queuedBytes > CommitWindow.BURST_BYTES;
   }
 
   /** Gives {@code buffer} the next tick. */

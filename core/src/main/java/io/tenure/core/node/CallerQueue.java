@@ -107,7 +107,7 @@ final class CallerQueue {
     CallFlow flow = getFlow(call);
     CreditWindow window = getWindow(call);
     long delayNanos = flow.getDelayNanos(nowNanos);
-    if (delayNanos > CallFlow.TARGET_DELAY_NANOS / 2) {
+    if (delayNanos > CallFlow.TARGET_DELAY_NANOS / 2 && queues.isCongested()) {
       window.decreaseWindow(nowNanos - delayNanos, nowNanos);
     }
     boolean urgent = call.isUrgent();

@@ -174,6 +174,9 @@ class CallQueueTest {
       connection.sendFrames(createRequests(1, SMALL_PUT));
       cluster.runFor(ofMillis(20));
     }
+    assertThat(listCredits(connection)).as("credits after a stall alone").isEmpty();
+    connectToPrimary().sendFrames(createRequests(8_000, SMALL_PUT));
+    connection.sendFrames(createRequests(1, SMALL_PUT));
     assertThat(listCredits(connection)).containsExactly(new Credit(true, 16 << 10));
 
     backlog = 0;
