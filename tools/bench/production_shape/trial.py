@@ -13,6 +13,7 @@ from .cluster import Cluster, pin_command
 from .usage import COMPONENTS, Sampler, read_collector_stalls, select_cause
 
 OPERATIONS_AT_SCALE_1 = 350_000
+GOODPUT_INTERVAL_SECONDS = 5
 MAX_P99_MILLIS = 10
 MAX_FEED_LAG_MILLIS = 250
 UNLIMITED_METRICS = ("lock_wait", "lock_takeover", "generator_lateness")
@@ -66,6 +67,8 @@ def run_trial(cluster: Cluster, generator_cores: Sequence[int], rate_per_core: i
         raise SystemExit(f"'tenure bench' exited with code {generator.returncode} and no summary")
     trial = Trial(rate_per_core, rows[:-1], rows[-1], origin_time)
     print_latencies(trial, duration_seconds)
+    if trial.summary["failures"]:
+        print_goodput(trial)
     print_costs(trial, sampler, duration_seconds)
     print_slow_seconds(trial, sampler, cluster)
     sys.stdout.flush()
@@ -77,6 +80,12 @@ def print_latencies(trial: Trial, duration_seconds: int) -> None:
     print(f"{trial.rate_per_core} per core for {duration_seconds} s: {trial.summary['ops_per_second']} operations/s,",
           "misses: " + ", ".join(misses) if misses else "inside the limits", *trial.summary["errors"][:1], *trial.summary["violation_examples"][:1])
     print("  p50/p99 ms:", ", ".join(f"{name} {metric['p50_ms']}/{metric['p99_ms']}" for name, metric in trial.summary["metrics"].items()))
+
+
+def print_goodput(trial: Trial) -> None:
+    intervals = [trial.seconds[index : index + GOODPUT_INTERVAL_SECONDS] for index in range(0, len(trial.seconds), GOODPUT_INTERVAL_SECONDS)]
+    print(f"  thousands completed/failed per second, every {GOODPUT_INTERVAL_SECONDS} s:",
+          *("/".join(f"{sum(row[key] for row in rows) / len(rows) / 1000:.0f}" for key in ("operations", "failures")) for rows in intervals))
 
 
 def print_costs(trial: Trial, sampler: Sampler, duration_seconds: int) -> None:

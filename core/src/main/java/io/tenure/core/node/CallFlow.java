@@ -16,14 +16,10 @@ final class CallFlow extends FairQueue.Flow {
   static final long TARGET_DELAY_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Admission.RETRY_DELAY_MILLIS);
 
-  /** A delay above the target for this long is overload, not a burst. */
-  static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   private final CallerQueue owner;
   private final FairQueue queue;
   private @Nullable PendingCall first;
   private @Nullable PendingCall last;
-  private long lastCalmNanos;
 
   CallFlow(CallerQueue owner, FairQueue queue) {
     this.owner = owner;
@@ -37,14 +33,6 @@ final class CallFlow extends FairQueue.Flow {
   /** Returns for how long the first call has waited. */
   long getDelayNanos(long nowNanos) {
     return first == null ? 0 : nowNanos - first.queuedNanos;
-  }
-
-  /** Returns whether the delay has exceeded its target for longer than a burst, as in CoDel. */
-  boolean updateOverload(long nowNanos) {
-    if (getDelayNanos(nowNanos) <= TARGET_DELAY_NANOS) {
-      lastCalmNanos = nowNanos;
-    }
-    return nowNanos - lastCalmNanos > MAX_BURST_NANOS;
   }
 
   void addLast(PendingCall call) {

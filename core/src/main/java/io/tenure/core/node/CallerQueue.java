@@ -111,7 +111,7 @@ final class CallerQueue {
       window.decreaseWindow(nowNanos - delayNanos, nowNanos);
     }
     boolean urgent = call.isUrgent();
-    if (flow.updateOverload(nowNanos) && window.isExceeded(nowNanos) && !urgent) {
+    if (delayNanos > CallFlow.TARGET_DELAY_NANOS && window.isExceeded() && !urgent) {
       refuseRequest(call.getRequest(), QUEUE_REFUSAL);
       return;
     }

@@ -2,7 +2,6 @@ package io.tenure.core.node;
 
 import io.tenure.protocol.request.Credit;
 import io.tenure.runtime.Connection;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The {@link Credit} of one caller's reads or writes. It halves while they queue, so that the
@@ -13,17 +12,13 @@ final class CreditWindow {
   static final int MIN_WINDOW_BYTES = 16 << 10;
   private static final int MAX_WINDOW_BYTES = 64 << 20;
 
-  /** A caller has this long to learn of a smaller window and to drain what it had sent. */
-  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final Connection connection;
   private final boolean forWrites;
   private int windowBytes = Credit.INITIAL_WINDOW_BYTES;
   private long pendingBytes;
   private long answeredBytesSinceChange;
   private long lastDecreaseNanos = -1;
-  private int earlierWindowBytes;
-  private long graceEndNanos;
+  private int peakWindowBytes = Credit.INITIAL_WINDOW_BYTES;
 
   CreditWindow(Connection connection, boolean forWrites) {
     this.forWrites = forWrites;
@@ -35,20 +30,18 @@ final class CreditWindow {
     answeredBytesSinceChange -= Math.min(0, byteCount);
   }
 
-  /** The factor allows for the envelope, which a caller does not count. */
-  boolean isExceeded(long nowNanos) {
-    return pendingBytes
-        > 2L * Math.max(windowBytes, nowNanos < graceEndNanos ? earlierWindowBytes : 0);
+  /**
+   * Compares with the largest window, because a stall can keep the calls that it allowed pending
+   * for any time. The factor allows for the envelope, which a caller does not count.
+   */
+  boolean isExceeded() {
+    return pendingBytes > 2L * peakWindowBytes;
   }
 
   /** Halves the window, unless it has fallen since {@code causeNanos}. */
   void decreaseWindow(long causeNanos, long nowNanos) {
     if (causeNanos > lastDecreaseNanos) {
       lastDecreaseNanos = nowNanos;
-      if (nowNanos >= graceEndNanos || windowBytes > earlierWindowBytes) {
-        graceEndNanos = nowNanos + GRACE_NANOS;
-        earlierWindowBytes = windowBytes;
-      }
       setWindow(Math.min(windowBytes, pendingBytes) / 2);
     }
   }
@@ -72,6 +65,7 @@ final class CreditWindow {
     int newWindowBytes = Math.clamp(byteCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     if (newWindowBytes != windowBytes) {
       windowBytes = newWindowBytes;
+      peakWindowBytes = Math.max(peakWindowBytes, windowBytes);
       answeredBytesSinceChange = 0;
       connection.send(new Credit(forWrites, windowBytes));
     }

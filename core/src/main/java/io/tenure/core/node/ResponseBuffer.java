@@ -11,8 +11,8 @@ final class ResponseBuffer {
   static final int FREE_BYTES = 1 << 10;
 
   /**
-   * When memory becomes scarce, output must halve within this time. The time falls to zero with the
-   * fair shares.
+   * When memory becomes scarce, output must halve within this time. The time falls to a tenth with
+   * the fair shares.
    */
   static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -91,9 +91,7 @@ final class ResponseBuffer {
       peakBytes = chargedBytes;
       drainedNanos = nowNanos;
     } else if (pool.isUnderPressure()
-        && nowNanos - drainedNanos
-            > Math.max(
-                (double) CallFlow.MAX_BURST_NANOS, MAX_DRAIN_NANOS * pool.getShareFactor())) {
+        && nowNanos - drainedNanos > MAX_DRAIN_NANOS * Math.max(0.1, pool.getShareFactor())) {
       onStalled.run();
     }
     if (chargedBytes > 0) {

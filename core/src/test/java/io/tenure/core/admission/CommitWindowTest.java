@@ -34,6 +34,16 @@ class CommitWindowTest {
   }
 
   @Test
+  void admitsABurstAfterALightLoad() {
+    for (int tick = 0; tick < 20; tick++) {
+      share.addCommitDelay(TimeUnit.MILLISECONDS.toNanos(1));
+      window.handleTick(TimeUnit.MILLISECONDS.toNanos(20L * tick));
+    }
+
+    assertThat(window.getLimitBytes()).isBetween(4L << 20, 5L << 20);
+  }
+
+  @Test
   void shortensTheQueueWhenTheRateFalls() {
     runFor(2_000);
     recordsPerMilli = 40;

@@ -88,6 +88,36 @@ final class ValueLogStoreTest {
   }
 
   @Test
+  void endsAScanBeforeALargeRowThatTheVisitorDeclines() throws IOException {
+    node.openStore();
+    byte[] largeValue = new byte[100_000];
+    node.random.nextBytes(largeValue);
+    putRows(0, 0, 6, 1000);
+    node.putRow(createKey(0, 1), largeValue);
+    node.putRow(createKey(0, 4), largeValue);
+    List<Integer> valueLengths = new ArrayList<>();
+
+    try (StateStore.View view = node.store.openView()) {
+      view.scanRows(
+          createKey(0, 0),
+          MAX_KEY,
+          new StateStore.RowVisitor() {
+            @Override
+            public boolean visitRow(byte[] key, byte[] value) {
+              return valueLengths.add(value.length);
+            }
+
+            @Override
+            public boolean acceptLargeRow(byte[] key) {
+              return valueLengths.size() < 4;
+            }
+          });
+    }
+
+    assertThat(valueLengths).containsExactly(1000, 100_000, 1000, 1000);
+  }
+
+  @Test
   void hashesLikeReferenceSipHash() {
     KeyHasher hasher = new KeyHasher(0x0706050403020100L, 0x0f0e0d0c0b0a0908L);
     assertThat(hasher.computeHash(new byte[0]))

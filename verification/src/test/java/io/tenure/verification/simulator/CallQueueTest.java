@@ -132,7 +132,7 @@ class CallQueueTest {
             .toList();
     RawConnection flood = connectToPrimary();
     for (int count = 0; count < 12; count++) {
-      flood.sendFrames(createRequests(1_500, SMALL_PUT));
+      flood.sendFrames(createRequests(400, new Mutation.Put(new byte[] {'k'}, new byte[4000])));
       assertThat(measureLatency(calm.putAsync("calm", "value"))).isLessThan(ofMillis(20));
     }
 
@@ -186,6 +186,23 @@ class CallQueueTest {
     }
 
     assertThat(listCredits(connection).getLast()).isEqualTo(new Credit(true, 128 << 10));
+  }
+
+  @Test
+  void refusesNoCallerThatFilledItsWindowBeforeALongStall() {
+    RawConnection connection = connectToPrimary();
+    backlog = 0.99;
+    primary.getDisk().setSyncLatency(ofMillis(10), ofMillis(10));
+    cluster.runFor(ofMillis(50));
+    connection.sendFrames(createRequests(10_000, SMALL_PUT));
+
+    for (int count = 0; count < 60; count++) {
+      connection.sendFrames(createRequests(1, SMALL_PUT));
+      cluster.runFor(ofMillis(50));
+    }
+
+    assertThat(listCredits(connection)).isNotEmpty();
+    assertThat(listRefusals(connection)).isEmpty();
   }
 
   @Test
