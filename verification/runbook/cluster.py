@@ -14,7 +14,7 @@ import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 SHIM_SOURCE = PROJECT_DIRECTORY / "verification/src/main/resources/io/tenure/verification/harness/fault_shim.c"
@@ -52,7 +52,7 @@ class Cluster:
         self.incident_time = time.monotonic()
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def __enter__(self) -> "Cluster":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -64,7 +64,9 @@ class Cluster:
                 if str(self.directory).encode() in Path(f"/proc/{pid}/cmdline").read_bytes():
                     os.kill(pid, signal.SIGKILL)
 
-    def start(self, hosts: str = "abc", partitions: int = 8, secure: bool = False, disk_faults: bool = False, **settings: str) -> None:
+    def start(
+        self, hosts: str = "abc", partitions: int = 8, secure: bool = False, disk_faults: bool = False, **settings: str
+    ) -> None:
         self.hosts = hosts
         self.config = {"partitions": partitions, "settings": {"primary_balance_delay": "1s", **settings}}
         self.environment["TENURE_ENDPOINTS"] = ",".join(f"127.0.0.1:{self.get_node_port(host)}" for host in hosts)
@@ -85,7 +87,10 @@ class Cluster:
         self.run("put", "stored", "before the incident")
         wait_until("Prometheus scrapes every process", lambda: self.query("min(up)") == [1])
         # Else a drill could take an alert of the start-up for its own. A busy machine has slow syncs.
-        wait_until("no alert is active", lambda: self.query("max(tenure_healthy)") == [1] and not self.query('ALERTS{alertname!="TenureSlowSync"}'))
+        wait_until(
+            "no alert is active",
+            lambda: self.query("max(tenure_healthy)") == [1] and not self.query('ALERTS{alertname!="TenureSlowSync"}'),
+        )
         self.incident_time = time.monotonic()
 
     def create_security_files(self) -> None:
@@ -111,7 +116,9 @@ class Cluster:
             }
             for name in self.hosts
         ]
-        (self.directory / host / "cluster.yaml").write_text(json.dumps({**self.config, **security, "hosts": hosts}, indent=1))
+        (self.directory / host / "cluster.yaml").write_text(
+            json.dumps({**self.config, **security, "hosts": hosts}, indent=1)
+        )
 
     def create_shim_environment(self, host: str) -> dict[str, str]:
         state_directory = self.directory / f"shim-{host}"
@@ -129,7 +136,9 @@ class Cluster:
 
     def start_prometheus(self, secure: bool) -> None:
         rules = (PROJECT_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
-        (self.directory / "alerts.yaml").write_text(rules if self.real_time else re.sub(r"(?m)^( +for:) \w+$", r"\1 3s", rules))
+        (self.directory / "alerts.yaml").write_text(
+            rules if self.real_time else re.sub(r"(?m)^( +for:) \w+$", r"\1 3s", rules)
+        )
         ports = [self.get_node_port(host) for host in self.hosts]
         ports += [self.get_node_port(host) + MANAGER_PORT_OFFSET for host in MANAGER_HOSTS]
         job: dict[str, Any] = {
@@ -137,11 +146,27 @@ class Cluster:
             "static_configs": [{"targets": [f"127.0.0.1:{port + HTTP_PORT_OFFSET}" for port in ports]}],
         }
         if secure:
-            job |= {"scheme": "https", "tls_config": {"ca_file": "security/ca.pem"}, "authorization": {"credentials_file": "prometheus.token"}}
+            job |= {
+                "scheme": "https",
+                "tls_config": {"ca_file": "security/ca.pem"},
+                "authorization": {"credentials_file": "prometheus.token"},
+            }
         interval = "15s" if self.real_time else "7s"
-        config = {"global": {"scrape_interval": interval, "evaluation_interval": "2s"}, "rule_files": ["alerts.yaml"], "scrape_configs": [job]}
+        config = {
+            "global": {"scrape_interval": interval, "evaluation_interval": "2s"},
+            "rule_files": ["alerts.yaml"],
+            "scrape_configs": [job],
+        }
         (self.directory / "prometheus.yaml").write_text(json.dumps(config))
-        self.start_process("prometheus", ["prometheus", "--config.file=prometheus.yaml", "--storage.tsdb.path=metrics", f"--web.listen-address={self.get_prometheus_address()}"])
+        self.start_process(
+            "prometheus",
+            [
+                "prometheus",
+                "--config.file=prometheus.yaml",
+                "--storage.tsdb.path=metrics",
+                f"--web.listen-address={self.get_prometheus_address()}",
+            ],
+        )
         wait_until("Prometheus starts", lambda: "Server is ready" in (self.directory / "prometheus.log").read_text())
 
     def get_prometheus_address(self) -> str:
@@ -162,10 +187,18 @@ class Cluster:
     def read_log(self, host: str, process: str = "node-0") -> str:
         return (self.get_data_directory(host, process) / "server.log").read_text()
 
-    def start_process(self, log_name: str, command: Sequence[str | Path], **environment: str) -> subprocess.Popen[bytes]:
+    def start_process(
+        self, log_name: str, command: Sequence[str | Path], **environment: str
+    ) -> subprocess.Popen[bytes]:
         with (self.directory / f"{log_name}.log").open("ab") as log:
             process = subprocess.Popen(
-                command, cwd=self.directory, env=self.environment | environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command,
+                cwd=self.directory,
+                env=self.environment | environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
         self.processes.append(process)
         return process
@@ -182,9 +215,17 @@ class Cluster:
     def run(self, *arguments: str | Path, exit_codes: Sequence[int] = (0,)) -> str:
         """Runs a `tenure` command, and returns its standard output."""
         result = subprocess.run(
-            [PROJECT_DIRECTORY / "tenure", *arguments], cwd=self.directory, env=self.environment, capture_output=True, text=True, timeout=900
+            [PROJECT_DIRECTORY / "tenure", *arguments],
+            cwd=self.directory,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            timeout=900,
+            check=False,
         )
-        transcript = f"$ tenure {' '.join(map(str, arguments))}\n{result.stdout}{result.stderr}[exit code {result.returncode}]\n"
+        transcript = (
+            f"$ tenure {' '.join(map(str, arguments))}\n{result.stdout}{result.stderr}[exit code {result.returncode}]\n"
+        )
         with (self.directory / "commands.log").open("a") as log:
             log.write(transcript)
         if result.returncode not in exit_codes:
@@ -208,7 +249,9 @@ class Cluster:
         return status
 
     def wait_for_status(self, expected_text: str) -> None:
-        wait_until(f"tenure status shows '{expected_text}'", lambda: expected_text in self.run("status", exit_codes=(0, 3)))
+        wait_until(
+            f"tenure status shows '{expected_text}'", lambda: expected_text in self.run("status", exit_codes=(0, 3))
+        )
 
     def wait_for_healthy(self) -> None:
         wait_until("the cluster is healthy", lambda: self.fetch_status().get("health") == "healthy")
@@ -244,7 +287,9 @@ class Cluster:
         """Returns whether the request succeeded."""
         url = f"http://127.0.0.1:{self.get_node_port(host) + HTTP_PORT_OFFSET}{path}"
         try:
-            OPENER.open(urllib.request.Request(url, body, {"Content-Type": "application/json"}, method=method), timeout=15).close()
+            OPENER.open(
+                urllib.request.Request(url, body, {"Content-Type": "application/json"}, method=method), timeout=15
+            ).close()
         except OSError:
             return False
         return True
@@ -268,4 +313,6 @@ class Cluster:
             thread.join()
 
     def run_writes(self, value_bytes: int = 100) -> contextlib.AbstractContextManager[None]:
-        return self.run_load(lambda number: self.send_request("PUT", f"/v1/keys/load/{number % 64}", os.urandom(value_bytes)))
+        return self.run_load(
+            lambda number: self.send_request("PUT", f"/v1/keys/load/{number % 64}", os.urandom(value_bytes))
+        )

@@ -104,7 +104,9 @@ def drill_slow_disk(cluster: Cluster) -> None:
     with cluster.run_writes():
         cluster.set_disk_fault("d", sync_delay_millis=200)
         instance = f"127.0.0.1:{cluster.get_node_port('d') + HTTP_PORT_OFFSET}"
-        wait_until("the alert names d-0", lambda: cluster.query(f'ALERTS{{alertname="TenureSlowSync", instance="{instance}"}}'))
+        wait_until(
+            "the alert names d-0", lambda: cluster.query(f'ALERTS{{alertname="TenureSlowSync", instance="{instance}"}}')
+        )
         cluster.wait_for_alert("TenureSlowSync")
         cluster.wait_for_alert("TenureNodeSuppressed")
         cluster.wait_for_status("d-0 is slow")
@@ -128,7 +130,9 @@ def drill_frequent_evictions(cluster: Cluster) -> None:
 
 def drill_overload(cluster: Cluster) -> None:
     cluster.start(partitions=1, caller_memory_bytes="256KiB")
-    with cluster.run_load(lambda number: cluster.send_request("POST", f"/v1/locks/leaked/{number}", b'{"ttl_ms": 60000}'), 0.005):
+    with cluster.run_load(
+        lambda number: cluster.send_request("POST", f"/v1/locks/leaked/{number}", b'{"ttl_ms": 60000}'), 0.005
+    ):
         cluster.wait_for_alert("TenureOverloaded")
         assert "127.0.0.1" in cluster.run("top")
     wait_until("locks are granted again", lambda: cluster.send_request("POST", "/v1/locks/new", b"{}"))

@@ -14,7 +14,18 @@ def drill_security_files(cluster: Cluster) -> None:
             shutil.copy(source / source_name, cluster.directory / host / "security" / target_name)
 
     def install_certificate(label: str, *options: str) -> None:
-        cluster.run("security", "certificate", label, "--kind", "node", "--hosts", "127.0.0.1", "--security-dir", source, *options)
+        cluster.run(
+            "security",
+            "certificate",
+            label,
+            "--kind",
+            "node",
+            "--hosts",
+            "127.0.0.1",
+            "--security-dir",
+            source,
+            *options,
+        )
         install_file(f"{label}.pem", "node.pem", "c")
 
     install_certificate("expiring", "--valid-for", "10d")

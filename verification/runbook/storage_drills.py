@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import time
+from functools import partial
 
 from .cluster import MANAGER_HOSTS, Cluster, wait_until
 
@@ -41,7 +42,7 @@ def drill_shortened_retention(cluster: Cluster) -> None:
 def drill_stuck_move(cluster: Cluster) -> None:
     cluster.start("abcd", rebuild_bytes_per_second="1KiB", rebuild_delay="10s", **SMALL_SEGMENTS)
     for number in range(256):
-        wait_until("a put succeeds", lambda: cluster.send_request("PUT", f"/v1/keys/{number}", os.urandom(128 << 10)))
+        wait_until("a put succeeds", partial(cluster.send_request, "PUT", f"/v1/keys/{number}", os.urandom(128 << 10)))
     cluster.run("node", "drain", "d-0")
     cluster.wait_for_alert("TenureMoveStuck")
     cluster.wait_for_status("have not completed")
@@ -89,7 +90,9 @@ def drill_damaged_stores(cluster: Cluster) -> None:
         directory = cluster.get_data_directory(host)
         shutil.copytree(directory.rename(directory.with_suffix(".saved")) / "damaged/1", directory)
     cluster.control_processes("start", "abc")
-    wait_until("the nodes run", lambda: [node["state"] for node in cluster.fetch_status().get("nodes", [])] == ["up"] * 3)
+    wait_until(
+        "the nodes run", lambda: [node["state"] for node in cluster.fetch_status().get("nodes", [])] == ["up"] * 3
+    )
     cluster.run("partition", "recover", "--all")
     cluster.run("partition", "recover", "--all", "--accept-data-loss")
     cluster.check_recovery("TenureStoresReplaced", "TenurePartitionsUnavailable")
