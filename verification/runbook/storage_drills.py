@@ -7,10 +7,11 @@ import shutil
 import signal
 import time
 from functools import partial
+from typing import Any
 
 from .cluster import MANAGER_HOSTS, Cluster, wait_until
 
-SMALL_SEGMENTS = {"journal_segment_bytes": "128KiB", "checkpoint_interval": "1s"}
+SMALL_SEGMENTS: dict[str, Any] = {"journal_segment_bytes": "128KiB", "checkpoint_interval": "1s"}
 
 
 def drill_full_disks(cluster: Cluster) -> None:
