@@ -32,7 +32,42 @@ The alternatives were compared by reasoning, and not built.
 
 Also tried on `random-pauses`: keeping a caller's window while nothing commits. Two runs had 0 and 7,531 failures and a put p50 of 0.6 s, so it was dropped.
 
+## Stalls
+
+A failover or pause looks like overload to every mechanism that watches a delay. Both windows shrank during it, and the catch-up then took many round trips.
+
+| Change | Reason |
+| --- | --- |
+| A caller's window shrinks only while all callers together have queued over 4 MiB | A smaller queue costs nothing worth saving |
+| The commit limit rises to 4 MiB while commits are prompt, also when unused | The held writes then commit in one batch |
+| `call_queue` compares with the caller's largest window. The grace period and the CoDel interval are gone | With only the first two changes, one of three runs of `random-pauses` refused 2,228 calls of clients that kept to their credit |
+
+With the first two, alternated with 0.1.0 at 35,000 operations/s, a killed primary stalled calls for 196, 151 and 127 ms, against 149, 120 and 154.
+
+## The commit window beside greedy puts
+
+`greedy-puts` on ten cores with the data in memory, two clusters side by side, **one run each**. The calm p99 was 2.5 to 4 ms.
+
+| Variant | Calm client's p99, ms | Greedy puts/s |
+| --- | --- | --- |
+| Floor 256 KiB, target 5 ms | 44 | 217,000 |
+| Floor 32 KiB, target 1 ms | 23 | 177,000 |
+| Loop slices of 250 µs | 42 | 218,000 |
+| No limit but that of the backlog | 99 | 292,000 |
+
+The disk is not the cause, and no variant comes near three times the calm value. The tight window was not kept: it costs a fifth of the peak and still misses by a factor of three.
+Meeting the target probably needs idle CPU while a calm caller is present, which no mechanism here provides.
+
+The pacing of large writes stays. Without it, the ceiling would have to hold back every write that exceeds it, and small writers that keep the backlog high would starve one calm writer of large values.
+
+## Large values in a merged scan
+
+A scan needs each partition's first key before it can return a row, and read that row's value too. With 64 partitions and values of 1 MiB, 128 concurrent scans
+completed 3 a second, which is the disk bucket's rate. A scan of several partitions now ends each page before a value of over 64 KiB and names its key, and the client fetches it at its turn.
+The first version still returned the first partition's value. That filled the response, the client asked again from the next partition, and nothing was gained.
+
 ## Open
 
-- Reads and writes share a caller's window, so writes that are held back delay the same client's gets.
 - Three nodes on one disk are limited by it under `large-puts`. Nothing reserves disk time for the journal's syncs.
+- A client bounds the bytes of its requests, but not of its responses: 9,600 gets of 1 MiB in flight exhaust a heap of 4 GiB.
+- A scan over 2 million expired keys waits for their expiry, which took 28 s and over 30 s in two runs.
