@@ -24,6 +24,13 @@ A token alone does not free a shard: an instance that is paused inside a transac
 A request per poll would subscribe to 4,096 partitions each time, and an acknowledgement with a cursor would carry 20 KB. So the stream is the
 instance. A receipt is written to an internal key under its lease, which the streaming server reads. That needs no affinity in a load balancer, and allows one batch in flight.
 
+The server at first polled that key. It now watches it: the feed omits internal keys only from prefixes. A watch sees every put, so one key replaced the 16 that guarded against delayed retries.
+The table below was measured with polling. The two were not compared.
+
+With application cursors, the acknowledgement of an `assigned` event carries the stored cursor, one round trip per shard. On the command line the cursors are the last
+line of a batch, so a command that sees a truncated input stores nothing. Two HTTP and two command-line instances mirrored into SQLite while one of each was killed and one paused for 15 s; both mirrors
+equalled a scan, and no id was applied twice. A million rows over HTTP carried 2.7 MB of cursors in 236 MB of events.
+
 ## Times
 
 Three nodes and a Python HTTP caller on one 8-core machine, without TLS. Each cell is the range of three calls, including the first.

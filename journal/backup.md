@@ -36,3 +36,37 @@ writes, and a backup of it looked complete. The test had itself written to such 
 A plain flag is not enough. A part file has a key's snapshot value and then its later changes, so a second run that is still alive
 could write the older value after the first run has finished. Each run therefore raises the id by compare-and-set, and nodes serve only
 the admin connections that name the current one. `status` stays healthy and warns, because scripts wait for health before they restore.
+
+## Continuous backup
+
+The log is the feed after the snapshot's cursor. The rejected options were not built.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What makes a write durable | A checkpoint file that names each segment's length and SHA-256 | Checksummed frames alone, which cannot tell a torn tail from a truncated copy |
+| How complete the log is | Once a second, the end of every partition is requested; the log is complete up to the time of a request that its cursor has reached | The last change's time, which an idle partition never advances. `measureLag`, which samples 64 partitions |
+| Where a partition ends | Before its first change after the chosen time | Filtering by time, which applies a change without an earlier one after a clock step |
+| A primary's wrong clock | Its time is clamped to within a second of what the backup saw | The backup's clock alone: an operator reads the time of a bad write from the feed |
+| Growth | Chains, of which the old is followed until a later one has caught up | Pausing the log during a snapshot, which takes longer than the 5 s that it may be behind |
+
+With one pending request for the end, the lag was twice the feed's delay: up to 7.8 s in `verification/restore` at a load average of 110 on 32 shared CPUs. With four it was 2.6 s
+at a load average of 80, so the two runs do not isolate the gain. A chain at first ended only when its direct successor had caught up. A test damaged that successor, and the old chain was then followed and kept for ever.
+
+The stall timeout was 120 s without any change. Under load that never passed, because the other partitions kept sending changes. Now only rows and finished partitions count, for `--timeout`.
+Two restores on the overloaded machine ended at one call with an unknown outcome.
+At a load average of about 200, a run of `verification/restore` with `--scale 0.05` and 4,096 partitions never completed its first snapshot, because nodes did not answer for 10 s.
+
+On that machine, with 4,096 partitions and one run each, including the start of the JVM:
+
+| Command | Small | A million keys of 100 bytes |
+| --- | --- | --- |
+| `import` | 7.1 s for 1,000 keys on a cluster that had just started, 2.9 s to repeat it | 51 s; 5.6 s to find a bad line near the end |
+| `export` | 11 s for 1,000 keys on that cluster | 16 s |
+| `backup --continuous`, until it is ready | | 13 s |
+| `restore --verify-only` | | 1.8 s |
+
+## Recovering all partitions
+
+A node forwards 64 requests at a time, and each listing waits 500 ms for reports, so the listing is one request per 1,024 partitions. For 4,096 wiped partitions the plan took 3.1 s, and the plan with the recovery 11.9 s.
+A running node that has not reported makes the plan skip its partitions; otherwise a slow node with data would lose to an empty one. Under load the manager refused 11 of 70
+recoveries. Those are repeated, but only from the record that the plan stated.
