@@ -13,6 +13,11 @@
   <artifactId>tenure-cli</artifactId>
   <description>The tenure command.</description>
 
+  <properties>
+    <!-- The load generator, the checkers and the libraries that only they use. Servers run without lib/tools/. -->
+    <tool.artifacts>tenure-bench,tenure-history,commons-rng-client-api,commons-rng-sampling,framework,log4j-api,log4j-to-slf4j,lucene-core,opensearch-common</tool.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tenure</groupId>
@@ -74,6 +79,27 @@
 
   <build>
     <plugins>
+      <!-- The archive takes lib/ whole, so it must not keep the jars of an earlier build. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>delete-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
@@ -83,6 +109,23 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
+          <execution>
+            <id>default</id>
+            <configuration>
+              <excludeArtifactIds>${tool.artifacts}</excludeArtifactIds>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-tools</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${tool.artifacts}</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib/tools</outputDirectory>
+            </configuration>
+          </execution>
           <!-- Otherwise the libraries extract these to a temporary directory, which may be noexec or read-only. -->
           <execution>
             <id>unpack-native-libraries</id>

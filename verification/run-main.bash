@@ -14,7 +14,7 @@ run_main() {
     cd "$root"
     flock 9
     build_module verification $output
-    cp "cli/$output"/lib/*.jar "verification/$output"/*.jar "$jars"
+    cp "cli/$output"/lib/{.,tools}/*.jar "verification/$output"/*.jar "$jars"
   ) 9<"$root/verification"
 
   "$jdk/bin/java" -cp "$jars/*" -XX:+UseZGC "$2" --enable-native-access=ALL-UNNAMED \

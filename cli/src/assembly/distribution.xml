@@ -26,13 +26,8 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.build.directory}/lib/native</directory>
-      <outputDirectory>lib/native</outputDirectory>
+      <directory>${project.build.directory}/lib</directory>
+      <outputDirectory>lib</outputDirectory>
     </fileSet>
   </fileSets>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-    </dependencySet>
-  </dependencySets>
 </assembly>

@@ -35,6 +35,10 @@ public final class LocalProcess {
   private static final List<String> LOG_OPTIONS =
       List.of("-Dtenure.log.level=INFO", "-Dtenure.log.format=json");
 
+  /** The launcher sets the property. A JVM that it did not start passes on its own class path. */
+  private static final String SERVER_CLASS_PATH =
+      System.getProperty("tenure.server.class.path", System.getProperty("java.class.path"));
+
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final Path directory;
@@ -104,7 +108,7 @@ public final class LocalProcess {
     }
     Files.createDirectories(directory);
     String classPath =
-        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        Arrays.stream(SERVER_CLASS_PATH.split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));
     String commandLine =
