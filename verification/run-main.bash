@@ -11,7 +11,7 @@ run_main() {
   jars=$(mktemp -d)
   trap 'rm -rf "$jars"' EXIT
   (
-    cd "$root"
+    cd "$root" || exit
     flock 9
     build_module verification $output
     cp "cli/$output"/lib/{.,tools}/*.jar "verification/$output"/*.jar "$jars"

@@ -54,7 +54,7 @@ class Sampler(threading.Thread):
     def run(self) -> None:
         while not self.stopped.wait(SAMPLE_INTERVAL_SECONDS):
             cpu_ticks = {line.split()[0]: line.split()[1:] for line in Path("/proc/stat").read_text().splitlines()}
-            for index, (totals, cores) in enumerate(zip(self.totals, self.cluster.node_cores)):
+            for index, (totals, cores) in enumerate(zip(self.totals, self.cluster.node_cores, strict=True)):
                 self.add_thread_times(f"node-{index}", totals)
                 self.add_thread_times(f"manager-{index}", totals)
                 totals["steal"] = sum(int(cpu_ticks[f"cpu{core}"][7]) for core in cores) * TICK_SECONDS
@@ -79,7 +79,7 @@ class Sampler(threading.Thread):
         start, end = (min(self.samples, key=lambda sample: abs(sample.time - target)) for target in (start_time, end_time))
         elapsed = max(end.time - start.time, SAMPLE_INTERVAL_SECONDS)
         return [collections.defaultdict(float, {key: (value - before.get(key, 0)) / elapsed for key, value in after.items()})
-                for before, after in zip(start.nodes, end.nodes)]
+                for before, after in zip(start.nodes, end.nodes, strict=True)]
 
 
 def read_collector_stalls(directory: Path) -> list[float]:

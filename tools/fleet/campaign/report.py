@@ -100,7 +100,7 @@ def write_report(bundle: Bundle, scenario: Scenario, origin_time: int, collected
         rows = list(csv.DictReader(file))
     end_time = origin_time + scenario.get_duration_seconds()
     starts = [(0, "cold start"), (origin_time, "calm"), *((origin_time + second, fault.name) for second, fault in scenario.list_fault_seconds()), (end_time, "")]
-    windows = [(name, selected) for (start, name), (end, _) in zip(starts, starts[1:]) if (selected := [row for row in rows if start <= round(get_unix_seconds(row)) < end])]
+    windows = [(name, selected) for (start, name), (end, _) in zip(starts, starts[1:], strict=False) if (selected := [row for row in rows if start <= round(get_unix_seconds(row)) < end])]
     calm_put_p99 = get_median(dict(windows).get("calm", rows), "put_p99_ms")
     lines = format_table([format_window(name, window_rows, samples, calm_put_p99) for name, window_rows in windows]) + [""]
     inventory = bundle.inventory

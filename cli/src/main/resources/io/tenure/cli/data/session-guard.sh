@@ -1,5 +1,6 @@
 # Kills the running command of `tenure feed --exec`, with every process of its session, when standard
 # input closes. Each input line is the command's process id, or is empty after a command has succeeded.
+# shellcheck shell=sh
 
 trap '' HUP INT QUIT TERM
 session=
@@ -12,6 +13,7 @@ while $found; do
   found=false
   for directory in /proc/[0-9]*; do
     read -r line <"$directory/stat" || continue
+    # shellcheck disable=SC2086
     set -- ${line##*) } # The state, parent, process group and session.
     if [ "$4" = "$session" ] && kill -s KILL "${directory#/proc/}" && [ "$1" != Z ]; then
       found=true
