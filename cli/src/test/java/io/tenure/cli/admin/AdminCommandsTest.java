@@ -36,7 +36,8 @@ final class AdminCommandsTest {
   @Test
   void drainsAndRemovesNodeAndThenReportsWithoutManagers() throws Exception {
     startCluster(4, 8);
-    assertThat(runJsonCommand("status").get("health").asText()).isEqualTo("healthy");
+    // Partitions serve before all of their replicas are in sync.
+    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
     assertThat(runJsonCommand("partition show key").get("in_sync")).hasSize(3);
     assertOutput("partition show --partition 8", ExitCodes.INVALID_INPUT, "the limit is 0 to 7");
     assertOutput("node drain node-9", ExitCodes.INVALID_INPUT, "no node is named 'node-9'");
