@@ -31,3 +31,5 @@ The named numeric constants of the classes that implement each part. The aim of 
 | Silence, slowness and penalty | 40 | 28 |
 | Client | 35 | 21 |
 | Total | 105 | 98 |
+
+Since then the backlog's stall threshold, the credit's grace period and the CoDel interval were deleted, and the burst size was added, which leaves 96.
