@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A coarse clock that omits this process's pauses. Peers are timed by it, so that a paused node
- * blames nobody.
+ * suspects no peer.
  */
 public final class RunningClock {
   private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

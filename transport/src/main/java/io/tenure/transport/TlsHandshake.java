@@ -82,7 +82,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   }
 
   private void addStep(ChannelHandlerContext context, Runnable step) {
-    // A step must not overtake a queued one of the same connection.
+    // A step must not bypass a queued one of the same connection.
     boolean handshakeStarted = outbound || (receivedBytes > 0 && queuedStepCount == 0);
     peerDelayNanos = getPeerDelayNanos();
     queuedStepCount++;

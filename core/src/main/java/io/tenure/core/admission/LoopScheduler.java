@@ -28,7 +28,8 @@ public final class LoopScheduler {
   private static final long MIN_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(4);
 
   private final EventLoop loop;
-  private final List<Lane> lanes = Arrays.stream(WorkClass.values()).map(Lane::new).toList();
+  private final List<RunQueue> runQueues =
+      Arrays.stream(WorkClass.values()).map(RunQueue::new).toList();
   private final Runnable roundTask = this::runRound;
   private boolean roundScheduled;
   private long lastRoundEndNanos;
@@ -46,30 +47,30 @@ public final class LoopScheduler {
    */
   @SuppressWarnings("EnumOrdinal")
   public Job createJob(WorkClass workClass, BooleanSupplier step) {
-    return new Job(lanes.get(workClass.ordinal()), step);
+    return new Job(runQueues.get(workClass.ordinal()), step);
   }
 
   /** Runs {@code task} once, as a step of {@code workClass}, in order of submission. */
   @SuppressWarnings("EnumOrdinal")
   public void execute(WorkClass workClass, Runnable task) {
-    Lane lane = lanes.get(workClass.ordinal());
-    lane.tasks.add(task);
-    lane.taskJob.wake();
+    RunQueue runQueue = runQueues.get(workClass.ordinal());
+    runQueue.tasks.add(task);
+    runQueue.taskJob.wake();
   }
 
   private void runRound() {
     long gapNanos = Math.min(loop.getNanos() - lastRoundEndNanos, MAX_GAP_NANOS);
     long callNanos = Math.max(SLICE_NANOS, gapNanos / GAP_DIVISOR);
-    for (Lane lane : lanes) {
+    for (RunQueue runQueue : runQueues) {
       // The time between rounds is spent on calls too: on their input, replication and responses.
-      lane.runSlice(
-          lane.workClass == WorkClass.CALLS
+      runQueue.runSlice(
+          runQueue.workClass == WorkClass.CALLS
               ? callNanos
-              : (callNanos + gapNanos) * lane.workClass.weight / WorkClass.CALLS.weight);
+              : (callNanos + gapNanos) * runQueue.workClass.weight / WorkClass.CALLS.weight);
     }
     roundScheduled = false;
-    for (Lane lane : lanes) {
-      roundScheduled |= !lane.readyJobs.isEmpty();
+    for (RunQueue runQueue : runQueues) {
+      roundScheduled |= !runQueue.readyJobs.isEmpty();
     }
     if (roundScheduled) {
       lastRoundEndNanos = loop.getNanos();
@@ -79,12 +80,12 @@ public final class LoopScheduler {
 
   /** Work that proceeds in steps. */
   public final class Job {
-    private final Lane lane;
+    private final RunQueue runQueue;
     private final BooleanSupplier step;
     private boolean ready;
 
-    private Job(Lane lane, BooleanSupplier step) {
-      this.lane = lane;
+    private Job(RunQueue runQueue, BooleanSupplier step) {
+      this.runQueue = runQueue;
       this.step = step;
     }
 
@@ -93,14 +94,14 @@ public final class LoopScheduler {
      * of the iteration, such as writing to sockets.
      */
     public void setMinStepCost(long costNanos) {
-      lane.minStepNanos = Math.max(MIN_STEP_NANOS, costNanos);
+      runQueue.minStepNanos = Math.max(MIN_STEP_NANOS, costNanos);
     }
 
     /** Has the job take steps until one returns false. None runs during this call. */
     public void wake() {
       if (!ready) {
         ready = true;
-        lane.readyJobs.add(this);
+        runQueue.readyJobs.add(this);
         if (!roundScheduled) {
           roundScheduled = true;
           lastRoundEndNanos = loop.getNanos();
@@ -110,7 +111,7 @@ public final class LoopScheduler {
     }
   }
 
-  private final class Lane {
+  private final class RunQueue {
     final WorkClass workClass;
     final ArrayDeque<Job> readyJobs = new ArrayDeque<>();
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -121,7 +122,7 @@ public final class LoopScheduler {
 
     long minStepNanos;
 
-    Lane(WorkClass workClass) {
+    RunQueue(WorkClass workClass) {
       this.workClass = workClass;
     }
 

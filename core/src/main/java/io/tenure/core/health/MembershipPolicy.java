@@ -81,7 +81,7 @@ final class MembershipPolicy implements MembershipAdvisor {
       PeerHealth peer = health.getPeerHealth(stream);
       if (membership.isInSync(stream) && peer.isResponsive() && !stream.isDivergent()) {
         responsive.add(stream);
-        if (peer.isFit()) {
+        if (peer.canStayInSync()) {
           secondaries.add(stream);
         }
       }
@@ -126,7 +126,7 @@ final class MembershipPolicy implements MembershipAdvisor {
   private boolean isSettled() {
     for (FollowerStream stream : membership.getStreams()) {
       if (!membership.isInSync(stream)
-          || !health.getPeerHealth(stream).isFit()
+          || !health.getPeerHealth(stream).canStayInSync()
           || stream.isDivergent()) {
         return false;
       }

@@ -54,7 +54,7 @@ final class PeerHealth {
   }
 
   /** Returns whether the peer stays in sync although another could replace it. */
-  boolean isFit() {
+  boolean canStayInSync() {
     return isResponsive() && !lagging && !link.getNodeInfo().suppressed();
   }
 
@@ -62,7 +62,7 @@ final class PeerHealth {
    * A restarted peer first compiles its code and catches up, as a learner that delays no commit.
    */
   boolean hasPassedProbation() {
-    return isFit() && outlierSinceNanos == NEVER && clock.getNanos() >= probationEndNanos;
+    return canStayInSync() && outlierSinceNanos == NEVER && clock.getNanos() >= probationEndNanos;
   }
 
   /** Returns whether the peer was overdue or slow, and has not been prompt since. */

@@ -10,7 +10,7 @@ enum CallKind {
   /** Also waits for memory for its response. */
   READ,
   /**
-   * Also waits for the commit window. A release queues here, because it must not overtake its
+   * Also waits for the commit window. A release queues here, because it must not bypass its
    * holder's writes (R22).
    */
   WRITE;

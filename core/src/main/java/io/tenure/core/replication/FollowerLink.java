@@ -36,7 +36,7 @@ public interface FollowerLink {
   /** Sends {@code append}, or drops it if there is no connection. */
   void sendAppend(Append append);
 
-  /** Returns whether a stream may send records without overtaking a blocked one. */
+  /** Returns whether a stream may send records without bypassing a blocked one. */
   boolean isWritable();
 
   /** Calls {@link FollowerStream#sendRecords} once the link is writable. */

@@ -31,7 +31,7 @@ final class NodeConnection implements ConnectionHandler {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  // Timeouts count ticks, so that a pause of this process is not blamed on the node.
+  // Timeouts count ticks, so that a pause of this process does not time out the node.
   private static final int SILENCE_TIMEOUT_TICKS = 20;
   private static final int IDLE_TIMEOUT_TICKS = 600;
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's connections to the nodes: one for each, and a second for renewals, which cannot
- * overtake bulk data on the first. Their number does not depend on the callers.
+ * bypass bulk data on the first. Their number does not depend on the callers.
  */
 final class NodeConnections {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

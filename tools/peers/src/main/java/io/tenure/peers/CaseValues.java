@@ -3,7 +3,7 @@ package io.tenure.peers;
 import io.tenure.bench.measure.Metric;
 import io.tenure.bench.report.RunSummary;
 import io.tenure.bench.report.RunSummary.MetricSummary;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,9 @@ final class CaseValues {
       case SINGLE_PUT -> getMillis(summary, Metric.PUT, MetricSummary::p50Ms);
       case LOCKS -> getRate(summary, Metric.LOCK_RELEASE);
       case FACTORY ->
-          meetsFactoryLimits(summary) ? (double) summary.opsPerSecond() / Lane.SERVER_CPU_COUNT : 0;
+          meetsFactoryLimits(summary)
+              ? (double) summary.opsPerSecond() / CpuSet.SERVER_CPU_COUNT
+              : 0;
       case SECONDARY_PAUSED, PRIMARY_PAUSED, PRIMARY_KILLED ->
           findHighestMillis(summary, MetricSummary::maxMs);
     };

@@ -1,6 +1,6 @@
 package io.tenure.peers;
 
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.cluster.ProcessGroup;
 import io.tenure.peers.report.LatencyPlot;
 import io.tenure.peers.report.MarkdownReport;
@@ -96,21 +96,21 @@ public final class CompareCommand {
     Files.createFile(options.getResultFile());
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopTrials));
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      List<Callable<Boolean>> lanes =
-          IntStream.range(0, options.lanes.size())
+      List<Callable<Boolean>> workers =
+          IntStream.range(0, options.cpuSets.size())
               .<Callable<Boolean>>mapToObj(
-                  laneIndex ->
+                  cpuSetIndex ->
                       () -> {
                         for (TrialId trial = pendingTrials.poll();
                             trial != null;
                             trial = pendingTrials.poll()) {
-                          runTrial(trial, laneIndex);
+                          runTrial(trial, cpuSetIndex);
                         }
                         return true;
                       })
               .toList();
-      for (Future<Boolean> lane : executor.invokeAll(lanes)) {
-        lane.get();
+      for (Future<Boolean> worker : executor.invokeAll(workers)) {
+        worker.get();
       }
     }
     List<Measurement> measurements = Measurement.readAll(options.getResultFile());
@@ -121,13 +121,13 @@ public final class CompareCommand {
     return trialFailures.isEmpty() ? 0 : EXIT_TRIAL_FAILED;
   }
 
-  private void runTrial(TrialId trial, int laneIndex) throws IOException, InterruptedException {
+  private void runTrial(TrialId trial, int cpuSetIndex) throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
                 "taskset",
                 "--cpu-list",
-                options.lanes.get(laneIndex).formatGeneratorCpus(),
+                options.cpuSets.get(cpuSetIndex).formatGeneratorCpus(),
                 ProcessGroup.JAVA_EXECUTABLE.toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -139,7 +139,7 @@ public final class CompareCommand {
             Trial.class.getName(),
             trial.system().name(),
             Integer.toString(trial.repeat()),
-            Integer.toString(laneIndex)));
+            Integer.toString(cpuSetIndex)));
     command.addAll(arguments);
     Path logFile =
         Files.createDirectories(options.getTrialDirectory(trial.system(), trial.repeat()))
@@ -167,8 +167,8 @@ public final class CompareCommand {
     List<String> paragraphs =
         new ArrayList<>(
             List.of("# Comparison", "`bench-peers/compare " + String.join(" ", arguments) + "`"));
-    for (Lane lane : options.lanes) {
-      paragraphs.add(lane.describeTopology());
+    for (CpuSet cpuSet : options.cpuSets) {
+      paragraphs.add(cpuSet.describeTopology());
     }
     paragraphs.addAll(trialFailures);
     paragraphs.add(

@@ -1,7 +1,7 @@
 package io.tenure.peers;
 
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.tenure.TenureCluster;
 import io.tenure.protocol.Limits;
 import java.nio.file.Files;
@@ -37,8 +37,8 @@ final class CompareOptions {
       paramLabel = "LIST",
       description =
           "CPU numbers, such as 0-15: two for each of three servers, then the generator's. Repeat"
-              + " the option to run trials in parallel lanes.")
-  List<Lane> lanes;
+              + " the option to run trials in parallel.")
+  List<CpuSet> cpuSets;
 
   @Option(
       names = "--peers",
@@ -117,7 +117,8 @@ final class CompareOptions {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "Each lane uses 100 loopback ports, starting here. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Each CPU set uses 100 loopback ports, starting here. Default: ${DEFAULT-VALUE}.")
   int basePort = 20_000;
 
   @Option(
@@ -156,10 +157,10 @@ final class CompareOptions {
     return new CommandLine(this)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(
-            Lane.class,
+            CpuSet.class,
             text -> {
               try {
-                return Lane.parse(text);
+                return CpuSet.parse(text);
               } catch (IllegalArgumentException e) {
                 throw new TypeConversionException(e.getMessage());
               }
@@ -178,14 +179,14 @@ final class CompareOptions {
     Limits.checkRange("--nodes-per-server", nodesPerServer, 1, TenureCluster.MAX_NODES_PER_SERVER);
     Limits.checkRange("--stall-rate", stallRate, 1, 10_000_000);
     Limits.checkRange(
-        "--base-port", basePort, 1024, 65_536 - (long) lanes.size() * ClusterSpec.PORT_COUNT);
+        "--base-port", basePort, 1024, 65_536 - (long) cpuSets.size() * ClusterSpec.PORT_COUNT);
     Set<Integer> usedCpus = new HashSet<>();
-    for (Lane lane : lanes) {
-      for (int cpu : lane.cpus()) {
+    for (CpuSet cpuSet : cpuSets) {
+      for (int cpu : cpuSet.cpus()) {
         if (!usedCpus.add(cpu)) {
           throw new IllegalArgumentException("--cores lists CPU %d twice".formatted(cpu));
         }
-        if (!Files.exists(Lane.getSiblingsFile(cpu))) {
+        if (!Files.exists(CpuSet.getSiblingsFile(cpu))) {
           throw new IllegalArgumentException(
               "--cores lists CPU %d, which this machine does not have".formatted(cpu));
         }

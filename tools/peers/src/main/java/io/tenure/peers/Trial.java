@@ -14,7 +14,7 @@ import io.tenure.bench.workload.ReaderSpec;
 import io.tenure.bench.workload.Workload;
 import io.tenure.peers.cluster.Cluster;
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.driver.PeerClient;
 import io.tenure.peers.driver.PeerDriver;
 import io.tenure.peers.report.Measurement;
@@ -60,20 +60,21 @@ final class Trial {
   }
 
   /**
-   * {@code arguments} are the system, the repeat number, the lane index and then the command's own.
+   * {@code arguments} are the system, the repeat number, the index of the CPU set and then the
+   * command's own.
    */
   public static void main(String[] arguments) {
     CompareOptions options = new CompareOptions();
     options.createParser().parseArgs(Arrays.copyOfRange(arguments, 3, arguments.length));
     StoreSystem system = StoreSystem.valueOf(arguments[0]);
     int repeat = Integer.parseInt(arguments[1]);
-    int laneIndex = Integer.parseInt(arguments[2]);
+    int cpuSetIndex = Integer.parseInt(arguments[2]);
     ClusterSpec spec =
         new ClusterSpec(
             system.getExecutable(options),
             options.getTrialDirectory(system, repeat),
-            options.lanes.get(laneIndex),
-            options.basePort + laneIndex * ClusterSpec.PORT_COUNT,
+            options.cpuSets.get(cpuSetIndex),
+            options.basePort + cpuSetIndex * ClusterSpec.PORT_COUNT,
             Objects.requireNonNullElse(options.partitionCount, system.partitionCount));
     Cluster cluster = system.createCluster(spec, options);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
@@ -143,7 +144,7 @@ final class Trial {
     int primaryIndex = cluster.findPrimary(SINGLE_PARTITION_KEY_PREFIX);
     int serverIndex =
         benchmarkCase == BenchmarkCase.SECONDARY_PAUSED
-            ? (primaryIndex + 1) % Lane.SERVER_COUNT
+            ? (primaryIndex + 1) % CpuSet.SERVER_COUNT
             : primaryIndex;
     return new RunMonitor.Fault(
         Cluster.getServerName(serverIndex), benchmarkCase != BenchmarkCase.PRIMARY_KILLED);

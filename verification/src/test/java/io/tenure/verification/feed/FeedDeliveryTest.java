@@ -188,7 +188,7 @@ class FeedDeliveryTest {
   }
 
   @Test
-  void expiresReaderThatRetentionOvertakes() {
+  void expiresReaderBehindRetention() {
     IntStream.range(0, 10).forEach(_ -> cluster.commitPut(0, "key", 600_000));
     cluster.nodes.forEach(node -> node.readLatency = Duration.ofMillis(100));
     FeedConsumer consumer = consumeForMillis(FeedOptions.fromEarliest(), 250);

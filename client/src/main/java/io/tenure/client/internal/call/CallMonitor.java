@@ -192,6 +192,6 @@ final class CallMonitor {
               >= Math.min(DelayEstimator.MAX_TIMEOUT_NANOS, call.timeoutNanos / TIMEOUT_DIVISOR))
           && dispatcher.getLinks(call).tryForwarding(link, tick, nowNanos);
     }
-    return dispatcher.getLinks(call).tryOvertakeBulkData(call);
+    return dispatcher.getLinks(call).tryBypassBulkData(call);
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A lazily opened connection with its handshake, its reconnect backoff and its failure detection.
- * Silence is counted in ticks, so that a pause of this process is not blamed on the peer.
+ * Silence is counted in ticks, so that a pause of this process does not time out the peer.
  */
 public abstract class Link implements ConnectionHandler {
   private static final int NO_PROBE = Integer.MAX_VALUE;

@@ -174,7 +174,7 @@ public final class NodeLinks {
    * Opens the second connection if {@code call} is a renewal whose response may wait behind bulk
    * data. Its link's disconnection, or a true result, asks for another attempt.
    */
-  public boolean tryOvertakeBulkData(Call call) {
+  public boolean tryBypassBulkData(Call call) {
     NodeLink link = call.link;
     if (link == null
         || !call.isRenewal()

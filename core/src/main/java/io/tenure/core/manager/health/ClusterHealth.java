@@ -54,7 +54,7 @@ public final class ClusterHealth {
   }
 
   /**
-   * Creates the view of the leader itself, which probes nobody. An unlinked node counts as running
+   * Creates the view of the leader itself, which probes no node. An unlinked node counts as running
    * if it shares an in-sync set with a linked one, whose report would otherwise mark it down.
    */
   public static ClusterHealth createLeaderView(ClusterMap map, ManagerStatus status) {

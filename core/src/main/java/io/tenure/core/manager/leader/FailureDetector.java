@@ -64,7 +64,7 @@ final class FailureDetector {
 
   /**
    * The nodes that linked nodes on two hosts suspect, even if those are down. Such a node probably
-   * hears nobody, so its reports delay no readmission.
+   * receives from no peer, so its reports delay no readmission.
    */
   private final BitSet outvotedNodeIds = new BitSet();
 
@@ -196,7 +196,7 @@ final class FailureDetector {
     return false;
   }
 
-  /** Returns whether the node has long been silent, and marking it down would depose nobody. */
+  /** Returns whether the node has long been silent, and marking it down would replace no primary. */
   private boolean isUnwitnessed(int nodeId, long nowNanos) {
     return Math.min(links.getSilenceNanos(nodeId), history.getUnchangedNanos(nodeId, nowNanos))
             >= UNWITNESSED_TIMEOUT_NANOS

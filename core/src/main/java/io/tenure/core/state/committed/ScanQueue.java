@@ -29,30 +29,30 @@ public final class ScanQueue {
   private static final int MAX_PAGES_PER_TURN = 64;
   private static final int LARGE_PAGE_BYTES = 64 << 10;
 
-  /** It exists while a caller has tasks, and is in {@link #readyLanes} unless it has a turn. */
-  private static final class Lane {
+  /** It exists while a caller has tasks, and is in {@link #readyQueues} unless it has a turn. */
+  private static final class CallerQueue {
     final Caller caller;
     final LinkedHashMap<Integer, ArrayDeque<PageTask>> tasksByPartition = new LinkedHashMap<>();
 
     /** Doubles while pages are small, which cost less to read than to pass between threads. */
     int pagesPerTurn = 1;
 
-    Lane(Caller caller) {
+    CallerQueue(Caller caller) {
       this.caller = caller;
     }
   }
 
-  /** One page each of some of a lane's partitions, on one scan thread. */
+  /** One page each of some of a caller's partitions, on one scan thread. */
   private final class Turn {
-    final Lane lane;
+    final CallerQueue queue;
     final Worker scanner;
     int unreadPageCount;
     boolean hasLargePage;
 
-    Turn(Lane lane, Worker scanner) {
-      this.lane = lane;
+    Turn(CallerQueue queue, Worker scanner) {
+      this.queue = queue;
       this.scanner = scanner;
-      this.unreadPageCount = Math.min(lane.pagesPerTurn, lane.tasksByPartition.size());
+      this.unreadPageCount = Math.min(queue.pagesPerTurn, queue.tasksByPartition.size());
     }
 
     void finishPage(long byteCount) {
@@ -62,12 +62,12 @@ public final class ScanQueue {
         return;
       }
       idleScanners.push(scanner);
-      lane.pagesPerTurn = hasLargePage ? 1 : Math.min(MAX_PAGES_PER_TURN, 2 * lane.pagesPerTurn);
+      queue.pagesPerTurn = hasLargePage ? 1 : Math.min(MAX_PAGES_PER_TURN, 2 * queue.pagesPerTurn);
       if (hasLargePage) {
         job.wake();
-        disk.submitRead(0, () -> endTurn(lane));
+        disk.submitRead(0, () -> endTurn(queue));
       } else {
-        endTurn(lane);
+        endTurn(queue);
       }
     }
   }
@@ -75,8 +75,8 @@ public final class ScanQueue {
   private final EventLoop loop;
   private final DiskBucket disk;
   private final ArrayDeque<Worker> idleScanners = new ArrayDeque<>();
-  private final IdentityHashMap<Caller, Lane> lanesByCaller = new IdentityHashMap<>();
-  private final ArrayDeque<Lane> readyLanes = new ArrayDeque<>();
+  private final IdentityHashMap<Caller, CallerQueue> queuesByCaller = new IdentityHashMap<>();
+  private final ArrayDeque<CallerQueue> readyQueues = new ArrayDeque<>();
   private final LoopScheduler.Job job;
 
   ScanQueue(NodeContext context) {
@@ -90,38 +90,38 @@ public final class ScanQueue {
   }
 
   public void addTask(Caller caller, int partition, PageTask task) {
-    Lane lane = lanesByCaller.get(caller);
-    if (lane == null) {
-      lane = new Lane(caller);
-      lanesByCaller.put(caller, lane);
-      readyLanes.add(lane);
+    CallerQueue queue = queuesByCaller.get(caller);
+    if (queue == null) {
+      queue = new CallerQueue(caller);
+      queuesByCaller.put(caller, queue);
+      readyQueues.add(queue);
       job.wake();
     }
-    lane.tasksByPartition.computeIfAbsent(partition, _ -> new ArrayDeque<>(1)).add(task);
+    queue.tasksByPartition.computeIfAbsent(partition, _ -> new ArrayDeque<>(1)).add(task);
   }
 
   private boolean startNextTask() {
-    if (readyLanes.isEmpty() || idleScanners.isEmpty()) {
+    if (readyQueues.isEmpty() || idleScanners.isEmpty()) {
       return false;
     }
-    Lane lane = readyLanes.remove();
-    Turn turn = new Turn(lane, idleScanners.pop());
+    CallerQueue queue = readyQueues.remove();
+    Turn turn = new Turn(queue, idleScanners.pop());
     for (int count = turn.unreadPageCount; count > 0; count--) {
-      Map.Entry<Integer, ArrayDeque<PageTask>> tasks = lane.tasksByPartition.pollFirstEntry();
+      Map.Entry<Integer, ArrayDeque<PageTask>> tasks = queue.tasksByPartition.pollFirstEntry();
       PageTask task = tasks.getValue().remove();
       if (!tasks.getValue().isEmpty()) {
-        lane.tasksByPartition.put(tasks.getKey(), tasks.getValue());
+        queue.tasksByPartition.put(tasks.getKey(), tasks.getValue());
       }
       task.startRead(turn.scanner, turn::finishPage);
     }
     return true;
   }
 
-  private void endTurn(Lane lane) {
-    if (lane.tasksByPartition.isEmpty()) {
-      lanesByCaller.remove(lane.caller);
+  private void endTurn(CallerQueue queue) {
+    if (queue.tasksByPartition.isEmpty()) {
+      queuesByCaller.remove(queue.caller);
     } else {
-      readyLanes.add(lane);
+      readyQueues.add(queue);
     }
     job.wake();
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's tasks that wait for rows from the store, in FIFO order. A task that shares a name
- * with a queued one queues too, so it cannot overtake it.
+ * with a queued one queues too, so it cannot bypass it.
  */
 public final class LoadQueue {
   /** The first {@code readCount} of {@code keys} must be loaded. */

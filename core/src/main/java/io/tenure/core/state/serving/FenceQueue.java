@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the writes that a lock of another partition fences while their grants are checked, and the
- * calls that must not overtake them, in arrival order (R18). A write that sets a TTL waits here
- * too, unless a read lease proves that this primary's time lacks no freeze (R11, R21).
+ * calls that must not bypass them, in arrival order (R18). A write that sets a TTL waits here too,
+ * unless a read lease proves that this primary's time lacks no freeze (R11, R21).
  *
  * <p>A write is queued before its check is sent. If the grant is current after that, every call
  * that starts after the next grant arrives behind the write. See journal/fenced-writes.md.
@@ -205,7 +205,7 @@ final class FenceQueue {
     advanceQueue();
   }
 
-  /** A call stays in the queue until it has been evaluated, so that none overtakes its load. */
+  /** A call stays in the queue until it has been evaluated, so that none bypasses its load. */
   private void advanceQueue() {
     if (advancing) {
       return;

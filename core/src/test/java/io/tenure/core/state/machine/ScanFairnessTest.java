@@ -21,7 +21,7 @@ final class ScanFairnessTest {
   private final StateFixture node = new StateFixture(new Simulation(1), "node", 16 << 20);
 
   @Test
-  void smallScanAndSweepOvertakeAnotherCallersLargeScans() {
+  void smallScanAndSweepBypassAnotherCallersLargeScans() {
     node.startServing(0);
     node.runOperation(new Mutation.Put(toBytes("large"), new byte[1 << 20]));
     node.runOperation(new Mutation.Put(toBytes("ttl"), EMPTY, 1, 0));

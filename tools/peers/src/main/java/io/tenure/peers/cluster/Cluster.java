@@ -82,7 +82,7 @@ public abstract class Cluster implements AutoCloseable {
 
   /** Returns a comma-separated list with one element for each server index. */
   protected static String joinServers(IntFunction<String> formatter) {
-    return IntStream.range(0, Lane.SERVER_COUNT)
+    return IntStream.range(0, CpuSet.SERVER_COUNT)
         .mapToObj(formatter)
         .collect(Collectors.joining(","));
   }

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 
 /** Where a cluster runs. {@code directory} receives its logs and, until it stops, its data. */
 public record ClusterSpec(
-    Path executable, Path directory, Lane lane, int basePort, int partitionCount) {
+    Path executable, Path directory, CpuSet cpuSet, int basePort, int partitionCount) {
   /** A cluster uses at most this many ports, starting at {@code basePort}. */
   public static final int PORT_COUNT = 100;
 

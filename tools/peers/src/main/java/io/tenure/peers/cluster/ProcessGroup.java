@@ -43,7 +43,7 @@ public final class ProcessGroup implements AutoCloseable {
             List.of(
                 "taskset",
                 "--cpu-list",
-                spec.lane().formatServerCpus(serverIndex),
+                spec.cpuSet().formatServerCpus(serverIndex),
                 spec.executable().toString()));
     command.addAll(arguments);
     ProcessBuilder builder =

@@ -9,7 +9,7 @@ import io.tenure.bench.driver.Driver;
 import io.tenure.peers.BenchmarkCase;
 import io.tenure.peers.cluster.Cluster;
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.driver.PeerDriver;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +30,7 @@ public final class EtcdCluster extends Cluster {
 
   @Override
   public void startProcesses() throws IOException {
-    for (int i = 0; i < Lane.SERVER_COUNT; i++) {
+    for (int i = 0; i < CpuSet.SERVER_COUNT; i++) {
       processes.startProcess(
           getServerName(i),
           i,
@@ -68,7 +68,7 @@ public final class EtcdCluster extends Cluster {
   @Override
   public int findPrimary(String key) throws IOException {
     int leaderIndex = -1;
-    for (int i = 0; i < Lane.SERVER_COUNT; i++) {
+    for (int i = 0; i < CpuSet.SERVER_COUNT; i++) {
       ManagedChannel channel = EtcdClient.openChannel(spec.formatAddress(i));
       try {
         StatusResponse status =

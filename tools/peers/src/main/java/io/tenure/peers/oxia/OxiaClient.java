@@ -7,7 +7,7 @@ import io.oxia.client.api.options.DeleteOption;
 import io.oxia.client.api.options.PutOption;
 import io.tenure.bench.driver.ConnectOptions;
 import io.tenure.bench.driver.Reply;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.driver.PeerClient;
 import io.tenure.peers.driver.PeerLock;
 import io.tenure.peers.driver.Retries;
@@ -34,7 +34,7 @@ final class OxiaClient extends PeerClient {
     this.client =
         OxiaClientBuilder.create(connection.endpoints())
             .requestTimeout(callTimeout)
-            .batchingThreads(Lane.SERVER_COUNT)
+            .batchingThreads(CpuSet.SERVER_COUNT)
             .asyncClient()
             .orTimeout(callTimeout.toMillis(), TimeUnit.MILLISECONDS)
             .join();

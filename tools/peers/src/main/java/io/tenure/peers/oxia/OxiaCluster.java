@@ -5,7 +5,7 @@ import io.tenure.bench.driver.Driver;
 import io.tenure.peers.BenchmarkCase;
 import io.tenure.peers.cluster.Cluster;
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.driver.PeerDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** Three Oxia data servers, and one coordinator on the first server's CPUs. */
 public final class OxiaCluster extends Cluster {
-  private static final int COORDINATOR_INDEX = Lane.SERVER_COUNT;
+  private static final int COORDINATOR_INDEX = CpuSet.SERVER_COUNT;
   private static final int INTERNAL_PORT_OFFSET = 10;
   private static final int METRICS_PORT_OFFSET = 20;
 
@@ -28,7 +28,7 @@ public final class OxiaCluster extends Cluster {
 
   @Override
   public void startProcesses() throws IOException {
-    for (int i = 0; i < Lane.SERVER_COUNT; i++) {
+    for (int i = 0; i < CpuSet.SERVER_COUNT; i++) {
       processes.startProcess(
           getServerName(i),
           i,
@@ -105,18 +105,18 @@ public final class OxiaCluster extends Cluster {
   protected boolean isHealthy() throws IOException {
     List<String> leaders = readLeaders();
     return leaders.size() == spec.partitionCount()
-        && IntStream.range(0, Lane.SERVER_COUNT)
+        && IntStream.range(0, CpuSet.SERVER_COUNT)
             .allMatch(
                 i ->
                     Collections.frequency(leaders, spec.formatAddress(i))
-                        >= spec.partitionCount() / Lane.SERVER_COUNT);
+                        >= spec.partitionCount() / CpuSet.SERVER_COUNT);
   }
 
   /** Returns a server that leads some shard, other than the client's endpoint. */
   @Override
   public int findPrimary(String key) throws IOException {
     List<String> leaders = readLeaders();
-    return IntStream.range(1, Lane.SERVER_COUNT)
+    return IntStream.range(1, CpuSet.SERVER_COUNT)
         .filter(i -> leaders.contains(spec.formatAddress(i)))
         .findFirst()
         .orElseThrow(

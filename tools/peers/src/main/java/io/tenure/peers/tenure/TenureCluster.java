@@ -7,7 +7,7 @@ import io.tenure.bench.driver.TenureDriver;
 import io.tenure.peers.BenchmarkCase;
 import io.tenure.peers.cluster.Cluster;
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.cluster.ProcessGroup;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public final class TenureCluster extends Cluster {
     // The launcher builds on first use, which must not count against the timeout of init.
     ProcessGroup.runCommand(spec.executable().toString(), "--help");
     String managers = "--managers=" + joinServers(i -> spec.formatAddress(MANAGER_PORT_OFFSET + i));
-    for (int i = 0; i < Lane.SERVER_COUNT; i++) {
+    for (int i = 0; i < CpuSet.SERVER_COUNT; i++) {
       processes.startProcess(
           "manager-" + i,
           i,
@@ -62,12 +62,12 @@ public final class TenureCluster extends Cluster {
         "init",
         managers,
         "--partitions=" + spec.partitionCount(),
-        "--nodes=" + nodesPerServer * Lane.SERVER_COUNT);
+        "--nodes=" + nodesPerServer * CpuSet.SERVER_COUNT);
   }
 
   private void startNode(int serverIndex, int nodeIndex, String managers) throws IOException {
     String name = getServerName(serverIndex) + "-" + nodeIndex;
-    int portOffset = nodeIndex * Lane.SERVER_COUNT + serverIndex;
+    int portOffset = nodeIndex * CpuSet.SERVER_COUNT + serverIndex;
     List<String> arguments =
         new ArrayList<>(
             List.of(

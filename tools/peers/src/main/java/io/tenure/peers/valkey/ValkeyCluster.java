@@ -4,7 +4,7 @@ import io.tenure.bench.driver.Driver;
 import io.tenure.peers.BenchmarkCase;
 import io.tenure.peers.cluster.Cluster;
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.driver.PeerDriver;
 import io.tenure.protocol.Limits;
 import java.io.IOException;
@@ -32,8 +32,8 @@ public final class ValkeyCluster extends Cluster {
         "--partitions of valkey",
         spec.partitionCount(),
         1,
-        ClusterSpec.PORT_COUNT / Lane.SERVER_COUNT);
-    for (int replica = 0; replica < Lane.SERVER_COUNT; replica++) {
+        ClusterSpec.PORT_COUNT / CpuSet.SERVER_COUNT);
+    for (int replica = 0; replica < CpuSet.SERVER_COUNT; replica++) {
       for (int shard = 0; shard < spec.partitionCount(); shard++) {
         String name = "shard-" + shard + "-replica-" + replica;
         Files.write(
@@ -49,7 +49,7 @@ public final class ValkeyCluster extends Cluster {
                 "client-output-buffer-limit pubsub 256mb 0 0",
                 replica == 0 ? "" : "replicaof 127.0.0.1 " + (spec.basePort() + shard)));
         processes.startProcess(
-            name, (shard + replica) % Lane.SERVER_COUNT, Map.of(), List.of("valkey.conf"));
+            name, (shard + replica) % CpuSet.SERVER_COUNT, Map.of(), List.of("valkey.conf"));
       }
     }
   }
@@ -69,7 +69,7 @@ public final class ValkeyCluster extends Cluster {
 
   @Override
   protected boolean isHealthy() throws IOException {
-    for (int index = 0; index < Lane.SERVER_COUNT * spec.partitionCount(); index++) {
+    for (int index = 0; index < CpuSet.SERVER_COUNT * spec.partitionCount(); index++) {
       try (Jedis server = new Jedis(HostAndPort.from(spec.formatAddress(index)))) {
         if (server.info("replication").contains("link_status:down")) {
           return false;

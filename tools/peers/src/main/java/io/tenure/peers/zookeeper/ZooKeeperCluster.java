@@ -4,7 +4,7 @@ import io.tenure.bench.driver.Driver;
 import io.tenure.peers.BenchmarkCase;
 import io.tenure.peers.cluster.Cluster;
 import io.tenure.peers.cluster.ClusterSpec;
-import io.tenure.peers.cluster.Lane;
+import io.tenure.peers.cluster.CpuSet;
 import io.tenure.peers.driver.PeerDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +30,7 @@ public final class ZooKeeperCluster extends Cluster {
 
   @Override
   public void startProcesses() throws IOException {
-    for (int i = 0; i < Lane.SERVER_COUNT; i++) {
+    for (int i = 0; i < CpuSet.SERVER_COUNT; i++) {
       Path directory = processes.createWorkingDirectory(getServerName(i));
       List<String> settings =
           new ArrayList<>(
@@ -45,7 +45,7 @@ public final class ZooKeeperCluster extends Cluster {
                   "globalOutstandingLimit=20000",
                   "snapCount=1000000",
                   "admin.enableServer=false"));
-      for (int member = 0; member < Lane.SERVER_COUNT; member++) {
+      for (int member = 0; member < CpuSet.SERVER_COUNT; member++) {
         settings.add(
             "server."
                 + (member + 1)
@@ -96,7 +96,7 @@ public final class ZooKeeperCluster extends Cluster {
 
   private List<String> fetchModes() throws IOException {
     List<String> modes = new ArrayList<>();
-    for (int i = 0; i < Lane.SERVER_COUNT; i++) {
+    for (int i = 0; i < CpuSet.SERVER_COUNT; i++) {
       try {
         modes.add(
             FourLetterWordMain.send4LetterWord("127.0.0.1", spec.basePort() + i, "srvr")

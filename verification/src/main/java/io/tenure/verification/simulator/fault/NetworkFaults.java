@@ -85,7 +85,7 @@ final class NetworkFaults {
         (source, target) -> network.setExtraDelay(source, target, Duration.ZERO));
   }
 
-  /** Stalls one kind of connection to {@code server}, so that its other connections overtake it. */
+  /** Stalls one kind of connection to {@code server}, so that its other connections bypass it. */
   private void stallConnections(SimulatedServer server) {
     int type =
         server instanceof SimulatedManager

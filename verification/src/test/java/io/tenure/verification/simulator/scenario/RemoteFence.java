@@ -96,7 +96,7 @@ abstract class RemoteFence {
     return cluster.awaitResult(successor.acquireLockAsync(lockName));
   }
 
-  /** Gives {@code call} time to overtake the queued write, and then lets that write proceed. */
+  /** Gives {@code call} time to bypass the queued write, and then lets that write proceed. */
   <T> CompletableFuture<T> raceWithWrite(CompletableFuture<T> call, FrameRules.Rule heldFrames) {
     cluster.runFor(STEP);
     heldFrames.remove();

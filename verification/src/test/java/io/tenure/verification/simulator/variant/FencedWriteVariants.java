@@ -14,22 +14,21 @@ final class FencedWriteVariants {
   static List<BrokenVariant> listVariants() {
     return List.of(
         new BrokenVariant(
-                "A get overtakes a queued fenced write", "FenceQueueTest.losesNoUpdateOfNextHolder")
+                "A get bypasses a queued fenced write", "FenceQueueTest.losesNoUpdateOfNextHolder")
             .replaceSource(CONFLICTS, "isUsed(get.key())", "false"),
-        new BrokenVariant("A scan overtakes a queued fenced write", "FenceQueueTest.delaysScan")
+        new BrokenVariant("A scan bypasses a queued fenced write", "FenceQueueTest.delaysScan")
             .replaceSource(CONFLICTS, "isPrefixUsed(scan.prefix())", "false"),
         new BrokenVariant(
-                "A plain put overtakes a queued fenced write", "FenceQueueTest.delaysPlainPut")
+                "A plain put bypasses a queued fenced write", "FenceQueueTest.delaysPlainPut")
             .replaceSource(CONFLICTS, "isUsed(put.key())", "false"),
         new BrokenVariant(
-                "A plain delete overtakes a queued fenced write",
-                "FenceQueueTest.delaysPlainDelete")
+                "A plain delete bypasses a queued fenced write", "FenceQueueTest.delaysPlainDelete")
             .replaceSource(CONFLICTS, "isUsed(delete.key())", "false"),
         new BrokenVariant(
-                "A condition overtakes a queued fenced write", "FenceQueueTest.delaysCondition")
+                "A condition bypasses a queued fenced write", "FenceQueueTest.delaysCondition")
             .replaceSource(CONFLICTS, "isUsed(condition.key())", "false"),
         new BrokenVariant(
-                "A write overtakes the condition of a queued fenced write",
+                "A write bypasses the condition of a queued fenced write",
                 "FenceQueueTest.delaysWriteThatWouldSatisfyConditionOfQueuedWrite")
             .replaceSource(
                 CONFLICTS,
@@ -45,11 +44,11 @@ final class FencedWriteVariants {
             .replaceSource(
                 CONFLICTS, "Operation.CancelWait _ -> true;", "Operation.CancelWait _ -> false;"),
         new BrokenVariant(
-                "A get overtakes a queued fenced release",
+                "A get bypasses a queued fenced release",
                 "FenceQueueTest.delaysGetOfKeyThatQueuedReleaseRemoves")
             .replaceSource(CONFLICTS, "lockChangeCount += delta;", ""),
         new BrokenVariant(
-                "A client's write overtakes its queued fenced write",
+                "A client's write bypasses its queued fenced write",
                 "FenceQueueTest.keepsOrderOfPipelinedWritesWithoutRetries")
             .replaceSource(CONFLICTS, "hasQueuedWrite(request.clientId())", "false"),
         new BrokenVariant(

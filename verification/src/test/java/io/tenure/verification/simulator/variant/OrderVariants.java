@@ -51,7 +51,7 @@ final class OrderVariants {
                 "= hasUnknownOutcome(call.partition);",
                 "= call.sequence > unknownSequences.getOrDefault(call.partition, Long.MAX_VALUE);"),
         new BrokenVariant(
-                "Release overtakes its holder's writes",
+                "Release bypasses its holder's writes",
                 "WriteOrderTest.releasesLockAfterItsHoldersRefusedWrites")
             .replaceSource(
                 CALL, "!(operation instanceof Operation.RenewLease)", "!operation.isUrgent()"),
@@ -60,11 +60,11 @@ final class OrderVariants {
                 "WriteOrderTest.renewsLeaseWhileAnEarlierWriteIsRetried")
             .replaceSource(CALL, "!(operation instanceof Operation.RenewLease)", "true"),
         new BrokenVariant(
-                "Write overtakes the unstarted calls of a batch",
+                "Write bypasses the unstarted calls of a batch",
                 "WriteOrderTest.ordersWritesAfterBatchesThatExceedTheirWindow")
             .replaceSource(
                 "client.internal.call.ClientEngine", "!batches.offerWrite(call)", "true"),
-        new BrokenVariant("Write overtakes its predecessor's row load", CALM_PIPELINE)
+        new BrokenVariant("Write bypasses its predecessor's row load", CALM_PIPELINE)
             .replaceSource(
                 "core.state.serving.PrimaryState",
                 "call.getRequest().predecessorSequence() == 0",

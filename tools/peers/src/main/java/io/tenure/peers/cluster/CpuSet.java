@@ -14,14 +14,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The CPUs of one trial at a time: a pair for each server, and the rest for the generator. */
-public record Lane(List<Integer> cpus) {
+public record CpuSet(List<Integer> cpus) {
   public static final int SERVER_COUNT = 3;
   private static final int CPUS_PER_SERVER = 2;
   public static final int SERVER_CPU_COUNT = SERVER_COUNT * CPUS_PER_SERVER;
   private static final Pattern RANGE = Pattern.compile("([0-9]{1,4})(?:-([0-9]{1,4}))?");
 
   /** Parses a list such as {@code 0-5,8,10-15}, and keeps its order. */
-  public static Lane parse(String text) {
+  public static CpuSet parse(String text) {
     List<Integer> cpus = new ArrayList<>();
     for (String range : text.split(",", -1)) {
       Matcher matcher = RANGE.matcher(range);
@@ -36,10 +36,10 @@ public record Lane(List<Integer> cpus) {
     }
     if (cpus.size() <= SERVER_CPU_COUNT) {
       throw new IllegalArgumentException(
-          "'%s' has %d CPUs; a lane needs at least %d"
+          "'%s' has %d CPUs; a CPU set needs at least %d"
               .formatted(text, cpus.size(), SERVER_CPU_COUNT + 1));
     }
-    return new Lane(List.copyOf(cpus));
+    return new CpuSet(List.copyOf(cpus));
   }
 
   /** Returns the kernel's list of the hardware threads that share a core with {@code cpu}. */

@@ -7,20 +7,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class LaneTest {
+final class CpuSetTest {
   @Test
   void assignsCpusInListOrder() {
-    Lane lane = Lane.parse("0,16,1,17,2,18,3-5");
-    assertThat(lane.formatServerCpus(0)).isEqualTo("0,16");
-    assertThat(lane.formatServerCpus(2)).isEqualTo("2,18");
-    assertThat(lane.formatGeneratorCpus()).isEqualTo("3,4,5");
+    CpuSet cpuSet = CpuSet.parse("0,16,1,17,2,18,3-5");
+    assertThat(cpuSet.formatServerCpus(0)).isEqualTo("0,16");
+    assertThat(cpuSet.formatServerCpus(2)).isEqualTo("2,18");
+    assertThat(cpuSet.formatGeneratorCpus()).isEqualTo("3,4,5");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"0-5", "9-1", "0-9,", "all"})
   void rejectsInvalidList(String text) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Lane.parse(text))
+        .isThrownBy(() -> CpuSet.parse(text))
         .withMessageContaining(text);
   }
 }
