@@ -19,7 +19,7 @@ final class OutboundHandshakes {
   private record Attempt(NettyConnection connection, Runnable start) {}
 
   private static final class Destination {
-    /** Connections for calls or replication, which bypass those of feed readers. */
+    /** Connections for calls or replication, which have priority over those of feed readers. */
     final ArrayDeque<Attempt> priorityAttempts = new ArrayDeque<>();
 
     final ArrayDeque<Attempt> waitingAttempts = new ArrayDeque<>();

@@ -196,7 +196,9 @@ final class FailureDetector {
     return false;
   }
 
-  /** Returns whether the node has long been silent, and marking it down would replace no primary. */
+  /**
+   * Returns whether the node has long been silent, and marking it down would replace no primary.
+   */
   private boolean isUnwitnessed(int nodeId, long nowNanos) {
     return Math.min(links.getSilenceNanos(nodeId), history.getUnchangedNanos(nodeId, nowNanos))
             >= UNWITNESSED_TIMEOUT_NANOS
