@@ -14,6 +14,14 @@ Each fault below was reproduced on real processes. The rejected options were rea
 | One caller reloaded a rotated certificate while the other connections used the expired one | All wait for the reload, and a feed reader ends only if every replica refuses it | |
 | A chain under a root loaded, and peers then refused it | It is refused at load until `ca.pem` has the direct issuer | Trusting any path to the root: every intermediate of a shared root could issue a node's certificate |
 
+## A shorter DNS cache
+
+Servers first cached a name for 1 s instead of 30 s, so that a node at a new address rejoined at once. A library cannot change its application's cache. Three nodes then completed
+a rolling restart at new addresses before that cache expired, and a client lost 32 of 32 locks of 2 s. So nodes keep the default, which slows such a restart to the pace of the applications' caches. Gateways keep 1 s.
+
+With the default, two of four runs still lost 7 of 32 locks. One peer's cache expired early and it handed primaries over, while the client kept forwarding through the peer
+that still had the old address. A client now leaves a forwarder that reaches nothing for it.
+
 ## Idempotency keys
 
 The request id was one hash of the key and the whole request. Now the client id hashes the key, method and path, and the sequence hashes the parameters and body, so the primary sees a reuse

@@ -117,10 +117,10 @@ public final class TenureCommand {
 
   public static void main(String[] arguments) {
     Locale.setDefault(Locale.ROOT); // Some locales format numbers with other digits.
-    // The JVM would use a restarted node's old address for 30 s, which exceeds most leases.
-    Security.setProperty("networkaddress.cache.ttl", "1");
-    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // The TTL keeps its default of 30 s. With less, a node at a new address would get its primaries
+    // back while applications still had the old one.
     Security.setProperty("networkaddress.cache.stale.ttl", "86400"); // While DNS is unavailable.
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
 
     int exitCode;
     try {

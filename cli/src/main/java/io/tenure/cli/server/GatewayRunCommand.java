@@ -9,6 +9,7 @@ import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,8 @@ final class GatewayRunCommand implements ServerCommand {
 
   @Override
   public Integer call() throws IOException {
+    // Its clients depend on a moved node's address as soon as one other node knows that.
+    Security.setProperty("networkaddress.cache.ttl", "1");
     if (endpoints.contains(listenAddress)) {
       throw new IllegalArgumentException(
           "--endpoints has the gateway's own address %s; expected nodes".formatted(listenAddress));

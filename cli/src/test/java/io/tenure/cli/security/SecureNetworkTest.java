@@ -37,6 +37,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -126,6 +127,30 @@ class SecureNetworkTest {
       sendFrames(network, new AdminMessage(i, new byte[1]));
     }
     for (int i = 0; i < 50; i++) {
+      assertThat(clientEvents.take()).isInstanceOf(ByteBuffer.class);
+    }
+  }
+
+  @Test
+  void presentsTheRotatedCertificateOnEveryConcurrentConnection() throws Exception {
+    Path file = directory.resolve("rotated.pem");
+    security.issueClientCertificate("admin", List.of(), Instant.now().minusSeconds(60), file);
+    Network network =
+        TlsCredentials.createNetwork(
+            clientLoop, Credentials.certificate(security.getCaFile(), file));
+    Files.write(file, Files.readAllBytes(security.getCertificateFile("admin")));
+
+    // The files are read at most every 100 ms.
+    clientLoop.execute(
+        () ->
+            clientLoop.schedule(
+                Duration.ofMillis(200).toNanos(),
+                () -> {
+                  for (int i = 0; i < 10; i++) {
+                    sendFrames(network, new AdminMessage(i, new byte[1]));
+                  }
+                }));
+    for (int i = 0; i < 10; i++) {
       assertThat(clientEvents.take()).isInstanceOf(ByteBuffer.class);
     }
   }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import io.tenure.server.raft.SimulatedGroup.Manager;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.SimulatedProcess;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -151,5 +153,27 @@ final class GroupClientTest {
             () -> group.awaitResult(group.startReplacement(addresses.get(0), unknownAddress)))
         .hasMessageContaining("unknown:1 did not answer");
     assertThat(group.awaitLeader().raft.getMemberAddresses()).isEqualTo(addresses);
+  }
+
+  @Test
+  void skipsAnAddressThatRefusesTheRequest() throws IOException {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 1, 20);
+    SimulatedProcess other = group.simulation.addMachine("other").startProcess("other");
+    Address refusing = other.getMachine().getAddress(1);
+    other
+        .getNetwork()
+        .listen(refusing, new Acceptor(other.getEventLoop(), new UUID(1, 1))::startHandshake);
+    Address oldAddress = group.getAddresses().getFirst();
+    Address newAddress = group.startEmptyManager().getAddress();
+
+    assertThat(
+            group.awaitResult(
+                SimulatedGroup.createClient(group.startOperator())
+                    .replaceManager(
+                        List.of(refusing, oldAddress),
+                        oldAddress,
+                        newAddress,
+                        SimulatedGroup.TIMEOUT)))
+        .containsExactly(newAddress);
   }
 }

@@ -9,6 +9,8 @@ import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapRequest;
@@ -40,6 +42,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real {@link FeedService} on a replica whose lag, retention and contact with its primary a
@@ -54,6 +57,7 @@ final class FakeNode implements CommittedLogs {
   SimulatedProcess process;
   FeedService service;
   boolean current = true;
+  @Nullable Refusal feedRefusal;
   Duration readLatency = Duration.ofMillis(1);
   int maxPendingReadBytes;
 
@@ -101,7 +105,19 @@ final class FakeNode implements CommittedLogs {
             new ConsumerRegistrar((_, _) -> {}));
     Acceptor acceptor = new Acceptor(process.getEventLoop(), cluster.clusterId);
     acceptor.setIdentity(getInfo().toMember());
-    acceptor.addService(Role.FEED, service);
+    acceptor.addService(
+        Role.FEED,
+        new Acceptor.Service() {
+          @Override
+          public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
+            return service.acceptConnection(connection, hello);
+          }
+
+          @Override
+          public @Nullable Refusal findRefusal() {
+            return feedRefusal != null ? feedRefusal : service.findRefusal();
+          }
+        });
     acceptor.addService(Role.CLIENT, (connection, _) -> new ClientHandler(connection));
     try {
       process.getNetwork().listen(machine.getAddress(1), acceptor::startHandshake);

@@ -10,7 +10,9 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.UnavailableException;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import java.nio.charset.StandardCharsets;
@@ -55,6 +57,22 @@ class FeedDeliveryTest {
     assertThat(consumer.getChangePositions()).isEqualTo(cluster.getChangePositions(_ -> true));
     assertThat(consumer.reader.isFinished()).isTrue();
     assertThat(cluster.nodes).allMatch(node -> node.service.getStreamCount() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NOT_AUTHORIZED", "WRONG_CLUSTER"})
+  void endsOnlyIfEveryReplicaRefusesTheReader(ErrorCode code) {
+    commitToEveryPartition(5);
+    cluster.nodes.getFirst().feedRefusal = new Refusal(code, "refused");
+    FeedConsumer consumer = consumeForMillis(FeedOptions.fromEarliest(), 5_000);
+    assertThat(consumer.failure).isNull();
+    assertThat(consumer.getChangePositions()).isEqualTo(cluster.getChangePositions(_ -> true));
+
+    cluster.nodes.forEach(node -> node.feedRefusal = new Refusal(code, "refused"));
+    assertThatThrownBy(() -> cluster.startConsumer(FeedOptions.fromEarliest()))
+        .satisfies(
+            failure ->
+                assertFailure(failure.getCause(), TenureException.Code.valueOf(code.name())));
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLinks {
   /** With more than this ahead of it in either direction, a renewal takes a second connection. */
   private static final long BULK_BYTES = 64 << 10;
+
+  /** While a primary is down, no forwarder reaches it, and each change costs a handshake. */
+  private static final long FORWARDER_CHANGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ClientRuntime runtime;
   private final EventLoop loop;
@@ -66,6 +70,7 @@ public final class NodeLinks {
   private long bytesInFlight;
   private long receivedBytes;
   private long restoreId;
+  private long nextForwarderChangeNanos = Long.MIN_VALUE;
   private boolean closed;
 
   /** With {@code channels}, the node links use those instead of sockets. */
@@ -208,6 +213,9 @@ public final class NodeLinks {
           new NodeLink(this, link.getNodeId(), link.getAddress(), link.isUrgent(), true);
       link.forwardedLink = forwardedLink;
       forwardedLink.openConnection(nowNanos, false);
+    }
+    if (gateway == null && !forwardedLink.isOpen() && forwardedLink.getFailureCount() > 0) {
+      tryOtherForwarder(nowNanos);
     }
     forwardedLink.checkLiveness(tick, nowNanos, ProbePriority.NORMAL);
     if (forwardedLink.isHealthy()
@@ -453,6 +461,29 @@ public final class NodeLinks {
     if (forwarder != null && forwarder.listAddresses().stream().anyMatch(addresses::contains)) {
       return true;
     }
+    return replaceForwarder(addresses, nowNanos);
+  }
+
+  /**
+   * Leaves a forwarder that answers but reaches no node for this client. Like this client, it may
+   * have cached the old address of a node's name.
+   */
+  private void tryOtherForwarder(long nowNanos) {
+    Link current = Objects.requireNonNull(forwarder).getCurrent();
+    if (nowNanos >= nextForwarderChangeNanos
+        && current.isHealthy()
+        && streamNodeLinks().noneMatch(link -> link.isForwarded() && link.isHealthy())
+        && replaceForwarder(
+            listHealthyLinks().stream()
+                .map(Link::getSocketAddress)
+                .filter(address -> !address.equals(current.getAddress()))
+                .toList(),
+            nowNanos)) {
+      nextForwarderChangeNanos = nowNanos + FORWARDER_CHANGE_INTERVAL_NANOS;
+    }
+  }
+
+  private boolean replaceForwarder(List<Address> addresses, long nowNanos) {
     if (addresses.isEmpty() || (forwarder != null && !retryTokens.tryAcquire(nowNanos))) {
       return false;
     }

@@ -160,6 +160,20 @@ class GatewayRulesTest extends GatewayScenario {
     assertThat(cluster.getConfig(0).primaryEpoch()).isEqualTo(epoch);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void leavesAForwarderThatCannotReachThePrimaryEither(int secondaryIndex) {
+    SimulatedClient host = cluster.connectClient();
+    var primary = cluster.getPrimary(0);
+    var secondaries = cluster.getNodes().stream().filter(node -> !node.equals(primary)).toList();
+    cluster.partitionNetwork(List.of(host, secondaries.get(secondaryIndex)), List.of(primary));
+    long epoch = cluster.getConfig(0).primaryEpoch();
+
+    cluster.awaitResult(host.getApi().putAsync("key", "value"));
+
+    assertThat(cluster.getConfig(0).primaryEpoch()).isEqualTo(epoch);
+  }
+
   private String readValue(TenureClient client, String key) {
     return cluster.awaitResult(client.getAsync(key)).orElseThrow().valueAsString();
   }
