@@ -32,7 +32,11 @@ One run on loopback, 4 nodes, 4,096 partitions and 2,502 locks, at load average 
 | `/metrics` of a node; of a manager | 50 to 82 ms; 40 to 165 ms |
 | From freezing the page's node to `unknown`, once | 4.2 s |
 
+A screenshot during a failover showed 17 of 24 locks without a note: the note came from a later status than the listing. The listing now carries its own count of omitted partitions.
+
 ## Drills
 
 `verification/check-runbook` keeps the rules' expressions and shortens only `for`. Its first results were void: Debian's Prometheus stores in a system directory by default, so parallel drills read each
 other's series. A drill now also waits until no alert is active before it starts its incident.
+
+With `--real-time`, once each, `TenureConsumerStalled` fired 250 s after a poison change, and `TenureConsumerHasNoInstance` 314 s after the instance had stopped.

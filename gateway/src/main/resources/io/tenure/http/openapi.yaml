@@ -746,6 +746,7 @@ components:
       additionalProperties: false
       required: [locks]
       properties:
+        unavailable_partitions: {type: integer, description: Only from /v1/status/locks. The partitions that are left out.}
         locks: {type: array, items: {$ref: '#/components/schemas/Lock'}}
         next_start_after: {type: string, description: Absent on the last page.}
     Lease:

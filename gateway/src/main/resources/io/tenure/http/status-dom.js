@@ -1,5 +1,7 @@
 // The elements of the status page. All data reaches the page as text nodes, never as markup.
 
+const REQUEST_TIMEOUT_MS = 15000;
+
 /** Characters that are invisible, or that change the direction of other text. */
 const HIDDEN_CHARACTERS = /(?! )[\p{Cc}\p{Cf}\p{Cs}\p{Z}\p{Default_Ignorable_Code_Point}]/gu;
 
@@ -76,7 +78,9 @@ export function setContent(id, ...children) {
 
 export async function fetchJson(path) {
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, {signal: AbortSignal.timeout(15000)});
+  const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)}).catch(() => {
+    throw new Error('the request failed or timed out');
+  });
   const body = await response.json();
   if (!response.ok) throw new Error(body.message);
   return body;

@@ -37,6 +37,7 @@ function renderLocks() {
   setContent('lock-range', locks.length === 0 ? '' :
     `${formatCount(batchOffset + pageOffset + 1)}–${formatCount(batchOffset + pageOffset + locks.length)} of ` +
     `${hasNextBatch ? 'over ' : ''}${formatCount(batchOffset + batch.locks.length)}, ${order}`);
+  setContent('lock-gaps', batch.unavailable_partitions > 0 ? `The locks of ${formatCount(batch.unavailable_partitions)} unavailable partitions are not listed.` : '');
   previousButton.disabled = batchOffset + pageOffset === 0;
   nextButton.disabled = !hasNextBatch && pageOffset + PAGE_SIZE >= batch.locks.length;
 }

@@ -54,11 +54,10 @@ function createProblem(problem) {
       [createElement('dt', 'muted', label), createElement('dd', '', text)])));
 }
 
-function renderProblems({problems, unavailable_partitions: unavailableCount}) {
+function renderProblems({problems}) {
   document.getElementById('problem-section').hidden = problems.length === 0;
   setContent('problem-count', `Problems (${problems.length})`);
   setContent('problems', ...problems.map(createProblem));
-  setContent('lock-gaps', unavailableCount > 0 ? `The locks of ${formatCount(unavailableCount)} unavailable partitions are not listed.` : '');
 }
 
 function renderPartitions(status) {

@@ -14,6 +14,7 @@ import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -50,7 +51,7 @@ public final class ListingApi {
         Route.create(
             "GET",
             "/v1/locks",
-            exchange -> sendLocks(exchange, _ -> true),
+            exchange -> sendPage(exchange, request -> listLocks(request, _ -> true)),
             "prefix",
             "start_after",
             "limit"));
@@ -69,9 +70,13 @@ public final class ListingApi {
     }
   }
 
-  /** Sends a page of the locks in the partitions that {@code partitionFilter} accepts. */
-  public void sendLocks(Exchange exchange, IntPredicate partitionFilter) {
-    sendPage(exchange, request -> listLocks(request, partitionFilter));
+  /** Sends a page of the locks outside {@code unavailablePartitions}, and the number of those. */
+  public void sendAvailableLocks(Exchange exchange, Set<Integer> unavailablePartitions) {
+    sendPage(
+        exchange,
+        request ->
+            listLocks(request, partition -> !unavailablePartitions.contains(partition))
+                .put("unavailable_partitions", unavailablePartitions.size()));
   }
 
   private void sendPage(Exchange exchange, Function<PageRequest, ObjectNode> lister) {

@@ -14,6 +14,8 @@ import io.tenure.http.server.Route;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.server.process.NodeConfig;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The routes that the status page reads. */
 public final class StatusApi {
@@ -36,9 +38,14 @@ public final class StatusApi {
 
   private void listLocks(Exchange exchange) {
     ClusterHealth health = monitor.fetchHealth();
-    listings.sendLocks(
+    listings.sendAvailableLocks(
         exchange,
-        partition -> health.computePartitionHealth(partition).state() != HealthState.UNAVAILABLE);
+        IntStream.range(0, health.getMap().getPartitionCount())
+            .filter(
+                partition ->
+                    health.computePartitionHealth(partition).state() == HealthState.UNAVAILABLE)
+            .boxed()
+            .collect(Collectors.toSet()));
   }
 
   private void getStatus(Exchange exchange) {

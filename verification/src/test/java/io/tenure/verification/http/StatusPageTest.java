@@ -187,11 +187,14 @@ class StatusPageTest {
     CLUSTER.getProcess(1).kill();
     searchLocks("job/");
     browser.waitForText("lock-gaps", "unavailable partitions are not listed");
-    assertThat(browser.getText("health")).startsWith("unavailable");
-    assertThat(browser.getText("problems"))
-        .contains("node-1 is unreachable; failover needs a manager leader");
+    browser.waitForText("health", "unavailable");
+    browser.waitForText("problems", "node-1 is unreachable; failover needs a manager leader");
     browser.waitForText("lock-range", "by name");
     assertThat(browser.getText("lock-range")).doesNotContain("of 26");
+
+    assertThat(
+            CLUSTER.getNode(0).getJson("/v1/status/locks").path("unavailable_partitions").asInt())
+        .isBetween(1, PARTITION_COUNT - 1);
 
     CLUSTER.getProcess(2).kill();
     CLUSTER.getProcess(3).kill();
