@@ -15,35 +15,42 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Message;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One watch stream from a node, copied to its members. The copies are spread over loop iterations,
- * because each costs a socket write and other clients' calls must not wait for all of them.
+ * One watch stream from a node, copied to its members. Each member's turn costs a socket write, so
+ * it carries all of that member's unsent frames. The turns are spread over loop iterations, because
+ * other clients' calls must not wait for all of them.
  */
 final class SharedWatch implements ConnectionHandler {
   private static final int STREAM_ID = 1;
-  private static final int COPIES_PER_ITERATION = 32;
+  private static final int MEMBERS_PER_ITERATION = 8;
 
-  /** With more unsent frames than this, they are copied at once, which slows the node down. */
+  /** The delay between iterations while no member waits for more than a position. */
+  private static final long PROGRESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A member with more unsent frames than this gets them at once, which slows the node down. */
   private static final int MAX_UNSENT_FRAMES = 16;
 
   // The recent pushes serve a watch that starts a little earlier than the last one.
   private static final int MAX_RECENT_PUSHES = 16;
   private static final int MAX_RECENT_BYTES = 64 << 10;
 
-  private record FanOut(Message frame, Iterator<WatchMember> members) {}
-
   private final Forwarder forwarder;
   private final SharedWatches.Target target;
   private final LogPosition firstRecord;
   private final Connection channel;
   private final Set<WatchMember> members = new LinkedHashSet<>();
-  private final ArrayDeque<FanOut> fanOuts = new ArrayDeque<>();
+  private final SequencedMap<WatchMember, List<Message>> unsentFramesByMember =
+      new LinkedHashMap<>();
   private final ArrayDeque<WatchPush> recentPushes = new ArrayDeque<>();
   private int recentBytes;
 
@@ -52,6 +59,9 @@ final class SharedWatch implements ConnectionHandler {
 
   private @Nullable WatchNotice confirmation;
   private boolean copyScheduled;
+
+  /** Whether a frame other than a position was queued since the queue was last empty. */
+  private boolean urgent;
 
   SharedWatch(Forwarder forwarder, SharedWatches.Target target, FeedSubscribe subscription) {
     this.forwarder = forwarder;
@@ -135,8 +145,16 @@ final class SharedWatch implements ConnectionHandler {
   }
 
   private void queueFrame(Message frame) {
-    fanOuts.add(new FanOut(frame, List.copyOf(members).iterator()));
-    while (fanOuts.size() > MAX_UNSENT_FRAMES) {
+    urgent |= !isProgress(frame);
+    for (WatchMember member : members) {
+      List<Message> frames = unsentFramesByMember.computeIfAbsent(member, _ -> new ArrayList<>(1));
+      if (frame instanceof WatchPush && !frames.isEmpty() && isProgress(frames.getLast())) {
+        frames.removeLast(); // Every push has a position.
+      }
+      frames.add(frame);
+    }
+    while (!unsentFramesByMember.isEmpty()
+        && unsentFramesByMember.firstEntry().getValue().size() > MAX_UNSENT_FRAMES) {
       copyFrames();
     }
     if (!copyScheduled) {
@@ -144,23 +162,23 @@ final class SharedWatch implements ConnectionHandler {
     }
   }
 
+  private static boolean isProgress(Message frame) {
+    return frame instanceof WatchPush push && push.changeCount() == 0;
+  }
+
   private void runCopyStep() {
     copyFrames();
-    copyScheduled = !fanOuts.isEmpty();
+    copyScheduled = !unsentFramesByMember.isEmpty();
+    urgent &= copyScheduled;
     if (copyScheduled) {
-      forwarder.getLoop().schedule(0, this::runCopyStep);
+      forwarder.getLoop().schedule(urgent ? 0 : PROGRESS_DELAY_NANOS, this::runCopyStep);
     }
   }
 
   private void copyFrames() {
-    for (int count = 0; count < COPIES_PER_ITERATION && !fanOuts.isEmpty(); count++) {
-      FanOut fanOut = fanOuts.element();
-      if (fanOut.members.hasNext()) {
-        fanOut.members.next().deliverFrame(fanOut.frame);
-      }
-      if (!fanOut.members.hasNext()) {
-        fanOuts.remove();
-      }
+    for (int count = 0; count < MEMBERS_PER_ITERATION && !unsentFramesByMember.isEmpty(); count++) {
+      Map.Entry<WatchMember, List<Message>> turn = unsentFramesByMember.pollFirstEntry();
+      turn.getValue().forEach(turn.getKey()::deliverFrame);
     }
   }
 }

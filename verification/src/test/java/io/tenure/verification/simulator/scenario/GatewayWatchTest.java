@@ -54,6 +54,37 @@ class GatewayWatchTest extends GatewayScenario {
   }
 
   @Test
+  void replacesAnUnsentPositionByTheNextChange() {
+    List<FeedReader> watches = openWatches();
+    cluster.runFor(ofSeconds(3));
+    FrameRules.Rule heldPushes =
+        rules.holdFrames(selectEnvelopes(cluster.getPrimary(0), FrameTypes.WATCH_PUSH));
+    putValue("other", "");
+    cluster.runUntil(heldPushes::hasMatched, ofSeconds(3));
+    putValue("job", "value");
+    FrameRules.Rule copies =
+        rules.countFrames(selectEnvelopes(gateway.getFirst(), FrameTypes.WATCH_PUSH));
+
+    heldPushes.remove();
+
+    watches.forEach(watch -> assertThat(readValues(watch, 1)).containsExactly("value"));
+    assertThat(copies.getMatchCount()).isBetween(WATCHER_COUNT, WATCHER_COUNT * 3 / 2);
+  }
+
+  @Test
+  void deliversABurstInOrderToEveryWatcher() {
+    List<FeedReader> watches = openWatches();
+    FrameRules.Rule heldPushes =
+        rules.holdFrames(selectEnvelopes(cluster.getPrimary(0), FrameTypes.WATCH_PUSH));
+    List<String> values = IntStream.range(0, 40).mapToObj(index -> "v" + index).toList();
+    values.forEach(value -> putValue("job", value));
+
+    heldPushes.remove();
+
+    watches.forEach(watch -> assertThat(readValues(watch, values.size())).isEqualTo(values));
+  }
+
+  @Test
   void missesNoChangeAfterAnOldCursor() {
     FeedReader first = openWatch(WatchOptions.key("job"));
     FeedCursor cursor = pollBatch(first).cursor();
