@@ -106,11 +106,17 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
         .toList();
   }
 
-  /** Returns the segments up to the first that has only changes after {@code lastMillis}. */
+  /**
+   * Returns the segments up to the last that has a change at or before {@code lastMillis}. Times
+   * rise only within a partition, so that one can follow segments that have only later changes.
+   */
   List<ChangeFile> listSegments(long lastMillis) {
     List<Checkpoint.Segment> segments = checkpoint == null ? List.of() : checkpoint.segments();
-    return IntStream.range(0, segments.size())
-        .takeWhile(index -> segments.get(index).firstMillis() <= lastMillis)
+    int segmentCount = segments.size();
+    while (segmentCount > 0 && segments.get(segmentCount - 1).firstMillis() > lastMillis) {
+      segmentCount--;
+    }
+    return IntStream.range(0, segmentCount)
         .mapToObj(
             index ->
                 new ChangeFile(

@@ -26,9 +26,7 @@ record RestorePoint(Chain chain, Instant time, boolean includesLaterChanges) {
   static RestorePoint selectLatest(List<Chain> chains, boolean includesLaterChanges) {
     // Of equal elements, max returns the first.
     Chain chain =
-        includesLaterChanges
-            ? chains.getLast()
-            : chains.reversed().stream().max(Comparator.comparing(Chain::getEndTime)).orElseThrow();
+        chains.reversed().stream().max(Comparator.comparing(Chain::getEndTime)).orElseThrow();
     return new RestorePoint(chain, chain.getEndTime(), includesLaterChanges);
   }
 

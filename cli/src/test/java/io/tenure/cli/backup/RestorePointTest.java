@@ -39,6 +39,40 @@ class RestorePointTest {
   }
 
   @Test
+  void restoresEarlierChangesThatFollowASegmentOfLaterOnes() throws Exception {
+    Path chain = writeChain(1_000, 9_000);
+    // A backlog arrives partition by partition, and each of its checkpoints ends a segment.
+    List<List<TimedChange>> segments =
+        List.of(
+            List.of(createPut(2_000, 0, "a", 0)),
+            List.of(createPut(6_000, 0, "later", 0)),
+            List.of(createPut(3_000, 1, "b", 0), createPut(4_900, 0, "after-later", 0)),
+            List.of(createPut(7_000, 1, "last", 0)));
+    List<Checkpoint.Segment> written = new ArrayList<>();
+    for (List<TimedChange> changes : segments) {
+      try (ChangeFileWriter log =
+          new ChangeFileWriter(ChangeFile.getSegmentPath(chain, written.size()))) {
+        for (TimedChange change : changes) {
+          change.writeChange(log.startChange());
+        }
+        written.add(new Checkpoint.Segment(changes.getFirst().timeMillis(), log.syncChanges()));
+      }
+    }
+    new Checkpoint(Checkpoint.FORMAT_VERSION, 9_000, 9_000, 0, "", written).writeFile(chain);
+    assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 0", "b 0");
+    assertThat(selectTime(5_000).listFiles()).hasSize(4);
+  }
+
+  @Test
+  void restoresNoLessWithLaterChangesWhileTheNewestChainCatchesUp() throws Exception {
+    writeChain(1_000, 9_000, createPut(8_000, 0, "a", 0), createPut(9_500, 0, "b", 0));
+    writeChain(8_500, 7_000);
+    List<Chain> chains = Chain.readChains(directory);
+    assertThat(readKeys(RestorePoint.selectLatest(chains, false))).contains("a 0");
+    assertThat(readKeys(RestorePoint.selectLatest(chains, true))).contains("a 0", "b 0");
+  }
+
+  @Test
   void restoresTimeLeftOfTtls() throws Exception {
     writeChain(1_000, 9_000, createPut(2_000, 0, "a", 3_001), createPut(2_000, 0, "b", 3_000));
     assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 1", "b deleted");
