@@ -18,8 +18,18 @@ A grant from the queue counts as announced when its reply goes to an open connec
 waiters that have long been absent cost one record each and no time. The 3 s start after the replies in progress have been sent; otherwise a stalled commit would look like an
 absent waiter. A handover to a polling waiter has no timer and no extra record. The client's polls end with its wait, so that none is left open when it gives up.
 
-This is memory of one primary. A successor must assume that every grant was announced, so a failover within those 3 s leaves the lock blocked for a period. So does a
-waiter whose machine dies with a poll open; that cannot be told from a holder that dies just after its grant.
+At first this was only memory of one primary. A successor had to assume that every grant was announced, so a failover within those 3 s left the lock blocked for a period.
+`AuthenticationTest` failed with that symptom at a load average of 145, where primaries move often. Its logs were lost, but simulated scenarios show the sequence.
+
+| Option | Verdict |
+| --- | --- |
+| Skip a waiter whose poll's connection is closed | A live waiter would lose its position whenever its gateway fails, and a new primary knows no polls |
+| A new effect that confirms a grant | A new kind in the feed and its filters |
+| Mark the grant as provisional in its record, and replace it if the waiter returns | Chosen. R7 already replaces grants, and readers and checkers know that |
+
+A grant is provisional if the waiter's poll has a closed connection, or if it has no poll and this primary has not answered it for 3 s. No primary announces it, so each may release it.
+A waiter that is connected, or has just queued, costs no further record. A lock is still blocked for a period by a waiter whose machine dies with a poll open, which cannot be told from a holder
+that dies just after its grant, and by one that exits between two polls if its turn and a failover follow within 3 s.
 
 A waiter that misses its turn queues again, so the history checker must allow it more grants. Allowing any grant for each 3 s of a wait would hide an acquisition that was applied twice.
 It allows only released grants from the queue, and only those that precede the lease which the call returned.

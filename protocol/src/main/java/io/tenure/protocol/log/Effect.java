@@ -117,15 +117,22 @@ public sealed interface Effect {
    * @param token the token of the grant that starts or ends, or 0 for a waiter
    * @param claimId in a grant that continues an earlier claim, the index of the record that created
    *     the claim; otherwise 0
+   * @param provisional whether this is a grant with a {@code claimId} that no primary may announce
    */
   record LockChange(
-      EffectKind kind, byte[] key, long leaseId, long token, String holder, long claimId)
+      EffectKind kind,
+      byte[] key,
+      long leaseId,
+      long token,
+      String holder,
+      long claimId,
+      boolean provisional)
       implements Effect {
     /** Precedes a claim id in the payload. No UTF-8 text has this byte. */
     static final byte CLAIM_ID_MARKER = (byte) 0xFF;
 
     public LockChange(EffectKind kind, byte[] key, long leaseId, long token, String holder) {
-      this(kind, key, leaseId, token, holder, 0);
+      this(kind, key, leaseId, token, holder, 0, /* provisional= */ false);
     }
 
     @Override
@@ -138,7 +145,7 @@ public sealed interface Effect {
       byte[] label = holder.getBytes(StandardCharsets.UTF_8);
       writer.writeVarInt(1 + Long.BYTES + label.length);
       writer.writeByte(CLAIM_ID_MARKER);
-      writer.writeLong(claimId);
+      writer.writeLong(provisional ? -claimId : claimId);
       writer.writeRaw(label, 0, label.length);
     }
   }

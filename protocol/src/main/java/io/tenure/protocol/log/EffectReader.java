@@ -140,6 +140,13 @@ public final class EffectReader {
     }
     String holder =
         new String(getArray(), payload.getOffset(), payload.getRemaining(), StandardCharsets.UTF_8);
-    return new Effect.LockChange(kind, copyKey(), leaseId, deadlineOrToken, holder, claimId);
+    return new Effect.LockChange(
+        kind,
+        copyKey(),
+        leaseId,
+        deadlineOrToken,
+        holder,
+        Math.abs(claimId),
+        /* provisional= */ claimId < 0);
   }
 }

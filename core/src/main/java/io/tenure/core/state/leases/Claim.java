@@ -20,6 +20,12 @@ public final class Claim extends LeaseMember<Claim> {
   public final long id;
 
   /**
+   * Whether this grant went to an absent waiter. It is never announced, but replaced if the waiter
+   * returns, so every later primary may release it.
+   */
+  public final boolean provisional;
+
+  /**
    * The {@link LeaseTable#getServingPeriod} in which this grant was taken from the queue, until the
    * waiter is told; otherwise 0. Any other period's primary must assume that it was told.
    */
@@ -40,6 +46,7 @@ public final class Claim extends LeaseMember<Claim> {
       MemoryAccount account) {
     super(change.key(), hash, lease, account);
     this.id = change.claimId() != 0 ? change.claimId() : index;
+    this.provisional = change.provisional();
     this.holder = holder;
     this.holderBytes = holderBytes;
     this.granted = change.kind() == EffectKind.LOCK_GRANT;
@@ -53,12 +60,14 @@ public final class Claim extends LeaseMember<Claim> {
         lease.id,
         granted ? index : 0,
         holder,
-        kind == EffectKind.LOCK_GRANT && id != index ? id : 0);
+        kind == EffectKind.LOCK_GRANT && id != index ? id : 0,
+        kind == EffectKind.LOCK_GRANT && provisional);
   }
 
   /** Returns the effect that continues this claim as a grant with {@code token}. */
-  public Effect createGrant(long token) {
-    return new Effect.LockChange(EffectKind.LOCK_GRANT, name, lease.id, token, holder, id);
+  public Effect createGrant(long token, boolean provisional) {
+    return new Effect.LockChange(
+        EffectKind.LOCK_GRANT, name, lease.id, token, holder, id, provisional);
   }
 
   @Override

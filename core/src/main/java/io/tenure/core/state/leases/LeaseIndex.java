@@ -8,6 +8,7 @@ import io.tenure.protocol.request.LockStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,8 @@ public sealed class LeaseIndex permits LeaseTable {
 
   /** For each contended lock, its waiters by the index of their acquisitions. */
   private final Map<Key, NavigableMap<Long, Claim>> waitersByName = new HashMap<>();
+
+  private final Set<Claim> provisionalGrants = new LinkedHashSet<>(0);
 
   LeaseIndex(long hashSeed) {
     leases = new EntryMap<>(hashSeed);
@@ -199,6 +202,10 @@ public sealed class LeaseIndex permits LeaseTable {
     return rows;
   }
 
+  public List<Claim> listProvisionalGrants() {
+    return List.copyOf(provisionalGrants);
+  }
+
   void linkRow(MetadataRow<?> row) {
     row.account.charge(row.estimateBytes());
     switch (row) {
@@ -248,6 +255,9 @@ public sealed class LeaseIndex permits LeaseTable {
     } else if (LeaseMember.findMember(grants, claim.name, claim.hash) == null) {
       grants.addEntry(claim);
       lockNames.addElement(claim.name);
+      if (claim.provisional) {
+        provisionalGrants.add(claim);
+      }
     } else {
       throw new IllegalStateException(
           "lock %s is granted while it is held".formatted(new Key(claim.name)));
@@ -259,6 +269,9 @@ public sealed class LeaseIndex permits LeaseTable {
     if (claim.granted) {
       grants.removeEntry(claim);
       lockNames.removeElement(claim.name);
+      if (claim.provisional) {
+        provisionalGrants.remove(claim);
+      }
       return;
     }
     NavigableMap<Long, Claim> waiters = Objects.requireNonNull(findWaiters(claim.name));

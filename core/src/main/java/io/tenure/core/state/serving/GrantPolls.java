@@ -64,6 +64,16 @@ final class GrantPolls {
     }
   }
 
+  /** Returns whether {@code waiter} has a poll on an open connection, or is about to send one. */
+  boolean isWaiterPresent(Claim waiter) {
+    Poll poll = polls.get(new WaiterId(new Key(waiter.name), waiter.lease.id));
+    if (poll != null) {
+      return poll.call().isConnected();
+    }
+    return waiter.index > state.committed.header.appliedIndex
+        || unclaimedGrants.hasRecentContact(waiter);
+  }
+
   void onLockChanged(Effect.LockChange change) {
     boolean polled =
         !polls.isEmpty() && finishPoll(new WaiterId(new Key(change.key()), change.leaseId()));

@@ -72,7 +72,7 @@ final class HoldAnnouncer {
                 .formatted(queued.leaseId(), Keys.formatKey(getLockName(call))));
       }
       Claim claim = state.leases.findClaim(getLockName(call), queued.leaseId(), queued.claimId());
-      if (claim != null) {
+      if (claim != null && call.isConnected()) {
         unclaimedGrants.recordContact(claim);
       }
       return new Result.Queued(
@@ -81,12 +81,17 @@ final class HoldAnnouncer {
     return result;
   }
 
-  /** Returns whether R7 forbids announcing {@code grant}. */
-  boolean isBelowBaseIndex(ClientCall call, Result.LockGranted grant) {
-    return grant.token() <= log.getBaseIndex() && isForHolder(call);
+  /** Returns whether R7 forbids announcing {@code grant}, or its absent waiter has returned. */
+  boolean needsReplacement(ClientCall call, Result.LockGranted grant) {
+    if (!isForHolder(call)) {
+      return false;
+    }
+    Claim claim = state.leases.findGrant(getLockName(call), grant.token());
+    return grant.token() <= log.getBaseIndex()
+        || (claim != null && claim.provisional && call.isConnected());
   }
 
-  /** Returns the result that replaces a grant below the base index. It may append a record. */
+  /** Returns the result that replaces a grant that cannot be announced. It may append a record. */
   Result replaceGrant(ClientCall call, Result.LockGranted grant) {
     lifecycle.expireObservedLeases(call.getRequest().operation(), List.of());
     long claimId =

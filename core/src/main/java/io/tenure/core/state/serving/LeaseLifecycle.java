@@ -12,6 +12,7 @@ import io.tenure.protocol.request.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Produces the effects that end claims and leases. The due leases that an evaluation can observe
@@ -20,10 +21,16 @@ import java.util.Objects;
 final class LeaseLifecycle {
   private final SpeculativeState state;
   private final PrimaryLog log;
+  private Predicate<Claim> waiterPresence = _ -> true;
 
   LeaseLifecycle(SpeculativeState state, PrimaryLog log) {
     this.log = log;
     this.state = state;
+  }
+
+  /** Makes the grant of a waiter that fails {@code predicate} provisional. */
+  void setWaiterPresence(Predicate<Claim> predicate) {
+    waiterPresence = predicate;
   }
 
   /**
@@ -159,14 +166,15 @@ final class LeaseLifecycle {
 
   /**
    * Returns a token with which {@code grant} may be announced. A lost history may have issued
-   * higher tokens than one at or below the base index (R7), so this record replaces such a grant.
+   * higher tokens than one at or below the base index (R7), so this record replaces such a grant,
+   * and a provisional one.
    */
   long ensureNewToken(Claim grant) {
-    if (grant.index > log.getBaseIndex()) {
+    if (grant.index > log.getBaseIndex() && !grant.provisional) {
       return grant.index;
     }
     state.addEffect(grant.createEffect(EffectKind.LOCK_RELEASE));
-    state.addEffect(grant.createGrant(state.getNextIndex()));
+    state.addEffect(grant.createGrant(state.getNextIndex(), /* provisional= */ false));
     return state.getNextIndex();
   }
 
@@ -193,7 +201,7 @@ final class LeaseLifecycle {
     state.addEffect(claim.createEffect(expired ? EffectKind.LOCK_EXPIRE : EffectKind.LOCK_RELEASE));
     Claim next = state.leases.findFirstWaiter(claim.name);
     if (next != null) {
-      state.addEffect(next.createGrant(state.getNextIndex()));
+      state.addEffect(next.createGrant(state.getNextIndex(), !waiterPresence.test(next)));
       Claim grant = Objects.requireNonNull(state.leases.findGrant(claim.name));
       grant.unannouncedPeriod = state.leases.getServingPeriod();
       grant.lastContactNanos = next.lastContactNanos;

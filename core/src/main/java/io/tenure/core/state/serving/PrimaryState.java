@@ -73,6 +73,8 @@ public final class PrimaryState {
             state,
             new ClaimEvaluator(state, admission, evaluator, responder, this::expireObservedState));
     state.setEffectListener(this::onEffect);
+    lifecycle.setWaiterPresence(polls::isWaiterPresent);
+    unclaimedGrants.startWatching();
   }
 
   public void handleCall(ClientCall call) {

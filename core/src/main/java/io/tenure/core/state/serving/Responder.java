@@ -77,7 +77,7 @@ final class Responder {
    * confirmed.
    */
   void sendObservedResult(ClientCall call, long observedIndex, Result result) {
-    if (result instanceof Result.LockGranted grant && announcer.isBelowBaseIndex(call, grant)) {
+    if (result instanceof Result.LockGranted grant && announcer.needsReplacement(call, grant)) {
       Result replacement = announcer.replaceGrant(call, grant);
       sendObservedResult(call, log.getLastIndex(), replacement);
       return;

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
  * Releases each grant from a queue whose waiter is absent: it has exited, been cut off or lost its
  * credential, and so cannot leave the queue by itself.
  *
- * <p>That is safe only for a grant that was never announced, which only the primary that made it
- * can know. See journal/absent-waiters.md.
+ * <p>That is safe only for a grant that was never announced. Only the primary that made it can know
+ * that, unless it is provisional. See journal/absent-waiters.md.
  */
 final class UnclaimedGrants {
 
@@ -43,9 +43,17 @@ final class UnclaimedGrants {
     claim.lastContactNanos = loop.getNanos();
   }
 
-  /** Returns false only if this primary took {@code grant} from the queue and has told nobody. */
+  boolean hasRecentContact(Claim claim) {
+    return claim.lastContactNanos != 0
+        && loop.getNanos() - claim.lastContactNanos < ABSENCE_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Returns false only if {@code grant} is provisional, or this primary took it from the queue and
+   * has told nobody.
+   */
   boolean mayBeAnnounced(Claim grant) {
-    return grant.unannouncedPeriod != state.leases.getServingPeriod();
+    return !grant.provisional && grant.unannouncedPeriod != state.leases.getServingPeriod();
   }
 
   /** Watches a grant that no connected call is about to receive. */
@@ -54,6 +62,11 @@ final class UnclaimedGrants {
     if (grant != null && !mayBeAnnounced(grant) && watchedGrants.add(grant)) {
       scheduleCheck(grant);
     }
+  }
+
+  /** Watches the provisional grants of earlier primaries. */
+  void startWatching() {
+    state.leases.listProvisionalGrants().forEach(grant -> watchGrant(grant.name, grant.index));
   }
 
   void stopWatching() {

@@ -191,6 +191,32 @@ final class HoldStateTest {
   }
 
   @Test
+  void releasesAProvisionalGrantAfterARestart() {
+    grantToDisconnectedWaiter();
+    restartNode(0);
+
+    node.runWithCommits(ofMillis(2_900));
+    assertThat(findToken()).isPresent();
+    node.runWithCommits(ofMillis(200));
+    assertThat(findToken()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "polls={0}")
+  @ValueSource(booleans = {false, true})
+  void replacesAProvisionalGrantBeforeItIsAnnounced(boolean polls) {
+    Result.Queued wait = grantToDisconnectedWaiter();
+    long provisionalToken = findToken().orElseThrow();
+
+    Result.LockGranted grant =
+        (Result.LockGranted) node.runOperation(polls ? createPoll(wait) : createCancel(wait, true));
+    assertThat(grant.token()).isGreaterThan(provisionalToken);
+    assertThat(grant.remainingMillis()).isPositive();
+    restartNode(0);
+    node.runWithCommits(ofSeconds(10));
+    assertThat(findToken()).contains(grant.token());
+  }
+
+  @Test
   void releasesAGrantWhosePollHasAClosedConnection() {
     Result.LockGranted first = acquireLock();
     FakeCall poll = node.startCall(createPoll(enqueueWaiter()));
@@ -309,6 +335,14 @@ final class HoldStateTest {
         .isInstanceOfSatisfying(
             Result.Conflict.class,
             conflict -> assertThat(conflict.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+  }
+
+  private Result.Queued grantToDisconnectedWaiter() {
+    Result.LockGranted first = acquireLock();
+    Result.Queued wait = enqueueWaiter();
+    node.startCall(createPoll(wait)).connected = false;
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    return wait;
   }
 
   private void restartNode(long baseIndex) {

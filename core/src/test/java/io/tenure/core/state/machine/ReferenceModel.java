@@ -56,6 +56,9 @@ final class ReferenceModel {
   /** What a feed reader has derived from the effects alone. */
   private final TreeMap<String, String> feedView = new TreeMap<>();
 
+  /** The locks whose last grant is provisional. */
+  private final Set<String> provisionalLockNames = new TreeSet<>();
+
   private long index;
   private long timeMicros;
   private String principal = "";
@@ -120,6 +123,7 @@ final class ReferenceModel {
     next.leases.putAll(leases);
     next.claims.addAll(claims);
     next.feedView.putAll(feedView);
+    next.provisionalLockNames.addAll(provisionalLockNames);
     next.index = index + 1;
     next.timeMicros = newTimeMicros;
     next.principal = newPrincipal;
@@ -137,6 +141,13 @@ final class ReferenceModel {
 
   /** Checks that what an expiry record names is due, and derives the consequences independently. */
   void applyExpiry(List<Effect> effects) {
+    if (effects.size() == 2 && effects.getFirst().kind() == EffectKind.LOCK_RELEASE) {
+      ModelClaim grant = findHolder(effects.getFirst().key()).orElseThrow();
+      assertThat(isProvisional(grant)).as("index %d replaces a provisional grant", index).isTrue();
+      claims.set(
+          claims.indexOf(grant), new ModelClaim(grant.name(), grant.leaseId(), index, grant.id()));
+      return;
+    }
     for (Effect effect : effects) {
       if (effect.kind() == EffectKind.KEY_EXPIRE && effect.leaseId() == 0) {
         assertThat(isKeyDue(toText(effect.key()))).as("key is due at index %d", index).isTrue();
@@ -162,6 +173,11 @@ final class ReferenceModel {
   void verifyEffects(List<Effect> effects) {
     for (Effect effect : effects) {
       String key = toText(effect.key());
+      if (effect instanceof Effect.LockChange change && change.provisional()) {
+        provisionalLockNames.add(key);
+      } else if (effect.kind() == EffectKind.LOCK_GRANT) {
+        provisionalLockNames.remove(key);
+      }
       switch (effect.kind()) {
         case PUT -> feedView.put("key " + key, toText(((Effect.Put) effect).value()));
         case DELETE, KEY_EXPIRE -> feedView.remove("key " + key);
@@ -220,7 +236,7 @@ final class ReferenceModel {
               : "LEASE_NOT_FOUND";
       case Operation.AwaitGrant await ->
           findClaim(await.name(), await.leaseId(), await.claimId())
-              .map(claim -> isOwner(claim.leaseId()) ? describeClaim(claim) : "NOT_AUTHORIZED")
+              .map(claim -> isOwner(claim.leaseId()) ? describePoll(claim) : "NOT_AUTHORIZED")
               .orElse("LEASE_NOT_FOUND");
       case Operation.CancelWait cancel ->
           findClaim(cancel.name(), cancel.leaseId(), cancel.claimId())
@@ -267,6 +283,14 @@ final class ReferenceModel {
               transaction.conditions().stream().map(condition -> getHolderLeaseId(condition.key())),
               transaction.mutations().stream().flatMap(this::listObservedLeases));
     };
+  }
+
+  private boolean isProvisional(ModelClaim claim) {
+    return claim.token() != 0 && provisionalLockNames.contains(claim.name());
+  }
+
+  private String describePoll(ModelClaim claim) {
+    return isProvisional(claim) ? "a provisional grant is never announced" : describeClaim(claim);
   }
 
   private long getHolderLeaseId(byte[] name) {

@@ -204,6 +204,53 @@ class HoldRulesTest extends ScriptedPartition {
     assertThat(next).isCompleted();
   }
 
+  @ParameterizedTest(name = "exitSeconds={0}")
+  @ValueSource(ints = {0, 11, 20})
+  void passesTheLockOverAnExitedWaiterAfterAFailoverAtAnyAgeOfItsPoll(int exitSeconds) {
+    Lock lock = cluster.awaitResult(client.acquireLockAsync("lock", LONG_WAITING));
+    var _ = enqueueWaiter(holder, LONG_WAITING);
+    CompletableFuture<Lock> next = enqueueWaiter(client, LONG_WAITING);
+    holderHost.kill();
+    deliverMessages();
+    cluster.runFor(ofSeconds(exitSeconds));
+    cluster.awaitResult(lock.releaseAsync());
+    promoteNode(nodeB);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(next).isCompleted();
+  }
+
+  @Test
+  void passesTheLockOverAnExitedWaiterAfterTwoFailovers() {
+    Lock lock = cluster.awaitResult(client.acquireLockAsync("lock", LONG_WAITING));
+    var _ = enqueueWaiter(holder, LONG_WAITING);
+    holderHost.kill();
+    promoteNode(nodeB);
+    cluster.awaitResult(lock.releaseAsync());
+    promoteNode(nodeC);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getLockInfo()).isEmpty();
+  }
+
+  @Test
+  void keepsTheGrantOfAReturningWaiterThroughAFailover() {
+    Lock lock = cluster.awaitResult(client.acquireLockAsync("lock", LONG_WAITING));
+    FrameRules.Rule polls = holdPolls();
+    CompletableFuture<Lock> wait = enqueueWaiter(holder, LONG_WAITING);
+    promoteNode(nodeB);
+    cluster.awaitResult(lock.releaseAsync());
+    LockInfo provisional = getLockInfo().orElseThrow();
+    polls.remove();
+    long token = cluster.awaitResult(wait).fencingToken();
+    promoteNode(nodeC);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(token);
+    assertThat(getLockInfo().map(LockInfo::leaseId)).contains(provisional.leaseId());
+    assertThat(token).isGreaterThan(provisional.fencingToken());
+  }
+
   @Test
   void keepsAGrantThatWasPolledLate() {
     Lock lock = cluster.awaitResult(client.acquireLockAsync("lock", LONG_WAITING));

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 /** Defects of holds, waits and the ShedLock provider. */
 final class HoldVariants {
   private static final String RENEWER = "client.internal.hold.LeaseRenewer";
+  private static final String POLLS = "core.state.serving.GrantPolls";
   private static final String ANNOUNCER = "core.state.serving.HoldAnnouncer";
 
   private HoldVariants() {}
@@ -99,7 +100,18 @@ final class HoldVariants {
         new BrokenVariant(
                 "An absent waiter keeps its grant",
                 "HoldRulesTest.passesTheLockOverAWaiterThatHasExited")
+            .replaceSource(POLLS, "poll.call().isConnected()", "true")
             .replaceSource(ANNOUNCER, "if (call.isConnected())", "if (true)"),
+        new BrokenVariant(
+                "No grant is provisional",
+                "HoldRulesTest.passesTheLockOverAnExitedWaiterAfterTwoFailovers")
+            .replaceSource(
+                "core.state.serving.LeaseLifecycle", "!waiterPresence.test(next)", "false"),
+        new BrokenVariant(
+                "A provisional grant is announced",
+                "HoldRulesTest.keepsTheGrantOfAReturningWaiterThroughAFailover")
+            .replaceSource(ANNOUNCER, "claim.provisional && call.isConnected()", "false")
+            .replaceSource(ANNOUNCER, "if (unclaimedGrants.mayBeAnnounced(claim))", "if (true)"),
         new BrokenVariant(
                 "An announced grant is withdrawn", "HoldRulesTest.keepsAGrantThatWasPolledLate")
             .replaceSource(ANNOUNCER, "claim.unannouncedPeriod = 0;", "return addTimeLeft(grant);"),
