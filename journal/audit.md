@@ -188,3 +188,22 @@ A second model-run review of changed checks:
 | `0e12966a`: the variant with a repeated claim expects `RequestsTakeEffectOnce` | As strict. No invariant changed; that one sees the second record first, and `ClaimsMatchLog` keeps a variant of its own |
 | `AmplificationTest` | It had lost the exact number of held pages. It now requires that every call that was not refused gets its page, and that those fit in the budget. A read that waits instead of being refused holds only its request |
 | `PlacementPlannerTest` | It required only that one primary stays for a second. It now requires all of them to. A suppressed node still takes no primary; a drain ignores only the penalty of earlier incarnations and of refused handovers |
+
+## Reading the last clock fixes, the client's windows and continuous backup
+
+A model-run audit read `30bdd90b`: the learner's durable time, the TTL guard, the bound on missing history, the client's two windows, application cursors, claims and increments under retries, reused idempotency keys,
+the gateway's forwarding, the value log's commit and collector, and continuous backup. It found no second holder, and no lost or repeated write in a cluster. **A restore could lose acknowledged writes**, so backup needs another reading.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| `restore --time` stopped at the first segment that had only later changes. Times rise only within a partition, so after a backlog it dropped other partitions' earlier changes and reported success | `RestorePointTest` | It reads up to the last segment with an earlier change |
+| `--all-changes` took the newest chain even before that had caught up, and so restored less than the default | `RestorePointTest` | Both take the chain that is complete to the latest time |
+| A failover let an exited or revoked waiter block a lock for its period | `HoldRulesTest`, `HoldStateTest` | [Provisional grants](absent-waiters.md). The auditor wrote this change, so nobody has reviewed it |
+| The default restore cuts by the primaries' clocks, so one that is ahead omits up to that much of the last writes | Reading | None. `--all-changes` includes them |
+
+| Changed check | Verdict |
+| --- | --- |
+| `FlowControlTest.refusesNoCallDuringAStallOrTheCatchUpAfterIt` | Weaker, with the product: a backlog that needs over 1 s of service after a stall now gets definite refusals |
+| `DataCommandsTest`, `ManagerServiceTest`, `GatewayAccessTest`, the conformance suite | As strict. They follow intended changes, and the cases that they lost are tested elsewhere |
+| Two ShedLock variants that also disable the primary's TTL guard | Accepted. They no longer show that ShedLock's own rule is needed beside that guard |
+| The harness's health criterion, `EarlyExpiryChecker`, `AmplificationTest`, `PlacementPlannerTest` | Stricter |
