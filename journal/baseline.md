@@ -24,4 +24,4 @@ Two runs before `c04040f`, with its seed, **failed** too. The first shared its c
 memory: it stalled for 10 s and lost 91 leases, in its first seconds. In the second the kernel killed the generator at 56 GB. The harness had
 let ZGC use half of the machine's memory, and now bounds that heap. The servers' code was the same in all three.
 
-[Gain over the baseline](../docs/performance.md#gain-over-the-baseline) compares the throughput.
+[Gain over the baseline](earlier-figures.md#gain-over-the-baseline) compares the throughput.

@@ -1,6 +1,6 @@
 # Failover stalls
 
-[The results](../docs/performance.md#failover-stalls) have the method. Unless stated, figures here are single runs of `bench/stress` on ten cores of a
+[The results](earlier-figures.md#failover-stalls) have the method. Unless stated, figures here are single runs of `bench/stress` on ten cores of a
 machine that ran other benchmarks on its other cores. Runs of one version differ by 50 to 140 ms, so smaller differences mean nothing.
 
 ## Where the time goes

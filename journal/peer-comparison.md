@@ -54,7 +54,7 @@ run hung until the 30 s timeout; the cause was not found, and it has not recurre
 
 ## What the full comparison showed
 
-[The results](../docs/performance.md#against-other-stores) corrected an assumption. The targets were sized for a Valkey of 125,000 puts/s
+[The results](earlier-figures.md#against-other-stores) corrected an assumption. The targets were sized for a Valkey of 125,000 puts/s
 and 290,000 mixed operations/s. With `WAIT` before `WAITAOF` and 32,768 calls in flight it reached 171,000 and 467,000, and 210,000 lock
 cycles/s, on 3.2 to 4 of its six cores. Ten times that many lock cycles would leave 2.9 µs of server CPU per cycle, for two records on
 three replicas; Tenure takes 34 µs. Its puts were also slower here (183,000/s) than on an idle machine (277,000/s). They were

@@ -21,7 +21,7 @@ The floors are estimates, in µs per `factory` operation on all three nodes:
 
 ## The first comparison
 
-[Performance](../docs/performance.md#the-production-shape) has the alternated runs of 0.1.0 and `d868a29`, which adds the safety rules R18 to R22, row segments,
+[Performance](earlier-figures.md#the-production-shape) has the alternated runs of 0.1.0 and `d868a29`, which adds the safety rules R18 to R22, row segments,
 whole RocksDB indexes, thread ranking and a minimum loop period.
 
 - The total CPU per operation did not change: a median of 37.3 µs against 38.2, inside the old range.

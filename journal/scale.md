@@ -1,6 +1,6 @@
 # Running on many machines
 
-[At scale](../docs/performance.md#at-scale) has the results and describes the machines. This is what was tried on the
+[At scale](earlier-figures.md#at-scale) has the results and describes the machines. This is what was tried on the
 way. Unless stated, a figure is from one run of `factory` on 18 nodes at scale 0.12 with 1,440 clients and 60 readers.
 Versions were not alternated, so small differences mean nothing.
 

@@ -5,7 +5,7 @@ spreads the load of a failover and a rebuild. The default of 16 was a guess.
 
 ## Method
 
-Three clusters ran at the same time, one per width, on the machines of [the scale runs](../docs/performance.md#at-scale):
+Three clusters ran at the same time, one per width, on the machines of [the scale runs](earlier-figures.md#at-scale):
 50 nodes on 25 machines in five zones, 1,366 partitions, and `factory` at scale 1/3 (116,700 operations/s) from 4,000
 clients with 60 readers. There was one run per cell, and the clusters had different machines, whose speeds vary, so
 only the large differences count. Percentiles are medians over seconds.

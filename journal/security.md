@@ -39,7 +39,7 @@ two additions were not measured separately.
 
 `factory` at scale 0.05 on three nodes and 256 partitions; server CPU per operation in seconds 30 to 57, in run order.
 The machine was saturated (load average 110 to 178 on 20 cores), so replicas were evicted and requests failed. These
-runs neither confirm nor refute the 15% target. [Later runs on an idle machine](../docs/performance.md#cost-of-tls-and-http) missed it.
+runs neither confirm nor refute the 15% target. [Later runs on an idle machine](earlier-figures.md#cost-of-tls-and-http) missed it.
 
 | Pair | Process, TLS | Process, plaintext | Event loops, TLS | Event loops, plaintext |
 | --- | --- | --- | --- | --- |

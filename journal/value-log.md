@@ -60,7 +60,7 @@ After a restart, a scan found every row intact.
 
 ## Extreme workloads
 
-[The figures](../docs/performance.md#the-state-store-and-extreme-workloads) are from the second form of `bench/cliffs`. The first offered 80% of the capacity
+[The figures](earlier-figures.md#the-state-store-and-extreme-workloads) are from the second form of `bench/cliffs`. The first offered 80% of the capacity
 at once, from a new generator on two cores. Six of nine cases failed requests, from 10,192 (`failover`, all in the warm-up) to 1.5 million (`data-4x`, which also
 filled the disk). With a ramp of 25 s, five of those six failed none. 2,000 clients that started at once were served 8,000 to 20,000 of 21,400 calls per second and
 fell 28 s behind. Whether the generator or the nodes limited that run is not known.
