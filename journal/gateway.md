@@ -36,9 +36,16 @@ save wake-ups but add about 0.2 ms in each direction, more than the 0.3 ms allow
 
 ## Merging gets
 
-Built in `3d529eaf` and reverted in `a05385e8`. No measurement of it was kept, so the decision rests on an estimate. The hottest key of `factory` has 10,300 gets/s. Each of 40 gateways
-sees 260 of them per second, which is 0.5 per round trip of 2 ms. A get is saved only when two arrive during one round trip: about a fifth of that key's gets at most, and under 1% of all
-operations. Every get would pay for a decoding and a table entry.
+Built in `3d529eaf` and reverted in `a05385e8`. To count its effect, that change was applied again with counters, on one gateway with `factory` at 8,800 operations/s from 300 clients, without TLS or readers.
+It was one run on a machine with a load average over 100, so the round trips were long. With 91,200 keys, the hottest also has twice its share at full scale. Both favor merging.
+
+| Mean round trip to the node, per 5 s | Gets saved | Gets that waited for an earlier one |
+| --- | --- | --- |
+| 8 to 14 ms | 10 to 13% | 18 to 22% |
+| 22 to 43 ms | 16 to 20% | 25 to 31% |
+
+Up to twice as many gets are delayed as are saved, and every get pays for a decoding and a table entry, so it stays out. The round trip of 2 ms that a real cluster has was not measured. By estimate, each of 40 gateways
+sees the hottest key 260 times per second, or 0.5 times per round trip, which saves at most a fifth of that key's gets.
 
 The [relays](hot-keys.md) stay, for direct clients. A gateway drops their hints, because its shared connection already saves the packets.
 

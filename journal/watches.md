@@ -38,3 +38,9 @@ The first benchmark put 12,000 watchers on four clients and met every target. Th
 
 An idle watcher probed its gateway every 300 ms, which is 30,000 round trips per second for 9,000 clients. It now does so every 600 ms, the longest interval that still moves it within a second.
 The two changes of the last row were not measured apart. Relying on the 2 s positions alone would end the probes, but leave a watcher on a silent gateway for about 2.6 s; that was not built.
+
+## Copies of a shared watch
+
+A gateway copied each frame to all watchers before it began the next. A change therefore waited behind the position that is sent every 2 s, and a burst cost a socket write per frame and watcher.
+Each watcher now has a list of unsent frames that one write carries. A push replaces an unsent position, positions alone go to 8 watchers per millisecond, and a loop iteration serves 8 watchers instead of 32.
+These came from reading the code, and their gain was not measured.
