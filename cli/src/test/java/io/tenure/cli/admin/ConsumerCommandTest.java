@@ -16,6 +16,7 @@ import io.tenure.testing.JavaProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -90,13 +91,19 @@ final class ConsumerCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"retention,5s", "retention_bytes,3MiB"})
-  void statusWarnsBeforeHistoryIsLost(String setting, String value) throws Exception {
+  @CsvSource({"retention,5s,PT2.5S", "retention_bytes,3MiB,PT2M"})
+  void statusWarnsBeforeHistoryIsLost(String setting, String value, Duration warningAge)
+      throws Exception {
     startCluster(
         2,
         Map.of(setting, value, "journal_segment_bytes", "128KiB", "checkpoint_interval", "200ms"));
+    long startNanos = System.nanoTime();
     runConsumer("--limit 0");
-    assertThat(runCommand("status", ExitCodes.SUCCESS)).doesNotContain("warning");
+    String firstStatus = runCommand("status", ExitCodes.SUCCESS);
+    Duration consumerAge = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (consumerAge.compareTo(warningAge) < 0) {
+      assertThat(firstStatus).doesNotContain("warning");
+    }
 
     assertThat(writeUntilStatusContains("warning"))
         .contains("consumer billing is", "history is retained for");

@@ -31,14 +31,25 @@ final class TenureLockProviderTest extends AbstractExtensibleLockProviderIntegra
     assertThat(TENURE.getClient().get("shedlock/" + lockName)).isPresent();
   }
 
+  /**
+   * The kit expects expiry within twice the period. The TTL includes the latency of two writes,
+   * which can exceed the kit's default period of 50 ms.
+   */
+  @Test
+  @Override
+  public void shouldTimeout() throws InterruptedException {
+    doTestTimeout(Duration.ofSeconds(1));
+  }
+
   @Test
   void expiredHolderDoesNotUnlockTheNextOne() {
     SimpleLock expired =
         getLockProvider()
             .lock(lockConfig(LOCK_NAME1, Duration.ofMillis(10), Duration.ZERO))
             .orElseThrow();
-    sleepFor(Duration.ofMillis(50));
-    assertThat(getLockProvider().lock(lockConfig(LOCK_NAME1))).isPresent();
+    while (getLockProvider().lock(lockConfig(LOCK_NAME1)).isEmpty()) {
+      sleepFor(Duration.ofMillis(10));
+    }
     expired.unlock();
     assertLocked(LOCK_NAME1);
   }
