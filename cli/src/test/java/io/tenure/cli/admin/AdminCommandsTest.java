@@ -113,7 +113,7 @@ final class AdminCommandsTest {
     cluster.getNodes().get(2).start();
     awaitStatus("waiting for node-0,");
     assertOutput("status", ExitCodes.UNAVAILABLE, "lost its data");
-    assertOutput("partition recover 0", ExitCodes.SUCCESS, "node-2  yes");
+    assertOutput("partition recover 0 --timeout 30s", ExitCodes.SUCCESS, "node-2  yes");
     assertOutput(
         "partition recover --all --accept-data-loss",
         ExitCodes.CONDITION_FAILED,
@@ -121,7 +121,7 @@ final class AdminCommandsTest {
     assertOutput(
         "partition recover 0 --node node-2", ExitCodes.INVALID_INPUT, "--accept-data-loss");
     assertOutput(
-        "partition recover 0 --node node-2 --accept-data-loss --holders-stopped",
+        "partition recover 0 --node node-2 --accept-data-loss --holders-stopped --timeout 30s",
         ExitCodes.SUCCESS,
         "on node-2");
     assertOutput("get key --json --timeout 30s", ExitCodes.SUCCESS, "stored-value");
@@ -150,13 +150,13 @@ final class AdminCommandsTest {
                 .output()
                 .matches("(?s)70 of 70 partitions: ALL KEYS are lost.*  0-69\\s.*"));
     assertOutput(
-        "partition recover --all --accept-data-loss --holders-stopped",
+        "partition recover --all --accept-data-loss --holders-stopped --timeout 30s",
         ExitCodes.SUCCESS,
         "recovered 70 of 70");
     assertOutput("scan --timeout 30s", ExitCodes.SUCCESS, "");
     assertThat(runJsonCommand("put key new-value --if-absent").get("version").asLong())
         .isGreaterThan(version + (1L << 39));
-    assertOutput("partition recover --all", ExitCodes.SUCCESS, "no partition needs");
+    assertOutput("partition recover --all --timeout 30s", ExitCodes.SUCCESS, "no partition needs");
   }
 
   private void startCluster(int nodeCount, int partitionCount) throws IOException {
