@@ -9,6 +9,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a shell command for each batch, with JSON lines on its input. Exit code 0 acknowledges it.
@@ -18,7 +19,10 @@ import java.util.Map;
  */
 final class CommandSink implements ChangeSink {
   private final ProcessBuilder builder;
-  private final Process guard;
+
+  /** Requested once: after an exit, {@link Process#onExit} waits for whoever has reused the pid. */
+  private final CompletableFuture<Process> guardExit;
+
   private final Writer guardInput;
 
   CommandSink(String command) throws IOException {
@@ -26,11 +30,12 @@ final class CommandSink implements ChangeSink {
       throw new IllegalArgumentException("--exec is empty; it would discard every change");
     }
     builder = createBuilder(command);
-    guard =
+    Process guard =
         new ProcessBuilder("setsid", "sh", "-c", Scripts.readScript("session-guard.sh"))
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
+    guardExit = guard.onExit();
     guardInput = guard.outputWriter();
   }
 
@@ -76,7 +81,7 @@ final class CommandSink implements ChangeSink {
   @Override
   public synchronized void close() throws IOException {
     guardInput.close();
-    guard.onExit().join();
+    guardExit.join();
   }
 
   /** Undoes the launcher's replacement of an ASCII locale. */
