@@ -207,3 +207,13 @@ the gateway's forwarding, the value log's commit and collector, and continuous b
 | `DataCommandsTest`, `ManagerServiceTest`, `GatewayAccessTest`, the conformance suite | As strict. They follow intended changes, and the cases that they lost are tested elsewhere |
 | Two ShedLock variants that also disable the primary's TTL guard | Accepted. They no longer show that ShedLock's own rule is needed beside that guard |
 | The harness's health criterion, `EarlyExpiryChecker`, `AmplificationTest`, `PlacementPlannerTest` | Stricter |
+
+Four runs with TLS and `--audit`, on 32 cores at load averages of 100 to 200. None violated a promise, and the harness failed all four, because a server still ran 10 s after SIGTERM.
+The probable cause is an HTTP request that is accepted during the 5 s of handovers and then waits 10 s for a primary.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `30bdd90b` | `gateway-faults.yaml`, 25 faults, seed 610404770 | All 34 checks held, on only 829 successful calls of the audit |
+| `5fbe8c15` with both fixes | `all-faults.yaml`, seed 267700974 | Unchecked: it stopped because a node was still suppressed after 120 s |
+| `6bb37421` | `all-faults.yaml` for 3 min, 12 faults, seed 1006080614 | All 34 checks held |
+| `6bb37421` | The same without wiped, old and corrupt disks, 23 faults, seed 2025752381 | All 34 checks held |
