@@ -25,6 +25,6 @@ With the threads gone, a heap dump still showed three paths to the class loader:
 | --- | --- |
 | Netty's thread-local map on the thread that loaded the credentials | A helper thread loads them. Only removing the map crashed the JVM: that thread then ended after BoringSSL was unloaded, and ran its destructor |
 | Netty's listener for the flight recorder | Its events are off by default |
-| The JDK's one-entry cache of the last record class whose `equals` was linked | The three records that the client compares have explicit methods |
+| The JDK's one-entry cache of the last record class whose `equals` was linked | The records that the client compares have explicit methods. `RouteWatch` was missed at first, because only a failover compares it |
 
 The wrong guess was JNI: Netty's native libraries hold no global reference to their classes.

@@ -5,6 +5,8 @@ import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a replica how much log follows {@code afterIndex}. A {@link LagReply} answers.
@@ -36,5 +38,20 @@ public record LagRequest(int partition, long afterIndex, boolean exactAge, LogPo
         reader.readVarLong(),
         reader.readBoolean(),
         LogPosition.decode(reader));
+  }
+
+  /** The JDK would cache a generated method, and with it the application's class loader. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LagRequest that
+        && partition == that.partition
+        && afterIndex == that.afterIndex
+        && exactAge == that.exactAge
+        && lastRecord.equals(that.lastRecord);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(partition, afterIndex, exactAge, lastRecord);
   }
 }

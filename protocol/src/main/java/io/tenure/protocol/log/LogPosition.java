@@ -2,6 +2,7 @@ package io.tenure.protocol.log;
 
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies a log record. Positions order by primary epoch, then by index. */
 public record LogPosition(long primaryEpoch, long index) implements Comparable<LogPosition> {
@@ -22,5 +23,18 @@ public record LogPosition(long primaryEpoch, long index) implements Comparable<L
 
   public static LogPosition decode(ByteReader reader) {
     return new LogPosition(reader.readVarLong(), reader.readVarLong());
+  }
+
+  /** The JDK would cache a generated method, and with it the application's class loader. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LogPosition that
+        && primaryEpoch == that.primaryEpoch
+        && index == that.index;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(primaryEpoch) + Long.hashCode(index);
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,5 +39,18 @@ public record RouteWatch(int partition, long primaryEpoch) implements Message {
     return config != null && config.primaryEpoch() > primaryEpoch
         ? new RouteNotice(config, map.getNode(config.primary().nodeId()))
         : null;
+  }
+
+  /** The JDK would cache a generated method, and with it the application's class loader. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RouteWatch that
+        && partition == that.partition
+        && primaryEpoch == that.primaryEpoch;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(partition, primaryEpoch);
   }
 }
