@@ -51,6 +51,9 @@ final class HttpApi implements Api {
   private final String accessToken;
   private final Recording recording;
 
+  /** The first write is always repeated, so that a run of few calls tests idempotency keys too. */
+  private volatile boolean hasRepeatedCall;
+
   private record Result(Outcome outcome, JsonNode body) {}
 
   /**
@@ -78,9 +81,11 @@ final class HttpApi implements Api {
     if (!request.isRead()
         && request.waitMillis == 0
         && isFinal(first)
-        && ThreadLocalRandom.current().nextDouble() < REPETITION_PROBABILITY) {
+        && (!hasRepeatedCall
+            || ThreadLocalRandom.current().nextDouble() < REPETITION_PROBABILITY)) {
       Result second = sendAttempt(message, idempotencyKey, STREAM_TIMEOUT);
       if (isFinal(second)) {
+        hasRepeatedCall = true;
         recording.addEvent(new Event.Repetition(request, reply, createReply(second, startNanos)));
       }
     }
