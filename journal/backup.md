@@ -53,7 +53,7 @@ With one pending request for the end, the lag was twice the feed's delay: up to 
 at a load average of 80, so the two runs do not isolate the gain. A chain at first ended only when its direct successor had caught up. A test damaged that successor, and the old chain was then followed and kept for ever.
 
 The stall timeout was 120 s without any change. Under load that never passed, because the other partitions kept sending changes. Now only rows and finished partitions count, for `--timeout`.
-Two restores on the overloaded machine ended at one call with an unknown outcome.
+Two restores on the overloaded machine ended at one call with an unknown outcome, so the loader now repeats those too.
 At a load average of about 200, a run of `verification/restore` with `--scale 0.05` and 4,096 partitions never completed its first snapshot, because nodes did not answer for 10 s.
 
 On that machine, with 4,096 partitions and one run each, including the start of the JVM:

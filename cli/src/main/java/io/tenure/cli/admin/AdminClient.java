@@ -106,7 +106,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Sends a request that changes nothing, and repeats it within the timeout while the leader is
+   * Sends a query or a compare-and-set, and repeats it within the timeout while the leader is
    * unavailable.
    */
   public AdminReply sendQuery(AdminRequest.Builder request) throws InterruptedException {

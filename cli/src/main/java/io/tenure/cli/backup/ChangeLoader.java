@@ -1,5 +1,6 @@
 package io.tenure.cli.backup;
 
+import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.OverloadedException;
 import io.tenure.client.UnavailableException;
 import java.time.Duration;
@@ -23,7 +24,10 @@ final class ChangeLoader {
   private final Map<String, KeyChange> changesByKey = new HashMap<>();
   private int batchBytes;
 
-  /** Refused changes are sent again until none has succeeded for {@code timeout}. */
+  /**
+   * Changes that were refused or timed out are sent again until none has succeeded for {@code
+   * timeout}. An attempt that is past its deadline cannot overtake a later change (R10).
+   */
   ChangeLoader(Function<KeyChange, CompletableFuture<?>> sender, Duration timeout) {
     this.sender = sender;
     this.timeout = timeout;
@@ -48,7 +52,7 @@ final class ChangeLoader {
       Thread.sleep(delay);
       Map<String, CompletableFuture<?>> results = new HashMap<>();
       changesByKey.forEach((key, change) -> results.put(key, sender.apply(change)));
-      CompletionException refusal = null;
+      CompletionException failure = null;
       for (Map.Entry<String, CompletableFuture<?>> result : results.entrySet()) {
         try {
           result.getValue().join();
@@ -56,14 +60,15 @@ final class ChangeLoader {
           progressNanos = System.nanoTime();
         } catch (CompletionException exception) {
           if (!(exception.getCause() instanceof OverloadedException
-              || exception.getCause() instanceof UnavailableException)) {
+              || exception.getCause() instanceof UnavailableException
+              || exception.getCause() instanceof OutcomeUnknownException)) {
             throw exception;
           }
-          refusal = exception;
+          failure = exception;
         }
       }
-      if (refusal != null && System.nanoTime() - progressNanos >= timeout.toNanos()) {
-        throw refusal;
+      if (failure != null && System.nanoTime() - progressNanos >= timeout.toNanos()) {
+        throw failure;
       }
     }
     batchBytes = 0;

@@ -193,7 +193,7 @@ public final class RestoreCommand implements Callable<Integer> {
   void changeRestoreId(RestorePoint point, long expectedId, long nextId)
       throws IOException, InterruptedException {
     try (AdminClient admin = AdminClient.connect(arguments)) {
-      admin.sendRequest(
+      admin.sendQuery(
           AdminRequest.newBuilder()
               .setRestore(
                   RestoreChange.newBuilder()

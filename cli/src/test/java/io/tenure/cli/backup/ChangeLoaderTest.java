@@ -1,0 +1,38 @@
+package io.tenure.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.OutcomeUnknownException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ChangeLoaderTest {
+  private final AtomicInteger attemptCount = new AtomicInteger();
+
+  @Test
+  void repeatsChangeWithUnknownOutcome() throws InterruptedException {
+    loadChange(Duration.ofHours(1));
+    assertThat(attemptCount).hasValue(2);
+  }
+
+  @Test
+  void failsAfterTimeoutWithoutProgress() {
+    assertThatThrownBy(() -> loadChange(Duration.ZERO))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  private void loadChange(Duration timeout) throws InterruptedException {
+    ChangeLoader loader =
+        new ChangeLoader(
+            _ ->
+                attemptCount.incrementAndGet() == 1
+                    ? CompletableFuture.failedFuture(new OutcomeUnknownException("no response"))
+                    : CompletableFuture.completedFuture(true),
+            timeout);
+    loader.addChange(new KeyChange("key", null, 0, 0));
+    loader.flushChanges();
+  }
+}
