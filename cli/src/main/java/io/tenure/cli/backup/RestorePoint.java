@@ -27,6 +27,13 @@ record RestorePoint(Chain chain, Instant time, boolean includesLaterChanges) {
     // Of equal elements, max returns the first.
     Chain chain =
         chains.reversed().stream().max(Comparator.comparing(Chain::getEndTime)).orElseThrow();
+    Chain newest = chains.getLast();
+    if (includesLaterChanges && !newest.equals(chain) && newest.coversTime(newest.getStartTime())) {
+      throw new IllegalArgumentException(
+          ("--all-changes is ambiguous: %s is complete up to a later time than %s, which replaced"
+                  + " it and may have later changes; restore one of those directories")
+              .formatted(chain.directory(), newest.directory()));
+    }
     return new RestorePoint(chain, chain.getEndTime(), includesLaterChanges);
   }
 

@@ -73,6 +73,18 @@ class RestorePointTest {
   }
 
   @Test
+  void refusesAllChangesIfASupersededChainEndsLater() throws Exception {
+    writeChain(1_000, 9_000, createPut(8_900, 0, "a", 0));
+    writeChain(8_500, 8_700, createPut(20_000, 1, "b", 0));
+    List<Chain> chains = Chain.readChains(directory);
+    assertThat(readKeys(RestorePoint.selectLatest(chains, false))).contains("a 0");
+    assertThatThrownBy(() -> RestorePoint.selectLatest(chains, true))
+        .hasMessageContainingAll("chain-000000001", "chain-000000002");
+    List<Chain> newest = Chain.readChains(chains.getLast().directory());
+    assertThat(readKeys(RestorePoint.selectLatest(newest, true))).contains("b 0");
+  }
+
+  @Test
   void restoresTimeLeftOfTtls() throws Exception {
     writeChain(1_000, 9_000, createPut(2_000, 0, "a", 3_001), createPut(2_000, 0, "b", 3_000));
     assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 1", "b deleted");

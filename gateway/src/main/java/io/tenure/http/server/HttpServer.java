@@ -40,6 +40,9 @@ public final class HttpServer {
   /** The main port may take half of the descriptors, and storage and peers need the rest. */
   private static final int MAX_CONNECTIONS = Math.min(16_384, ProcessLimits.MAX_DESCRIPTORS / 4);
 
+  /** Container runtimes send SIGKILL after 10 s, which a call without a primary can outlast. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(9);
+
   private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 256;
@@ -100,7 +103,7 @@ public final class HttpServer {
 
   /**
    * Stops once {@code processExit} has completed, while the process's readiness probe fails.
-   * Answers the accepted requests, and blocks until then.
+   * Answers the accepted requests, and blocks until then or for {@link #DRAIN_TIMEOUT}.
    */
   public void drain(CompletableFuture<?> processExit) throws InterruptedException {
     stopping = true;
@@ -110,6 +113,9 @@ public final class HttpServer {
     }
     processExit.join();
     while (group.submit(this::requestStop).sync().getNow() || handlerCount.get() > 0) {
+      if (getNanos() - stopNanos >= DRAIN_TIMEOUT.toNanos()) {
+        return;
+      }
       Thread.sleep(STOP_POLL_INTERVAL);
     }
   }

@@ -10,6 +10,7 @@ import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -55,6 +56,27 @@ final class ValueLogStoreTest {
     int[] rowCount = {0};
     view.scanRows(fromKey, MAX_KEY, (_, _) -> ++rowCount[0] > 0);
     return rowCount[0];
+  }
+
+  @Test
+  void keepsNoChangeOfABatchWhoseProducerFails() throws IOException {
+    node.openStore();
+    putRows(0, 0, 3, 1000);
+
+    assertThatThrownBy(
+            () ->
+                node.store.writeBatch(
+                    batch -> {
+                      batch.delete(createKey(0, 0));
+                      batch.put(createKey(0, 3), node.createValue(1000), 0, 1000);
+                      batch.put(createKey(0, 4), node.createValue(1000), 0, 1000);
+                      throw new UncheckedIOException(new IOException("a read failed"));
+                    }))
+        .hasMessageContaining("a read failed");
+
+    assertThat(node.store.getValues(List.of(createKey(0, 0), createKey(0, 3), createKey(0, 4))))
+        .map(value -> value != null)
+        .containsExactly(true, false, false);
   }
 
   @Test

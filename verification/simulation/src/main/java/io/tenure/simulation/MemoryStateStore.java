@@ -51,6 +51,15 @@ public final class MemoryStateStore implements StateStore {
   public synchronized void writeBatch(Consumer<Batch> producer) {
     List<PreviousRow> previousRows = new ArrayList<>();
     unflushedBatches.add(previousRows);
+    try {
+      applyChanges(producer, previousRows);
+    } catch (RuntimeException failure) {
+      revertLastBatch();
+      throw failure;
+    }
+  }
+
+  private void applyChanges(Consumer<Batch> producer, List<PreviousRow> previousRows) {
     producer.accept(
         new Batch() {
           @Override
@@ -118,12 +127,16 @@ public final class MemoryStateStore implements StateStore {
   /** Discards a random suffix of the batches written since the last flush. */
   public synchronized void simulateCrash(RandomGenerator random) {
     for (int lostCount = random.nextInt(unflushedBatches.size() + 1); lostCount > 0; lostCount--) {
-      List<PreviousRow> previousRows = unflushedBatches.remove(unflushedBatches.size() - 1);
-      Collections.reverse(previousRows);
-      previousRows.forEach(row -> replaceRow(row.key(), row.value()));
+      revertLastBatch();
     }
     flush();
     openViewCount = 0;
+  }
+
+  private void revertLastBatch() {
+    List<PreviousRow> previousRows = unflushedBatches.remove(unflushedBatches.size() - 1);
+    Collections.reverse(previousRows);
+    previousRows.forEach(row -> replaceRow(row.key(), row.value()));
   }
 
   /** Returns an independent store with the current rows, all flushed. */
