@@ -1,4 +1,4 @@
-# The campaign on 24 nodes
+# The campaign on 24 and 150 nodes
 
 ## Problem
 
@@ -42,3 +42,48 @@ The checker assumes that clocks agree within 50 ms. In the one printed case of e
 Clock error is therefore the probable cause. **It is not confirmed:** the histories were deleted, and the runs have no repeat with a result.
 
 Raising the assumed error would hide real overlaps of holds that last 50 ms. The campaign now measures the clocks, sets them with `set_clocks`, and keeps its histories.
+With clocks within 31 ms, a growth of 300 s and eight other runs, two of them on 150 nodes, had no violation. The rebuild has no repeat with a result.
+
+## The stages of a call
+
+`stages` on 24 nodes at f35e8462, once, a minute after a restart of all nodes, with replicas still moving. These machines were slower than those above.
+
+| Path | p50 / p99, ms | Adds at p50 |
+| --- | --- | --- |
+| Floor: get; put | 3.6 / 29; 9.6 / 75 | |
+| A round trip between two kernels | 3.4 / 26 | |
+| Direct get from an idle client | 8.0 / 87 | 4.6: the client's and the node's loops, each waiting for a CPU |
+| Through the gateway | 11.3 / 75 | 3.3. Its loop takes 0.6 cores for 9,400 calls/s |
+| The workload's get | 11.5 / 81 | 0.2, of which the generator's lateness is 0.1 |
+| Direct put | 25.2 / 128 | 17.2 over a get, of which a mean sync is 1.5 |
+| Through the gateway; the workload's put | 28.4 / 111; 33.8 / 119 | 3.2; 5.4 |
+| Hottest partition: direct get; put | 5.5 / 56; 26.6 / 96 | Nothing |
+
+The generator is no part worth removing. A server's four cores are 2.4 to 2.9 busy, of which the nodes take 1.1 to 1.6; the rest is the virtual network and disk.
+None of these stages has been shortened. The node's queue and loop are not separated.
+
+## Handovers without a fault
+
+A growth by 25% made 2,129 handovers and was unfinished after 300 s. The first guess was that returning nodes are penalized for catching up. The manager's log refuted that for a zone cut:
+the zone had three replicas 7 s after its return. The node that kept partitions degraded was on a machine that lost 10 to 25% of its CPU to the host. It was slow under load,
+prompt once evicted, and so readmitted about every 50 s. On 150 nodes the log shows the same cycle for many nodes. Whether a higher `slow_peer_delay` would serve better is not measured.
+
+## Power loss
+
+| Build | Nodes | Failed | Leases lost | Calm after the return, s | Disk reads, MiB/s |
+| --- | --- | --- | --- | --- | --- |
+| f35e8462 | 24 | 691,510 | 10,793 | 67 | |
+| f782a45f | 30 | 595,823 | 11,262 | 60 | 414 |
+| The same without the value log's prefetch | 30 | 453,190 | 8,646 | 52 | 80 |
+
+The prefetch read up to 200 MB/s at every promotion, for no gain, and was removed. Nodes registered 17 to 33 s after the power returned. The heap takes 7 to 16 s
+on these machines, and still 5 to 9 s without `AlwaysPreTouch`, so that option stayed. An index of 19 million keys and the journal take 6 to 12 s more.
+
+## 150 nodes
+
+[The figures](../docs/performance.md#fleet) are from one preload, of under six minutes. In the cold start, the calls that timed out were mostly on the node of the hottest partition,
+which has 13,700 calls/s. Why renewals waited there, although they have priority, is not known; nor why 14 leases were lost with the manager leader's machine.
+A second cold start of the clients, on warm gateways and nodes, failed nothing. The full disk refused puts until its primaries were handed over.
+
+The second floor and the rebuild have no result: their start times left too little time for the previous run's collection, and the collector counted one run's archives as the next one's.
+It now checks the run of each archive.

@@ -30,8 +30,11 @@ class Collector:
             connection.settimeout(TIMEOUT_SECONDS)
             with connection, tempfile.TemporaryFile(dir=self.directory) as file, contextlib.suppress(OSError, zipfile.BadZipFile):
                 shutil.copyfileobj(connection.makefile("rb"), file)
-                zipfile.ZipFile(file).extractall(self.directory)
-                self.expected_count -= 1
+                archive = zipfile.ZipFile(file)
+                # A late machine may still be sending the results of an earlier run.
+                if archive.comment.decode() == self.directory.name:
+                    archive.extractall(self.directory)
+                    self.expected_count -= 1
 
     def wait_for_archives(self, timeout_seconds: int) -> None:
         self.thread.join(timeout_seconds)
@@ -42,6 +45,8 @@ class Collector:
 
 def send_results(machine: Machine, directory: Path) -> None:
     archive = Path(shutil.make_archive(str(directory), "zip", directory))
+    with zipfile.ZipFile(archive, "a") as labelled:
+        labelled.comment = directory.name.encode()
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         try:
