@@ -18,6 +18,22 @@ The calm client's p99 varies by a factor of two between equal runs, so only larg
 So the fair queue, the commit window, the slices and the bucket show no gain in these cases. Four greedy clients are probably held back by their windows alone; `flood`, `large-puts` and `catch-up-60` would test more.
 The client's retry tokens were not switched off. [Thread scheduling](thread-scheduling.md) compares `CpuReservation` with its replacement, and finds no difference beyond the noise.
 
+## A second ablation
+
+Temporary switches at e8bd206a, **one run each**. The `greedy-puts` runs had a quiet host and their data in memory. During the `greedy-gets` runs the host withheld about a quarter of the CPU time,
+and each ran beside its own control.
+
+| Switched off | Case | Calm p99 with it, ms | Without it |
+| --- | --- | --- | --- |
+| The commit window's delay limit | `greedy-puts` | 44 | 99, with 35% more puts |
+| The client window's decrease | `greedy-puts` | 44 | 35, with 21% more puts |
+| `ThreadScheduler`, which replaced `CpuReservation` | `greedy-puts` | 44 | 53, with 11% fewer puts |
+| The same | `greedy-gets` | 39 | 41 |
+| The fair queue's turns | `greedy-gets` | 36 | 32 |
+| Slices of 1 ms, for 100 ms | `greedy-gets` | 34 | 41 |
+
+Only the commit window shows a gain beyond the noise. The client window contradicts its first result; it is kept because it bounds a node's queues under an open loop, which this case does not have.
+
 ## Constants
 
 The named numeric constants of the classes that implement each part. The aim of a third was missed: memory and responses had no bound before, and bounding them took what health and the client saved.
