@@ -217,3 +217,9 @@ The probable cause is an HTTP request that is accepted during the 5 s of handove
 | `5fbe8c15` with both fixes | `all-faults.yaml`, seed 267700974 | Unchecked: it stopped because a node was still suppressed after 120 s |
 | `6bb37421` | `all-faults.yaml` for 3 min, 12 faults, seed 1006080614 | All 34 checks held |
 | `6bb37421` | The same without wiped, old and corrupt disks, 23 faults, seed 2025752381 | All 34 checks held |
+
+## Different digests in the simulator
+
+Two of about 15,000 seeds at 79f3c92b, 9008116 and 9040933, ended with a replica that had a current header and old rows. The first suspects were the coalesced opening of views and the replay after
+a rollback. The cause was the simulator's own store: a batch reads stored deadlines, that read failed with the disk, and `MemoryStateStore` kept the batch's first half. The real stores apply nothing
+until the producer has returned, which `ValueLogStoreTest` now checks. Seeds 9242839 (a stale read) and 9275483 (a wrong counter) at 8d7f9434 also had such a half batch, and pass without it.
