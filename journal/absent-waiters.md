@@ -31,6 +31,9 @@ A grant is provisional if the waiter's poll has a closed connection, or if it ha
 A waiter that is connected, or has just queued, costs no further record. A lock is still blocked for a period by a waiter whose machine dies with a poll open, which cannot be told from a holder
 that dies just after its grant, and by one that exits between two polls if its turn and a failover follow within 3 s.
 
+The first version did not count an answer to a closed connection as contact. A waiter whose connection was reset just after it queued then lost its turn at once, not after 3 s.
+Seeds 9241433, 9260245 and 9274395 found that among 13,000, after 600 had passed. Such an answer counts again, and only makes the grant provisional.
+
 A waiter that misses its turn queues again, so the history checker must allow it more grants. Allowing any grant for each 3 s of a wait would hide an acquisition that was applied twice.
 It allows only released grants from the queue, and only those that precede the lease which the call returned.
 Three random seeds then failed that check although the cluster was right. In two, a frozen primary set a deadline that had passed at its commit, and the wait queued again at once; the

@@ -34,6 +34,9 @@ public final class Claim extends LeaseMember<Claim> {
   /** When a serving primary last received a poll of this waiter or answered it, or 0. */
   public long lastContactNanos;
 
+  /** Whether a serving primary's last answer to this waiter went to an open connection. */
+  public boolean pollExpected;
+
   private final short holderBytes;
 
   Claim(

@@ -71,7 +71,7 @@ final class GrantPolls {
       return poll.call().isConnected();
     }
     return waiter.index > state.committed.header.appliedIndex
-        || unclaimedGrants.hasRecentContact(waiter);
+        || (waiter.pollExpected && unclaimedGrants.hasRecentContact(waiter));
   }
 
   void onLockChanged(Effect.LockChange change) {

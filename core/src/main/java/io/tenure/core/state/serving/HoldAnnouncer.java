@@ -72,7 +72,8 @@ final class HoldAnnouncer {
                 .formatted(queued.leaseId(), Keys.formatKey(getLockName(call))));
       }
       Claim claim = state.leases.findClaim(getLockName(call), queued.leaseId(), queued.claimId());
-      if (claim != null && call.isConnected()) {
+      if (claim != null) {
+        claim.pollExpected = call.isConnected();
         unclaimedGrants.recordContact(claim);
       }
       return new Result.Queued(

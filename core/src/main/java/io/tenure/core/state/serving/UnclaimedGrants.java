@@ -44,8 +44,7 @@ final class UnclaimedGrants {
   }
 
   boolean hasRecentContact(Claim claim) {
-    return claim.lastContactNanos != 0
-        && loop.getNanos() - claim.lastContactNanos < ABSENCE_TIMEOUT_NANOS;
+    return loop.getNanos() - claim.lastContactNanos < ABSENCE_TIMEOUT_NANOS;
   }
 
   /**

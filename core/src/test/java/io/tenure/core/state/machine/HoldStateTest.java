@@ -191,6 +191,20 @@ final class HoldStateTest {
   }
 
   @Test
+  void keepsAGrantForTheAbsenceTimeoutAfterALostReplyToTheAcquisition() {
+    Result.LockGranted first = acquireLock();
+    node.runWithCommits(ofSeconds(10));
+    node.startCall(createAcquire(0)).connected = false;
+    node.runWithCommits(ofMillis(10));
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+
+    node.runWithCommits(ofMillis(2_800));
+    assertThat(findToken()).isPresent();
+    node.runWithCommits(ofMillis(300));
+    assertThat(findToken()).isEmpty();
+  }
+
+  @Test
   void releasesAProvisionalGrantAfterARestart() {
     grantToDisconnectedWaiter();
     restartNode(0);
