@@ -223,3 +223,16 @@ The probable cause is an HTTP request that is accepted during the 5 s of handove
 Two of about 15,000 seeds at 79f3c92b, 9008116 and 9040933, ended with a replica that had a current header and old rows. The first suspects were the coalesced opening of views and the replay after
 a rollback. The cause was the simulator's own store: a batch reads stored deadlines, that read failed with the disk, and `MemoryStateStore` kept the batch's first half. The real stores apply nothing
 until the producer has returned, which `ValueLogStoreTest` now checks. Seeds 9242839 (a stale read) and 9275483 (a wrong counter) at 8d7f9434 also had such a half batch, and pass without it.
+
+## Two further readings
+
+One read the provisional grants and the changes to routing and watches at 6bb37421, the other read 801d1f26, `lock run`, backup, import and recovery. Neither found two holders within the assumptions.
+
+| Finding, by reading | Change |
+| --- | --- |
+| `restore --all-changes` could select a superseded chain, and omit later changes | It refuses, and names both chains |
+| `import` repeated a put with an unknown outcome, which could undo an application's write | Only a restore repeats those |
+| After a freeze past the deadline, the grace period of `lock run` starts at the resumption | None |
+| `partition recover --all` can promote a candidate although a newer replica returned after its listing | None |
+
+Seed 9496887 fails at 801d1f26 and is not fixed: a replica joins right after two overlapping freezes of its primary and takes over, and a lease then lasts about 650 ms too long, which is the length of the freeze.

@@ -21,16 +21,21 @@ final class ChangeLoader {
 
   private final Function<KeyChange, CompletableFuture<?>> sender;
   private final Duration timeout;
+  private final boolean soleWriter;
   private final Map<String, KeyChange> changesByKey = new HashMap<>();
   private int batchBytes;
 
   /**
-   * Changes that were refused or timed out are sent again until none has succeeded for {@code
-   * timeout}. An attempt that is past its deadline cannot overtake a later change (R10).
+   * Refused changes are sent again until none has succeeded for {@code timeout}.
+   *
+   * @param soleWriter whether no other client can write the keys. Only then is a change with an
+   *     unknown outcome sent again too, because a second application would undo that client's write
    */
-  ChangeLoader(Function<KeyChange, CompletableFuture<?>> sender, Duration timeout) {
+  ChangeLoader(
+      Function<KeyChange, CompletableFuture<?>> sender, Duration timeout, boolean soleWriter) {
     this.sender = sender;
     this.timeout = timeout;
+    this.soleWriter = soleWriter;
   }
 
   boolean hasPendingChange(String key) {
@@ -61,7 +66,7 @@ final class ChangeLoader {
         } catch (CompletionException exception) {
           if (!(exception.getCause() instanceof OverloadedException
               || exception.getCause() instanceof UnavailableException
-              || exception.getCause() instanceof OutcomeUnknownException)) {
+              || (soleWriter && exception.getCause() instanceof OutcomeUnknownException))) {
             throw exception;
           }
           failure = exception;

@@ -121,7 +121,9 @@ public final class ImportCommand implements Callable<Integer> {
   private long loadLines(TenureClient client, FileChannel input, LongAdder progress)
       throws IOException, InterruptedException {
     KeyLineReader reader = new KeyLineReader(Channels.newInputStream(input));
-    ChangeLoader loader = new ChangeLoader(row -> putKey(client, row), arguments.getTimeout());
+    ChangeLoader loader =
+        new ChangeLoader(
+            row -> putKey(client, row), arguments.getTimeout(), /* soleWriter= */ false);
     for (KeyChange row = reader.readKey(); row != null; row = reader.readKey()) {
       if (loader.hasPendingChange(row.key())) {
         loader.flushChanges();

@@ -234,7 +234,8 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
       ChangeLoader loader =
-          new ChangeLoader(change -> sendChange(client, change), arguments.getTimeout());
+          new ChangeLoader(
+              change -> sendChange(client, change), arguments.getTimeout(), /* soleWriter= */ true);
       long changeCount = point.readChanges(partIndex, progress, loader::addChange);
       loader.flushChanges();
       return changeCount;

@@ -14,24 +14,32 @@ class ChangeLoaderTest {
 
   @Test
   void repeatsChangeWithUnknownOutcome() throws InterruptedException {
-    loadChange(Duration.ofHours(1));
+    loadChange(Duration.ofHours(1), /* soleWriter= */ true);
     assertThat(attemptCount).hasValue(2);
   }
 
   @Test
   void failsAfterTimeoutWithoutProgress() {
-    assertThatThrownBy(() -> loadChange(Duration.ZERO))
+    assertThatThrownBy(() -> loadChange(Duration.ZERO, /* soleWriter= */ true))
         .hasCauseInstanceOf(OutcomeUnknownException.class);
   }
 
-  private void loadChange(Duration timeout) throws InterruptedException {
+  @Test
+  void doesNotRepeatUnknownOutcomeBesideOtherWriters() {
+    assertThatThrownBy(() -> loadChange(Duration.ofHours(1), /* soleWriter= */ false))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(attemptCount).hasValue(1);
+  }
+
+  private void loadChange(Duration timeout, boolean soleWriter) throws InterruptedException {
     ChangeLoader loader =
         new ChangeLoader(
             _ ->
                 attemptCount.incrementAndGet() == 1
                     ? CompletableFuture.failedFuture(new OutcomeUnknownException("no response"))
                     : CompletableFuture.completedFuture(true),
-            timeout);
+            timeout,
+            soleWriter);
     loader.addChange(new KeyChange("key", null, 0, 0));
     loader.flushChanges();
   }
