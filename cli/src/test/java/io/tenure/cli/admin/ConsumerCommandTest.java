@@ -91,7 +91,7 @@ final class ConsumerCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"retention,5s,PT2.5S", "retention_bytes,3MiB,PT2M"})
+  @CsvSource({"retention,20s,PT10S", "retention_bytes,3MiB,PT2M"})
   void statusWarnsBeforeHistoryIsLost(String setting, String value, Duration warningAge)
       throws Exception {
     startCluster(

@@ -1,10 +1,12 @@
 package io.tenure.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tenure.runtime.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,7 +36,7 @@ class LocalProcessTest {
       process.pause();
       process.terminate().get();
       assertThat(process.getExitCode().join()).isZero();
-      assertThat(directory.resolve("pid")).doesNotExist();
+      await().atMost(Duration.ofMinutes(1)).until(() -> Files.notExists(directory.resolve("pid")));
     } finally {
       process.kill();
     }

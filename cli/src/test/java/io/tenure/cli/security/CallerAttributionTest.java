@@ -70,11 +70,15 @@ class CallerAttributionTest {
     cluster.close();
   }
 
-  @Test
-  void showsTheBusiestKeyAndCallerOnlyToAdmins() throws Exception {
+  private static void sendSkewedGets() {
     for (int i = 0; i < 200; i++) {
       assertThat(shop.get(i % 4 == 0 ? "shop/" + i : "shop/hot\n")).isEmpty();
     }
+  }
+
+  @Test
+  void showsTheBusiestKeyAndCallerOnlyToAdmins() throws Exception {
+    sendSkewedGets();
 
     for (String text :
         List.of(
@@ -89,6 +93,7 @@ class CallerAttributionTest {
       assertThat(top.at("/callers/0/principal").asText()).isEqualTo("shop");
       assertThat(top.at("/callers/0/host").asText()).isEqualTo("127.0.0.1");
     }
+    sendSkewedGets(); // The earlier ones may have left the sampling window.
     assertThat(runAsAdmin("top")).contains("shop/hot\\n");
     assertThat(sendGet(http, gateway, "/v1/top", shopToken).statusCode()).isEqualTo(403);
     cluster.issueCertificate("till", "shop", DISTANT_EXPIRY);

@@ -86,12 +86,13 @@ class HttpFailoverTest {
 
   @Test
   void reportsUnknownOutcomeWhileThePrimaryCannotFailOver() throws Exception {
+    // Without a manager, no handover can move the primary after it has been found.
+    CLUSTER.getCluster().getManagers().getFirst().pause();
     int primaryIndex = findPrimaryIndex("unknown");
     ApiClient node = CLUSTER.getNode((primaryIndex + 1) % 3);
     // Only a connection that already has a channel to the primary can send the write to it.
     ApiClient caller = node.withOwnConnection().withIdempotencyKey("key");
     caller.expectError(404, "not_found", "GET", "/v1/keys/unknown", "");
-    CLUSTER.getCluster().getManagers().getFirst().pause();
     CLUSTER.getProcess(primaryIndex).pause();
     CompletableFuture<Integer> readStatus =
         CompletableFuture.supplyAsync(
