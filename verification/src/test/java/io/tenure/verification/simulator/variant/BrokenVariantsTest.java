@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the checks can fail, and prints what catches each variant. */
+@Execution(ExecutionMode.CONCURRENT)
 class BrokenVariantsTest {
   /** The number of random seeds that are also tried on each variant, for the report only. */
   private static final int SEED_COUNT = Integer.getInteger("tenure.variant.seeds", 0);
