@@ -103,6 +103,20 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheClientUsesItsInternals() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.tenure.gateway..", "io.tenure.http..", "io.tenure.cli..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.tenure.client.internal..")
+        .check(CLASSES);
+    assertThat(findExposedInternals("io.tenure.client.system"))
+        .isNotEmpty()
+        .noneMatch(name -> name.startsWith("io.tenure.client.internal"));
+  }
+
+  @Test
   void productDoesNotDependOnSimulation() {
     classes()
         .that()

@@ -3,8 +3,8 @@ package io.tenure.cli.admin;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.client.Credentials;
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.support.Errors;
-import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.client.system.ClientNetworks;
+import io.tenure.client.system.Conversions;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.proto.AdminReply;
@@ -68,7 +68,7 @@ public final class AdminClient implements AutoCloseable {
     Limits.checkRange("--timeout in ms", timeout.toMillis(), 1, Limits.MAX_CALL_TIMEOUT_MILLIS);
     NettyEventLoop loop = NettyEventLoop.start("tenure-admin");
     try {
-      Network network = TlsCredentials.createNetwork(loop, credentials);
+      Network network = ClientNetworks.createNetwork(loop, credentials);
       return new AdminClient(
           loop, network, timeout, NodeSelection.selectNodes(loop, network, endpoints, timeout));
     } catch (InterruptedException | RuntimeException e) {
@@ -99,7 +99,7 @@ public final class AdminClient implements AutoCloseable {
       reply = exchangeMessages(request);
     }
     if (reply.hasError()) {
-      throw Errors.toException(
+      throw Conversions.toException(
           ErrorCode.valueOf(reply.getError().getCode()), reply.getError().getMessage());
     }
     return reply;
@@ -178,7 +178,7 @@ public final class AdminClient implements AutoCloseable {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     } catch (TimeoutException e) {
-      throw Errors.toException(
+      throw Conversions.toException(
           timeoutCode,
           "%s: no reply within %d ms".formatted(node.getAddress(), timeout.toMillis()));
     }

@@ -1,6 +1,6 @@
 package io.tenure.cli.admin;
 
-import io.tenure.client.internal.support.Errors;
+import io.tenure.client.system.Conversions;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
@@ -112,7 +112,7 @@ final class NodeConnection implements ConnectionHandler {
 
   @Override
   public void onClose(CloseReason reason, String detail) {
-    failRequests(Errors.toErrorCode(reason), detail);
+    failRequests(Conversions.toErrorCode(reason), detail);
   }
 
   private void sendRequest(Message request, CompletableFuture<?> reply) {
@@ -126,7 +126,7 @@ final class NodeConnection implements ConnectionHandler {
   private void failRequests(ErrorCode code, String detail) {
     String message = address + ": " + detail;
     if (failure == null) {
-      failure = Errors.toException(code, message);
+      failure = Conversions.toException(code, message);
     }
     welcome.completeExceptionally(failure);
     mapReply.completeExceptionally(failure);
@@ -135,6 +135,6 @@ final class NodeConnection implements ConnectionHandler {
         .forEach(
             reply ->
                 reply.completeExceptionally(
-                    Errors.toException(ErrorCode.OUTCOME_UNKNOWN, message)));
+                    Conversions.toException(ErrorCode.OUTCOME_UNKNOWN, message)));
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.cli.admin;
 
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.support.Errors;
+import io.tenure.client.system.Conversions;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.MapUpdate;
@@ -56,7 +56,7 @@ final class NodeSelection {
     Set<UUID> clusterIds = new TreeSet<>();
     nodes.forEach(node -> clusterIds.add(node.getWelcome().resultNow().clusterId()));
     if (clusterIds.size() > 1) {
-      throw Errors.toException(
+      throw Conversions.toException(
           ErrorCode.WRONG_CLUSTER,
           "the endpoints %s belong to different clusters: %s".formatted(endpoints, clusterIds));
     }
@@ -120,7 +120,7 @@ final class NodeSelection {
         errors.add(String.valueOf(getReply(node).exceptionNow().getMessage()));
       }
     }
-    return Errors.toException(
+    return Conversions.toException(
         ErrorCode.UNAVAILABLE, "no node answered: " + String.join("; ", errors));
   }
 }

@@ -6,7 +6,7 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.system.OperationClient;
 import io.tenure.http.api.TopApi;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.TrafficReport;

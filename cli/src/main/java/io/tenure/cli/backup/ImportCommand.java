@@ -8,7 +8,6 @@ import io.tenure.cli.common.PlainText;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.support.Futures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -145,7 +144,7 @@ public final class ImportCommand implements Callable<Integer> {
         .thenRun(importedCount::increment)
         .exceptionallyCompose(
             failure ->
-                Futures.unwrapFailure(failure) instanceof ConditionFailedException
+                failure.getCause() instanceof ConditionFailedException
                     ? compareValue(client, row)
                     : CompletableFuture.failedFuture(failure));
   }

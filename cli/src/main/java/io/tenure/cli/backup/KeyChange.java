@@ -1,7 +1,7 @@
 package io.tenure.cli.backup;
 
 import io.tenure.client.Change;
-import io.tenure.client.internal.keys.InternalWrites;
+import io.tenure.client.system.Backups;
 import io.tenure.protocol.Limits;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -28,7 +28,7 @@ record KeyChange(String key, byte @Nullable [] value, long ttlMillis, long origi
         change.key(),
         stored ? change.value() : null,
         change.ttl().orElse(Duration.ZERO).toMillis(),
-        InternalWrites.getOrigin(change));
+        Backups.getOrigin(change));
   }
 
   /** Returns this change as of {@code elapsedMillis} later, when its key may have expired. */

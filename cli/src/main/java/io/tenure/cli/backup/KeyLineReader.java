@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tenure.cli.common.PlainText;
-import io.tenure.client.internal.support.Operations;
+import io.tenure.client.system.Conversions;
 import io.tenure.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -112,13 +112,13 @@ final class KeyLineReader {
         });
     String key = getText(json, "key");
     Limits.checkRange(
-        "key length in bytes", Operations.encodeWrittenKey(key).length, 1, Limits.MAX_KEY_BYTES);
+        "key length in bytes", Conversions.encodeWrittenKey(key).length, 1, Limits.MAX_KEY_BYTES);
     if (json.hasNonNull("value") == json.hasNonNull("value_base64")) {
       throw new IllegalArgumentException("expected exactly one of value and value_base64");
     }
     byte[] value =
         json.hasNonNull("value")
-            ? Operations.encodeText("value", getText(json, "value"))
+            ? Conversions.encodeText("value", getText(json, "value"))
             : Base64.getDecoder().decode(getText(json, "value_base64"));
     Limits.checkRange("value length in bytes", value.length, 0, Limits.MAX_VALUE_BYTES);
     JsonNode ttl = json.path("ttl_ms");

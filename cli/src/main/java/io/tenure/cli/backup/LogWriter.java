@@ -1,7 +1,7 @@
 package io.tenure.cli.backup;
 
 import io.tenure.client.FeedCursor;
-import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.client.system.Backups;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +56,7 @@ final class LogWriter implements Closeable {
             Checkpoint.FORMAT_VERSION,
             nowMillis,
             completeMillis,
-            PositionCursor.of(cursor).getHighestIndex(),
+            Backups.getHighestIndex(cursor),
             cursor.toString(),
             segments);
     checkpoint.writeFile(directory);

@@ -10,8 +10,7 @@ import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.Consumers;
-import io.tenure.client.internal.facade.Clients;
-import io.tenure.client.internal.keys.InternalWrites;
+import io.tenure.client.system.Backups;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.protocol.map.PartitionConfig;
@@ -178,7 +177,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (point.chain().checkpoint() != null && !allChanges) {
       spec.commandLine().getErr().println("restoring with --time " + point.time());
     }
-    try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
+    try (TenureClient client = Backups.connectForRestore(arguments.createOptions(), restoreId)) {
       new Consumers(client).importDefinitions(point.chain().manifest().consumers());
     }
     long changeCount =
@@ -232,7 +231,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private long loadPart(RestorePoint point, int partIndex, long restoreId, LongAdder progress)
       throws IOException, InterruptedException {
-    try (TenureClient client = Clients.connectForRestore(arguments.createOptions(), restoreId)) {
+    try (TenureClient client = Backups.connectForRestore(arguments.createOptions(), restoreId)) {
       ChangeLoader loader =
           new ChangeLoader(
               change -> sendChange(client, change), arguments.getTimeout(), /* soleWriter= */ true);
@@ -246,7 +245,6 @@ public final class RestoreCommand implements Callable<Integer> {
     byte[] value = change.value();
     return value == null
         ? client.deleteAsync(change.key())
-        : InternalWrites.putRestoredKey(
-            client, change.key(), value, change.ttlMillis(), change.origin());
+        : Backups.putRestoredKey(client, change.key(), value, change.ttlMillis(), change.origin());
   }
 }

@@ -7,7 +7,7 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
-import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.client.system.Backups;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +30,7 @@ final class SnapshotReader {
       TenureClient client, FeedOptions options, Duration timeout, BatchHandler handler)
       throws IOException, InterruptedException {
     try (FeedReader reader = client.openFeed(options.untilCaughtUp())) {
-      int remainingCount = PositionCursor.of(reader.cursor()).countSnapshotPartitions();
+      int remainingCount = Backups.countSnapshotPartitions(reader.cursor());
       long waitedNanos = 0;
       while (!reader.isFinished()) {
         long startNanos = System.nanoTime();
@@ -45,7 +45,7 @@ final class SnapshotReader {
           waitedNanos = 0;
         } else if (waitedNanos >= timeout.toNanos()) {
           int previousCount = remainingCount;
-          remainingCount = PositionCursor.of(reader.cursor()).countSnapshotPartitions();
+          remainingCount = Backups.countSnapshotPartitions(reader.cursor());
           if (remainingCount == previousCount) {
             throw new UnavailableException(
                 "the snapshot made no progress for %d ms; 'tenure status' shows unavailable partitions"

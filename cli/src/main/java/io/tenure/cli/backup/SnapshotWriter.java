@@ -9,7 +9,7 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.Consumers;
-import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.client.system.Backups;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -52,7 +52,7 @@ record SnapshotWriter(ClientArguments arguments, PrintWriter progressWriter) {
     FeedCursor cursor = FeedCursor.merge(parts.stream().map(WrittenPart::cursor).toList());
     long highestIndex =
         Math.max(
-            PositionCursor.of(cursor).getHighestIndex(),
+            Backups.getHighestIndex(cursor),
             BaseIndexes.fetchBaseIndexes(arguments, config -> config.window().baseIndex())
                 .getMax());
     return new Snapshot(

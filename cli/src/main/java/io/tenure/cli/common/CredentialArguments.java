@@ -1,7 +1,7 @@
 package io.tenure.cli.common;
 
 import io.tenure.client.Credentials;
-import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.client.system.ClientNetworks;
 import io.tenure.runtime.Network;
 import io.tenure.server.security.AccessTokens;
 import io.tenure.transport.NettyEventLoop;
@@ -56,11 +56,11 @@ public final class CredentialArguments {
       throw new IllegalArgumentException(
           "a certificate or access token needs --ca-file or TENURE_CA_FILE to verify the server");
     }
-    return caFile == null ? null : TlsCredentials.load(caFile, certificatePath, token);
+    return caFile == null ? null : ClientNetworks.loadCredentials(caFile, certificatePath, token);
   }
 
   public Network createNetwork(NettyEventLoop loop) {
-    return TlsCredentials.createNetwork(loop, loadCredentials());
+    return ClientNetworks.createNetwork(loop, loadCredentials());
   }
 
   private static String readToken(Path file) {

@@ -7,7 +7,7 @@ import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
-import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.client.system.ClientNetworks;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
@@ -360,7 +360,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private CompletableFuture<?> bootstrapManagers(NettyEventLoop loop, ClusterSettings settings) {
     return new GroupClient(
-            loop, TlsCredentials.createNetwork(loop, createClientOptions().getCredentials()))
+            loop, ClientNetworks.createNetwork(loop, createClientOptions().getCredentials()))
         .bootstrap(
             layout.listManagerAddresses(), _ -> settings.toBootstrapCommand(), START_TIMEOUT);
   }

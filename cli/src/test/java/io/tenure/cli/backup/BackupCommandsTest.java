@@ -27,8 +27,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
-import io.tenure.client.internal.facade.Clients;
-import io.tenure.client.internal.keys.InternalWrites;
+import io.tenure.client.system.Backups;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.map.IndexWindow;
@@ -275,8 +274,8 @@ class BackupCommandsTest {
           ClientOptions.endpoints(target.getEndpoints())
               .credentials(Credentials.token(security.getCaFile(), token))
               .callTimeout(Duration.ofSeconds(5));
-      try (TenureClient admin = Clients.connectForRestore(target.createClientOptions(), 1);
-          TenureClient application = Clients.connectForRestore(applicationOptions, 1)) {
+      try (TenureClient admin = Backups.connectForRestore(target.createClientOptions(), 1);
+          TenureClient application = Backups.connectForRestore(applicationOptions, 1)) {
         admin.put("key", "restored");
         assertThatThrownBy(() -> application.put("key", "new"))
             .hasMessageContaining("tenure restore");
@@ -299,7 +298,7 @@ class BackupCommandsTest {
     RestoreCommand command = new RestoreCommand();
     command.arguments = createArguments(cluster);
     command.changeRestoreId(RestorePoint.selectLatest(Chain.readChains(backup), false), 1, 2);
-    return Clients.connectForRestore(command.arguments.createOptions(), 2);
+    return Backups.connectForRestore(command.arguments.createOptions(), 2);
   }
 
   private static void writeRound(TenureClient client, AtomicInteger round) {
@@ -381,8 +380,7 @@ class BackupCommandsTest {
       ids = readIds(client, FeedOptions.fromSnapshot());
       assertThatThrownBy(
               () ->
-                  InternalWrites.putRestoredKey(
-                          client, "order/0", VALUE, 0, Origins.createOrigin(0, 1))
+                  Backups.putRestoredKey(client, "order/0", VALUE, 0, Origins.createOrigin(0, 1))
                       .join())
           .hasMessageContaining("must be positive");
       assertOutput(target, ExitCodes.SUCCESS, "backed up", "backup", secondBackup);

@@ -1,6 +1,5 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.client.internal.link.NodeClock;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.channel.Channel;
 import io.tenure.protocol.feed.FeedSubscribe;
@@ -8,6 +7,7 @@ import io.tenure.protocol.feed.WatchClose;
 import io.tenure.protocol.feed.WatchOpen;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.request.ClockRange;
+import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;

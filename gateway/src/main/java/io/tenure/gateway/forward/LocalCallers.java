@@ -1,8 +1,8 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.client.internal.link.ChannelProvider;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.ChannelProvider;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionFilter;
 import io.tenure.runtime.ConnectionHandler;

@@ -1,6 +1,5 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.client.internal.link.NodeClock;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.channel.BindCredential;
@@ -10,6 +9,7 @@ import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.request.ClockProbe;
+import io.tenure.protocol.request.NodeClock;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;

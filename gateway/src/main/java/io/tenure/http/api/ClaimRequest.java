@@ -1,14 +1,14 @@
 package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.Errors;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.Conversions;
+import io.tenure.client.system.OperationClient;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -44,11 +44,11 @@ final class ClaimRequest {
       long nextDeadlineNanos = System.nanoTime() + Exchange.MAX_WRITE_DELAY.toNanos();
       Operation.ClaimNext poll = claim.createPoll(claim.waitMillis() - elapsedMillis);
       Result result = client.submitOperation(poll, key).join();
-      if (pollIndex > 0 && key != null && Errors.isTransient(result)) {
+      if (pollIndex > 0 && key != null && result.isTransient()) {
         // A delayed attempt of an earlier poll can still take effect.
         throw new ApiException(
             ApiError.OUTCOME_UNKNOWN,
-            "the wait was interrupted: " + Errors.toException(result).getMessage());
+            "the wait was interrupted: " + Conversions.toException(result).getMessage());
       }
       if (!(result instanceof Result.Written)) {
         return createResponse(

@@ -1,21 +1,15 @@
 package io.tenure.http.api;
 
 import io.tenure.client.ClientOptions;
-import io.tenure.client.Credentials;
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.facade.Clients;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.ClientRuntime;
-import io.tenure.client.internal.support.SharedRuntimes;
-import io.tenure.client.internal.support.TlsCredentials;
+import io.tenure.client.system.OperationClient;
+import io.tenure.client.system.SharedClient;
 import io.tenure.gateway.forward.LocalCallers;
 import io.tenure.http.server.Exchange;
-import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.server.security.ServerSecurity;
-import io.tenure.transport.NettyEventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayClients {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
-  private record Engine(TenureClient client, NettyEventLoop loop, LocalCallers callers) {}
+  private record Engine(SharedClient client, LocalCallers callers) {}
 
   private final List<Address> endpoints;
   private final @Nullable ServerSecurity security;
@@ -45,7 +39,7 @@ public final class GatewayClients {
 
   /** Returns the client with the process's own identity. */
   public TenureClient getNodeClient() {
-    return connectEngine().join().client;
+    return connectEngine().join().client.getServerClient();
   }
 
   TenureClient getClient(Exchange exchange) {
@@ -54,9 +48,8 @@ public final class GatewayClients {
         .getCaller()
         .getClient(
             credential ->
-                Clients.createCallerView(
-                    shared.client,
-                    TlsCredentials.createNetwork(shared.loop, createCredentials(credential)),
+                shared.client.createCallerClient(
+                    credential,
                     shared.callers.createCaller(credential, exchange.getPeerAddress())));
   }
 
@@ -78,33 +71,21 @@ public final class GatewayClients {
 
   private synchronized CompletableFuture<Engine> connectEngine() {
     if (engine == null || engine.isCompletedExceptionally()) {
-
       ClientOptions options =
           ClientOptions.endpoints(
                   endpoints.stream().map(Address::toString).collect(Collectors.joining(",")))
-              .callTimeout(CALL_TIMEOUT)
-              .credentials(createCredentials(Authenticate.BY_CERTIFICATE));
-      ClientRuntime runtime = SharedRuntimes.selectRuntime(options);
+              .callTimeout(CALL_TIMEOUT);
       engine =
-          Clients.connectAsync(runtime, options).thenApply(client -> createEngine(client, runtime));
+          SharedClient.connectAsync(options, security == null ? null : security.getTlsContexts())
+              .thenApply(this::createEngine);
     }
     return engine;
   }
 
-  private Engine createEngine(TenureClient client, ClientRuntime runtime) {
+  private Engine createEngine(SharedClient client) {
     if (insideNode) {
-      // This engine freezes together with its node, so its clock cannot reveal that (R21).
-      OperationClient.of(client).requireConfirmedReads();
+      client.requireConfirmedReads();
     }
-    return new Engine(
-        client,
-        (NettyEventLoop) runtime.loop(),
-        new LocalCallers(runtime.loop(), runtime.network()));
-  }
-
-  private @Nullable Credentials createCredentials(Authenticate credential) {
-    return security == null
-        ? null
-        : TlsCredentials.createForServer(security.getTlsContexts(), credential);
+    return new Engine(client, new LocalCallers(client.getLoop(), client.getNetwork()));
   }
 }

@@ -2,8 +2,7 @@ package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.Fence;
-import io.tenure.client.internal.call.Results;
-import io.tenure.client.internal.support.Operations;
+import io.tenure.client.system.Conversions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -53,7 +52,7 @@ public final class KeyApi {
 
   private void getKey(Exchange exchange) {
     String key = exchange.getPathParameter();
-    byte[] keyBytes = Operations.encodeText("key", key);
+    byte[] keyBytes = Conversions.encodeText("key", key);
     Result result = clients.runOperation(exchange, new Operation.Get(keyBytes), Result.class);
     if (result instanceof Result.NotFound) {
       throw new ApiException(
@@ -86,7 +85,7 @@ public final class KeyApi {
   private void deleteKey(Exchange exchange) {
     exchange.parseBody();
     String key = exchange.getPathParameter();
-    byte[] keyBytes = Operations.encodeWrittenKey(key);
+    byte[] keyBytes = Conversions.encodeWrittenKey(key);
     Result.Written written = writeKey(exchange, keyBytes, new Mutation.Delete(keyBytes));
     boolean existed = written.deletedCount() > 0;
     exchange.sendJson(
@@ -105,7 +104,7 @@ public final class KeyApi {
             : List.of();
     return clients.runOperation(
         exchange,
-        Operations.createKeyWrite(mutation, conditions, findFence(query)),
+        Conversions.createKeyWrite(mutation, conditions, findFence(query)),
         Result.Written.class);
   }
 
@@ -116,7 +115,7 @@ public final class KeyApi {
     Result.Written written =
         clients.runOperation(
             exchange,
-            Operations.createKeyWrite(increment, List.of(), findFence(body)),
+            Conversions.createKeyWrite(increment, List.of(), findFence(body)),
             Result.Written.class);
     exchange.sendJson(
         Json.createObject()
@@ -133,7 +132,7 @@ public final class KeyApi {
 
   private static Mutation createIncrement(String key, Parameters fields) {
     return new Mutation.Increment(
-        Operations.encodeWrittenKey(key),
+        Conversions.encodeWrittenKey(key),
         fields.getLong("delta", Long.MIN_VALUE, Long.MAX_VALUE, 1));
   }
 
@@ -150,7 +149,7 @@ public final class KeyApi {
     ObjectNode json =
         ResultJson.putRevoked(Json.createObject().put("version", written.index()), written);
     if (!written.counters().isEmpty()) {
-      Results.toTransactionResult(transaction, written, null)
+      Conversions.toTransactionResult(transaction, written)
           .counters()
           .forEach(json.putObject("counters")::put);
     }
@@ -196,7 +195,7 @@ public final class KeyApi {
     }
     if (fields.hasField("delete")) {
       return new Mutation.Delete(
-          Operations.encodeWrittenKey(fields.checkNames("delete").getText("delete")));
+          Conversions.encodeWrittenKey(fields.checkNames("delete").getText("delete")));
     }
     if (fields.hasField("increment")) {
       return createIncrement(fields.checkNames("increment", "delta").getText("increment"), fields);
@@ -218,14 +217,14 @@ public final class KeyApi {
 
   private static Mutation.Put createPut(String key, byte[] value, Parameters options) {
     return new Mutation.Put(
-        Operations.encodeWrittenKey(key),
+        Conversions.encodeWrittenKey(key),
         value,
         options.getLong("ttl_ms", 1, Limits.MAX_KEY_TTL_MILLIS, 0),
         LeaseApi.getLeaseId(options));
   }
 
   private static byte[] encodeField(Parameters fields, String name) {
-    return Operations.encodeText(name, fields.getText(name));
+    return Conversions.encodeText(name, fields.getText(name));
   }
 
   private static byte[] decodeBase64(String text) {

@@ -5,8 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
-import io.tenure.client.internal.keys.PrefixDeletion;
-import io.tenure.client.internal.support.Futures;
+import io.tenure.client.system.LimitedDeletion;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -97,17 +96,16 @@ public final class ListingApi {
           "Idempotency-Key does not apply to a delete by prefix, which is not one write");
     }
     Parameters query = exchange.getQuery();
-    ScanOptions options =
-        ScanOptions.defaults().startAfter(query.getText("start_after", "")).limit(MAX_DELETED_KEYS);
-    PrefixDeletion deletion =
-        new PrefixDeletion(clients.getClient(exchange), query.getText("prefix"), options);
+    String prefix = query.getText("prefix");
+    String startAfter = query.getText("start_after", "");
     sendInTurn(
         exchange,
         () -> {
-          ObjectNode json = Json.createObject().put("deleted", Futures.await(deletion.start()));
-          deletion
-              .findContinuation(MAX_DELETED_KEYS)
-              .ifPresent(key -> json.put("next_start_after", key));
+          LimitedDeletion deletion =
+              LimitedDeletion.deletePrefix(
+                  clients.getClient(exchange), prefix, startAfter, MAX_DELETED_KEYS);
+          ObjectNode json = Json.createObject().put("deleted", deletion.deletedCount());
+          deletion.nextStartAfter().ifPresent(key -> json.put("next_start_after", key));
           return json;
         });
   }

@@ -1,7 +1,6 @@
 package io.tenure.http.api;
 
-import io.tenure.client.internal.call.Results;
-import io.tenure.client.internal.support.Operations;
+import io.tenure.client.system.Conversions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -57,7 +56,7 @@ public final class LockApi {
     Parameters body = exchange.parseBody("prefix", "ttl_ms", "wait_ms", "holder");
     Operation.ClaimNext claim =
         new Operation.ClaimNext(
-            Operations.encodeText("prefix", body.getText("prefix")),
+            Conversions.encodeText("prefix", body.getText("prefix")),
             LeaseApi.getPeriodMillis(body),
             body.getText("holder", ""),
             body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0),
@@ -92,7 +91,7 @@ public final class LockApi {
     if (locks.isEmpty()) {
       throw new ApiException(ApiError.NOT_FOUND, "lock %s is free".formatted(Keys.formatKey(name)));
     }
-    exchange.sendJson(LockJson.toJsonWithQueue(Results.toLockInfo(locks.getFirst())));
+    exchange.sendJson(LockJson.toJsonWithQueue(Conversions.toLockInfo(locks.getFirst())));
   }
 
   private void releaseLock(Exchange exchange) {
@@ -117,6 +116,6 @@ public final class LockApi {
   }
 
   private static byte[] encodeName(Exchange exchange) {
-    return Operations.encodeText("lock name", exchange.getPathParameter());
+    return Conversions.encodeText("lock name", exchange.getPathParameter());
   }
 }

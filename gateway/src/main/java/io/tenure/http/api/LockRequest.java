@@ -1,9 +1,8 @@
 package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.Errors;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.Conversions;
+import io.tenure.client.system.OperationClient;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -11,6 +10,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -163,7 +163,7 @@ final class LockRequest {
 
   private static boolean isFinal(Result pollResult) {
     return pollResult instanceof Result.Conflict
-        || !(pollResult instanceof Result.Queued || Errors.isTransient(pollResult));
+        || !(pollResult instanceof Result.Queued || pollResult.isTransient());
   }
 
   /**
@@ -194,7 +194,7 @@ final class LockRequest {
   /** A poll's refusal does not tell whether the caller's own lease has ended with the wait. */
   private boolean hasOnlyWaitEnded(Result pollResult, long leaseId) {
     return !createsLease
-        && Errors.hasCode(pollResult, ErrorCode.LEASE_NOT_FOUND)
+        && pollResult.hasCode(ErrorCode.LEASE_NOT_FOUND)
         && runOperation(new Operation.ShowLease(leaseId)) instanceof Result.LeaseStatus;
   }
 
@@ -218,7 +218,7 @@ final class LockRequest {
     long elapsedMillis = getElapsedMillis();
     Result renewal =
         checkOutcomeKnown(runOperation(new Operation.RenewLease(grant.leaseId())), grant.leaseId());
-    if (Errors.hasCode(renewal, ErrorCode.LEASE_NOT_FOUND)) {
+    if (renewal.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
       releaseUndeliveredGrant(grant); // A revoked lease would keep the lock until its deadline.
     }
     return elapsedMillis
@@ -227,14 +227,14 @@ final class LockRequest {
 
   /** Once the lease is queued, a step without effect leaves the acquisition's outcome unknown. */
   private Result checkOutcomeKnown(Result result, long leaseId) {
-    if (Errors.isTransient(result)) {
+    if (result.isTransient()) {
       throw new ApiException(
           ApiError.OUTCOME_UNKNOWN,
           "lease %d may hold or wait for lock %s: %s"
               .formatted(
                   leaseId,
                   Keys.formatKey(acquire.name()),
-                  Errors.toException(result).getMessage()));
+                  Conversions.toException(result).getMessage()));
     }
     return result;
   }

@@ -3,7 +3,7 @@ package io.tenure.http.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tenure.client.internal.support.Errors;
+import io.tenure.client.system.Conversions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Json;
@@ -28,7 +28,7 @@ final class ResultJson {
         && failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED) {
       throw new ApiException(ApiError.IDEMPOTENCY_KEY_REUSED, failure.message());
     }
-    return Errors.requireResult(result, expectedType);
+    return Conversions.requireResult(result, expectedType);
   }
 
   /** Adds {@code value} as text if it is valid UTF-8, and otherwise as {@code value_base64}. */

@@ -3,9 +3,8 @@ package io.tenure.http.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.UnavailableException;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.facade.TrafficQuery;
-import io.tenure.client.internal.support.Errors;
+import io.tenure.client.system.Conversions;
+import io.tenure.client.system.OperationClient;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Route;
@@ -51,7 +50,7 @@ public final class TopApi {
    * rows.
    */
   public static ObjectNode fetchTop(OperationClient client, int limit) {
-    Map<Address, Result> results = TrafficQuery.fetchTraffic(client);
+    Map<Address, Result> results = client.fetchTraffic();
     Map<String, TrafficReport> reportsByNode = new HashMap<>();
     ObjectNode json = Json.createObject();
     ArrayNode unanswered = json.arrayNode();
@@ -66,7 +65,7 @@ public final class TopApi {
     if (reportsByNode.isEmpty()) {
       throw results.isEmpty()
           ? new UnavailableException("no partition has a primary yet")
-          : Errors.toException(results.values().iterator().next());
+          : Conversions.toException(results.values().iterator().next());
     }
     putRate(
         json,

@@ -14,6 +14,19 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   void encode(ByteWriter writer);
 
+  default boolean hasCode(ErrorCode code) {
+    return (this instanceof Failure failure && failure.code() == code)
+        || (this instanceof Conflict conflict && conflict.code() == code);
+  }
+
+  /** Returns whether another call with the same operation may succeed. */
+  default boolean isTransient() {
+    return hasCode(ErrorCode.UNAVAILABLE)
+        || hasCode(ErrorCode.OVERLOADED)
+        || hasCode(ErrorCode.OUTCOME_UNKNOWN)
+        || hasCode(ErrorCode.DISK_FULL);
+  }
+
   static Result decode(ByteReader reader) {
     int type = reader.readByte();
     return switch (type) {

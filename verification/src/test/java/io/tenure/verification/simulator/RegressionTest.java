@@ -3,10 +3,10 @@ package io.tenure.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.TenureClient;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.OperationClient;
 import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import java.time.Duration;
 import java.util.List;

@@ -6,7 +6,6 @@ import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.route.RouteTable;
 import io.tenure.client.internal.support.ClientCounters;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -53,7 +52,7 @@ final class ResponseHandler {
           case ORIGIN_TOO_OLD -> handleOldOrigin(call);
         }
       }
-    } else if (result instanceof Result.Failure failure && Errors.isTransient(failure)) {
+    } else if (result instanceof Result.Failure failure && failure.isTransient()) {
       handleRefusal(call, failure, awaited);
     } else if (lastAttempt
         && result instanceof Result.Failure failure

@@ -78,7 +78,7 @@ public final class Results {
   }
 
   public static boolean isTokenCurrent(Result result) {
-    if (result instanceof Result.LockGranted || Errors.hasCode(result, ErrorCode.STALE_TOKEN)) {
+    if (result instanceof Result.LockGranted || result.hasCode(ErrorCode.STALE_TOKEN)) {
       return result instanceof Result.LockGranted;
     }
     throw Errors.toException(result);
@@ -109,7 +109,7 @@ public final class Results {
   }
 
   public static Optional<LeaseInfo> toLeaseInfo(Result result) {
-    if (Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+    if (result.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
       return Optional.empty();
     }
     Result.LeaseStatus status = Errors.requireResult(result, Result.LeaseStatus.class);

@@ -1,7 +1,6 @@
 package io.tenure.client.internal.call;
 
 import io.tenure.client.internal.link.Call;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WriteOrder;
@@ -36,7 +35,7 @@ final class WriteChains {
   }
 
   void removeWrite(Call call, Result result) {
-    if (Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
+    if (result.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
       unknownSequences.merge(call.partition, call.sequence, Math::max);
     } else if (call.recordRequested
         && !(result instanceof Result.Failure)
@@ -50,9 +49,7 @@ final class WriteChains {
       call.successor.predecessor = call.predecessor;
       if (call.successor.state == Call.State.BLOCKED) {
         call.successor.resendBatchSize =
-            Errors.isTransient(result)
-                ? 0
-                : Math.min(2 * call.resendBatchSize, MAX_RESEND_BATCH_SIZE);
+            result.isTransient() ? 0 : Math.min(2 * call.resendBatchSize, MAX_RESEND_BATCH_SIZE);
       }
     } else if (call.predecessor != null) {
       lastWrites.put(call.partition, call.predecessor);

@@ -3,10 +3,11 @@ package io.tenure.client.internal.facade;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.call.ClientEngine;
-import io.tenure.client.internal.link.ChannelProvider;
+import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.SharedRuntimes;
+import io.tenure.runtime.ChannelProvider;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +19,6 @@ public final class Clients {
   public static TenureClient connect(ClientOptions options) {
     return Futures.await(
         startClient(new ClientEngine(SharedRuntimes.selectRuntime(options), options)));
-  }
-
-  /** Creates the only kind of client that a cluster serves during the restore with that id. */
-  public static TenureClient connectForRestore(ClientOptions options, long restoreId) {
-    ClientEngine engine = new ClientEngine(SharedRuntimes.selectRuntime(options), options);
-    engine.setRestoreId(restoreId);
-    return Futures.await(startClient(engine));
   }
 
   public static CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
@@ -49,11 +43,18 @@ public final class Clients {
   /** See {@link ClientEngine#createCallerView}. */
   public static TenureClient createCallerView(
       TenureClient client, Network network, ChannelProvider channels) {
-    return new DefaultClient(
-        OperationClient.of(client).getEngine().createCallerView(network, channels));
+    return new DefaultClient(getEngine(client).createCallerView(network, channels));
   }
 
-  private static CompletableFuture<TenureClient> startClient(ClientEngine engine) {
+  public static ClientEngine getEngine(TenureClient client) {
+    return ((DefaultClient) client).getEngine();
+  }
+
+  public static Invoker getInvoker(TenureClient client) {
+    return ((DefaultClient) client).getInvoker();
+  }
+
+  public static CompletableFuture<TenureClient> startClient(ClientEngine engine) {
     CompletableFuture<TenureClient> client = new CompletableFuture<>();
     Futures.addCallbacks(
         engine.connect(),

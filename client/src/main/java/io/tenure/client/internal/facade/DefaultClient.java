@@ -386,8 +386,12 @@ final class DefaultClient implements TenureClient {
     return engine.publish(engine.close());
   }
 
-  OperationClient createOperationClient() {
-    return new OperationClient(engine, invoker, partitionCount);
+  ClientEngine getEngine() {
+    return engine;
+  }
+
+  Invoker getInvoker() {
+    return invoker;
   }
 
   private Batch<KeyValue> createGetBatch(Collection<String> keys) {

@@ -148,7 +148,7 @@ final class SnapshotLoader {
           SnapshotPage.fromLocks(locks, filter),
           /* locksComplete= */ false,
           locks.hasMore());
-    } else if (Errors.isTransient(result)) {
+    } else if (result.isTransient()) {
       // The host's next tick fetches again.
       waiting.addLast(follower);
       pendingPageCount--;

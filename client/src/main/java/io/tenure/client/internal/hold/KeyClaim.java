@@ -112,7 +112,7 @@ public final class KeyClaim {
           new LeaseRenewer(engine, claimed.grant().leaseId(), poll.periodMillis(), poll.secret());
       renewer.setTimeLeft(firstSendNanos, claimed.grant().remainingMillis());
       renewer.ensureTimeLeft(false, () -> deliverClaim(renewer, claimed), this::handleEndedGrant);
-    } else if (result instanceof Result.Claimed || Errors.hasCode(result, ErrorCode.STALE_TOKEN)) {
+    } else if (result instanceof Result.Claimed || result.hasCode(ErrorCode.STALE_TOKEN)) {
       handleEndedGrant(
           new OutcomeUnknownException(
               "a key under %s was claimed, but the grant or the key ended before the reply"

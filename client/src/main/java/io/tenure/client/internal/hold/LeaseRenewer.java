@@ -5,7 +5,6 @@ import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.Call;
-import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
@@ -218,7 +217,7 @@ final class LeaseRenewer {
               callback.accept(result);
 
               boolean expired = ended && loop.getNanos() - endNanos > getExpiryBoundNanos();
-              if (Errors.isTransient(result) && !expired && !engine.isClosing()) {
+              if (result.isTransient() && !expired && !engine.isClosing()) {
                 loop.schedule(RETRY_DELAY_NANOS, () -> startRelease(operation, callback));
               }
             }));
@@ -257,7 +256,7 @@ final class LeaseRenewer {
               if (result instanceof Result.LeaseGranted renewal) {
                 engine.getCounters().renewals.incrementAndGet();
                 setTimeLeft(firstSendNanos, renewal.remainingMillis());
-              } else if (Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+              } else if (result.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
                 endLease();
               }
               callback.accept(result);

@@ -216,8 +216,8 @@ abstract class LocalHold implements Hold, TimedHold {
         createReleaseOperation(),
         result -> {
           if (result instanceof Result.Written
-              || Errors.hasCode(result, ErrorCode.STALE_TOKEN)
-              || Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+              || result.hasCode(ErrorCode.STALE_TOKEN)
+              || result.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
             future.complete(null);
           } else {
             future.completeExceptionally(Errors.toException(result));

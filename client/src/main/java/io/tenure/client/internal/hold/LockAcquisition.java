@@ -185,7 +185,7 @@ public final class LockAcquisition {
       handleEndedGrant(new OutcomeUnknownException(failure.message()));
     } else {
       // A new lease whose id never arrived expires by itself, but a shared one does not.
-      if (sharedLease != null && Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN)) {
+      if (sharedLease != null && result.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
         candidate = sharedLease.renewer;
       }
       failAcquisition(Errors.toException(result));
@@ -250,11 +250,11 @@ public final class LockAcquisition {
     if (future.isDone()) {
       return;
     }
-    if (renewer.isEnded() || Errors.hasCode(result, ErrorCode.LEASE_NOT_FOUND)) {
+    if (renewer.isEnded() || result.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
       handleEndedClaim();
     } else if (result instanceof Result.LockGranted granted) {
       handleGrant(renewer, granted, true);
-    } else if (result instanceof Result.Queued || Errors.isTransient(result)) {
+    } else if (result instanceof Result.Queued || result.isTransient()) {
       pollGrant(renewer);
     } else {
       failAcquisition(Errors.toException(result));
@@ -362,7 +362,7 @@ public final class LockAcquisition {
             claimId,
             renewer.getSecret()),
         result -> {
-          if (sharedLease != null && !Errors.isTransient(result)) {
+          if (sharedLease != null && !result.isTransient()) {
             sharedLease.cancellingLockNames.remove(name);
           }
         });

@@ -1,9 +1,9 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.client.internal.support.IdempotencyKey;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.Credit;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;

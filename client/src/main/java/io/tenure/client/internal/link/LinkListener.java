@@ -2,6 +2,7 @@ package io.tenure.client.internal.link;
 
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteUpdate;
+import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;

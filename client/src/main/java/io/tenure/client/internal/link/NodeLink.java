@@ -7,6 +7,7 @@ import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.Credit;
+import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.RelayedGet;

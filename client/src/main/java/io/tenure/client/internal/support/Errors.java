@@ -58,19 +58,6 @@ public final class Errors {
     return expectedType.cast(result);
   }
 
-  public static boolean hasCode(Result result, ErrorCode code) {
-    return (result instanceof Result.Failure failure && failure.code() == code)
-        || (result instanceof Result.Conflict conflict && conflict.code() == code);
-  }
-
-  /** Returns whether another call with the same operation may succeed. */
-  public static boolean isTransient(Result result) {
-    return hasCode(result, ErrorCode.UNAVAILABLE)
-        || hasCode(result, ErrorCode.OVERLOADED)
-        || hasCode(result, ErrorCode.OUTCOME_UNKNOWN)
-        || hasCode(result, ErrorCode.DISK_FULL);
-  }
-
   public static RefusedException createClosedException() {
     return new RefusedException(TenureException.Code.CLIENT_CLOSED, "the client is closed");
   }

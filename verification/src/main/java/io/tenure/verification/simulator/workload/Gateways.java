@@ -1,7 +1,7 @@
 package io.tenure.verification.simulator.workload;
 
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.SimulatedClient;
 import java.time.Duration;

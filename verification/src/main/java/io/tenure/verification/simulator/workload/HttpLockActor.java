@@ -2,8 +2,8 @@ package io.tenure.verification.simulator.workload;
 
 import io.tenure.client.Fence;
 import io.tenure.client.LeaseOptions;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;

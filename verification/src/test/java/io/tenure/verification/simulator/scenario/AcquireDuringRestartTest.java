@@ -9,11 +9,10 @@ import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.Errors;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.OperationClient;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
@@ -84,7 +83,7 @@ class AcquireDuringRestartTest extends ScriptedPartition {
     cluster.runFor(COMPLETION_TIMEOUT);
 
     assertThat(duplicate)
-        .isCompletedWithValueMatching(result -> Errors.hasCode(result, ErrorCode.OUTCOME_UNKNOWN));
+        .isCompletedWithValueMatching(result -> result.hasCode(ErrorCode.OUTCOME_UNKNOWN));
     assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(grant.token());
   }
 

@@ -8,7 +8,6 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.Clients;
-import io.tenure.client.internal.facade.OperationClient;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.ScanMemory;
 import io.tenure.core.Counters;
@@ -47,7 +46,7 @@ class ClientClockTest {
 
   @Test
   void getsOnlyConfirmedAnswersOnRequest() {
-    OperationClient.of(client).requireConfirmedReads();
+    Clients.getEngine(client).requireConfirmedReads();
     assertThat(countConfirmedReads()).isEqualTo(READ_COUNT);
   }
 

@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.KeyValue;
-import io.tenure.client.internal.facade.OperationClient;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Result;
 import io.tenure.verification.simulator.SimulatedClient;

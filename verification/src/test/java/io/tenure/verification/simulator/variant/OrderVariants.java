@@ -8,7 +8,7 @@ final class OrderVariants {
   private static final String DISPATCHER = "client.internal.call.CallDispatcher";
   private static final String CHAINS = "client.internal.call.WriteChains";
   private static final String CALL = "client.internal.link.Call";
-  private static final String CLOCK = "client.internal.link.NodeClock";
+  private static final String CLOCK = "protocol.request.NodeClock";
   private static final String ABANDONED_PUT =
       "WriteOrderTest.dropsAbandonedPutThatArrivesAfterLaterDeleteOfAbsentKey";
   private static final String CALM_PIPELINE =

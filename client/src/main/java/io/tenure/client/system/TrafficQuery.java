@@ -1,4 +1,4 @@
-package io.tenure.client.internal.facade;
+package io.tenure.client.system;
 
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.route.RouteTable;
@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Asks each node that has a primary for its traffic, with the routing and retries of a call. */
-public final class TrafficQuery {
+final class TrafficQuery {
   private static final long MAP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -24,11 +24,7 @@ public final class TrafficQuery {
     this.engine = client.getEngine();
   }
 
-  /**
-   * Blocks for the results, by the address that was asked. After a failover, two of them can come
-   * from the same node.
-   */
-  public static Map<Address, Result> fetchTraffic(OperationClient client) {
+  static Map<Address, Result> fetchTraffic(OperationClient client) {
     TrafficQuery query = new TrafficQuery(client);
     long mapVersion =
         query.queryNodes(0).values().stream()

@@ -1,7 +1,6 @@
-package io.tenure.client.internal.link;
+package io.tenure.protocol.request;
 
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.request.ClockRange;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +56,8 @@ public final class NodeClock {
     this(nodeNanos, requestNanos, nowNanos, null);
   }
 
-  NodeClock(long nodeNanos, long requestNanos, long nowNanos, @Nullable UnslewedTime unslewedTime) {
+  public NodeClock(
+      long nodeNanos, long requestNanos, long nowNanos, @Nullable UnslewedTime unslewedTime) {
     this.unslewedTime = unslewedTime;
     lastRequestNanos = requestNanos;
     addSample(nodeNanos, requestNanos, nowNanos);
@@ -81,7 +81,7 @@ public final class NodeClock {
   }
 
   /** Returns an upper bound of the time since the node read the latest sample. */
-  long getSampleAgeNanos(long nowNanos) {
+  public long getSampleAgeNanos(long nowNanos) {
     return nowNanos - lastRequestNanos;
   }
 

@@ -1,6 +1,5 @@
-package io.tenure.client.internal.support;
+package io.tenure.protocol.request;
 
-import io.tenure.protocol.request.Request;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

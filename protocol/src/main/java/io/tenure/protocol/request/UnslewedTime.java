@@ -1,4 +1,4 @@
-package io.tenure.client.internal.link;
+package io.tenure.protocol.request;
 
 import io.tenure.runtime.EventLoop;
 import java.util.function.LongSupplier;
@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * Relates the event loop's clock to one that NTP does not adjust. With it, the upper estimate from
  * a sample that is seconds old still lies within a read lease (R21).
  */
-record UnslewedTime(EventLoop loop, LongSupplier unslewedClock) {
+public record UnslewedTime(EventLoop loop, LongSupplier unslewedClock) {
   long getNanos() {
     return unslewedClock.getAsLong();
   }

@@ -1,4 +1,4 @@
-package io.tenure.client.internal.facade;
+package io.tenure.client.system;
 
 import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
@@ -7,13 +7,16 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
-import io.tenure.client.internal.support.IdempotencyKey;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +31,15 @@ public final class OperationClient {
   private final Invoker invoker;
   private final int partitionCount;
 
-  OperationClient(ClientEngine engine, Invoker invoker, int partitionCount) {
+  private OperationClient(ClientEngine engine, Invoker invoker, int partitionCount) {
     this.engine = engine;
     this.invoker = invoker;
     this.partitionCount = partitionCount;
   }
 
   public static OperationClient of(TenureClient client) {
-    return ((DefaultClient) client).createOperationClient();
+    return new OperationClient(
+        Clients.getEngine(client), Clients.getInvoker(client), client.getPartitionCount());
   }
 
   ClientEngine getEngine() {
@@ -44,11 +48,6 @@ public final class OperationClient {
 
   public int getPartitionCount() {
     return partitionCount;
-  }
-
-  /** See {@link ClientEngine#requireConfirmedReads}. */
-  public void requireConfirmedReads() {
-    engine.requireConfirmedReads();
   }
 
   /** Runs {@code operation} in the partition of its keys, locks or lease. */
@@ -81,6 +80,14 @@ public final class OperationClient {
       return Call.Priority.WINDOWED;
     }
     return operation.isUrgent() ? Call.Priority.URGENT : Call.Priority.NORMAL;
+  }
+
+  /**
+   * Blocks for the traffic of each node with a primary, by the address that was asked. After a
+   * failover, two of the results can come from the same node.
+   */
+  public Map<Address, Result> fetchTraffic() {
+    return TrafficQuery.fetchTraffic(this);
   }
 
   /** Blocks for the held locks in a range of names. */

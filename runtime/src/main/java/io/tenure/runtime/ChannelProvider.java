@@ -1,8 +1,4 @@
-package io.tenure.client.internal.link;
-
-import io.tenure.runtime.Address;
-import io.tenure.runtime.Connection;
-import io.tenure.runtime.ConnectionHandler;
+package io.tenure.runtime;
 
 /**
  * Connects one caller to nodes over connections that it shares with the process's other callers.

@@ -1,0 +1,57 @@
+package io.tenure.client.system;
+
+import io.tenure.client.Change;
+import io.tenure.client.ClientOptions;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.TenureClient;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.client.internal.support.SharedRuntimes;
+import io.tenure.protocol.Origins;
+import io.tenure.protocol.feed.EncodedChange;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Result;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls of a backup and a restore. */
+public final class Backups {
+  private Backups() {}
+
+  /** Creates the only kind of client that a cluster serves during the restore with that id. */
+  public static TenureClient connectForRestore(ClientOptions options, long restoreId) {
+    ClientEngine engine = new ClientEngine(SharedRuntimes.selectRuntime(options), options);
+    engine.setRestoreId(restoreId);
+    return Futures.await(Clients.startClient(engine));
+  }
+
+  /** Returns the highest index that {@code cursor} has passed in any partition. */
+  public static long getHighestIndex(FeedCursor cursor) {
+    return PositionCursor.of(cursor).getHighestIndex();
+  }
+
+  /** Returns the number of partitions that have snapshot rows after {@code cursor}. */
+  public static int countSnapshotPartitions(FeedCursor cursor) {
+    return PositionCursor.of(cursor).countSnapshotPartitions();
+  }
+
+  /** Returns the one of {@link Origins} under which a restore keeps the id of {@code change}. */
+  public static long getOrigin(Change change) {
+    long origin = ((EncodedChange) change).getOrigin();
+    return origin != 0 ? origin : Origins.createOrigin(change.partition(), change.index());
+  }
+
+  /** Only the client of a restore may call this. */
+  public static CompletableFuture<?> putRestoredKey(
+      TenureClient client, String key, byte[] value, long ttlMillis, long origin) {
+    ClientEngine engine = Clients.getEngine(client);
+    int partition = client.getPartition(key);
+    Mutation.Put put = new Mutation.Put(Operations.encodeKey(key), value, ttlMillis, origin);
+    return CompletableFuture.completedFuture(put)
+        .thenComposeAsync(operation -> engine.call(partition, operation), engine.getLoop())
+        .thenApply(result -> Errors.requireResult(result, Result.Written.class));
+  }
+}
