@@ -6,7 +6,7 @@ import java.util.function.BiPredicate;
 
 /** The Java or HTTP interface, as one worker uses it. Not thread-safe. */
 interface Api {
-  /** The cursor that {@link #readFeed} takes to start from a snapshot. */
+  /** The cursor that a feed or a watch takes to start from a snapshot. */
   String SNAPSHOT = "";
 
   String getName();
@@ -32,5 +32,9 @@ interface Api {
       String cursor,
       boolean untilCaughtUp,
       BiPredicate<List<FeedEntry>, String> listener)
+      throws InterruptedException;
+
+  /** Like {@link #readFeed}, for a watch. A stream without changes stays open. */
+  void readWatch(WatchTarget target, String cursor, BiPredicate<List<FeedEntry>, String> listener)
       throws InterruptedException;
 }

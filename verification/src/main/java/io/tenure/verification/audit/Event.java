@@ -12,6 +12,7 @@ import java.util.List;
   @JsonSubTypes.Type(Event.Listing.class),
   @JsonSubTypes.Type(Event.Hold.class),
   @JsonSubTypes.Type(Event.Delivery.class),
+  @JsonSubTypes.Type(Event.Watch.class),
   @JsonSubTypes.Type(Event.Failure.class)
 })
 sealed interface Event {
@@ -56,6 +57,21 @@ sealed interface Event {
     /** All instances of the named consumer. */
     static final String CONSUMER = "consumer";
   }
+
+  /**
+   * A watch with all of its resumptions. It had its first state, {@code rows}, by {@code
+   * stateNanos}.
+   *
+   * @param awaitedFeedSize how many changes of the final feed the watcher waited to pass
+   */
+  record Watch(
+      WatchTarget target,
+      List<Row> rows,
+      long startNanos,
+      long stateNanos,
+      int awaitedFeedSize,
+      List<FeedEntry> changes)
+      implements Event {}
 
   /** An error that ended a worker, or that the documentation does not allow. */
   record Failure(String message) implements Event {}

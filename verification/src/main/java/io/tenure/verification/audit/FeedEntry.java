@@ -1,7 +1,10 @@
 package io.tenure.verification.audit;
 
 import io.tenure.client.Change;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A change or a snapshot row, in the form that both interfaces share. */
 record FeedEntry(
@@ -25,6 +28,19 @@ record FeedEntry(
         change.token(),
         change.lease(),
         change.isExpiry());
+  }
+
+  /** Applies {@code entries} to an empty store, and returns its keys and locks in order. */
+  static List<Event.Row> computeRows(List<FeedEntry> entries) {
+    Map<String, Event.Row> rows = new TreeMap<>();
+    for (FeedEntry entry : entries) {
+      if (entry.computeVersion() != 0) {
+        rows.put(entry.key, new Event.Row(entry.key, entry.computeVersion(), entry.value));
+      } else if (entry.changesState()) {
+        rows.remove(entry.key);
+      }
+    }
+    return List.copyOf(rows.values());
   }
 
   boolean changesState() {

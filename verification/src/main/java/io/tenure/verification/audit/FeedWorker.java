@@ -1,10 +1,9 @@
 package io.tenure.verification.audit;
 
 import io.tenure.verification.audit.Event.Listing;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -39,40 +38,29 @@ final class FeedWorker {
     Thread.sleep(random.nextInt(20) == 0 ? 5000 : 20);
   }
 
-  /** Reads every acknowledged change, and returns whether there were any. */
-  boolean catchUp() throws InterruptedException {
-    boolean[] hasChanges = {false};
+  /** Reads every acknowledged change, and returns the new ones. */
+  List<FeedEntry> catchUp() throws InterruptedException {
+    List<FeedEntry> changes = new ArrayList<>();
     readUntilCaughtUp(
         0,
         entries -> {
           recordDelivery(entries, /* isSaved= */ true);
-          hasChanges[0] |= !entries.isEmpty();
+          changes.addAll(entries);
         });
-    return hasChanges[0];
+    return changes;
   }
 
   /** Builds a copy of the keys and locks from a snapshot that it interrupts and resumes. */
   void copySnapshot() throws InterruptedException {
-    Map<String, Event.Row> copy = new TreeMap<>();
+    List<FeedEntry> entries = new ArrayList<>();
     cursor = Api.SNAPSHOT;
     long startNanos = System.nanoTime();
-    readUntilCaughtUp(
-        3,
-        entries -> {
-          for (FeedEntry entry : entries) {
-            if (entry.computeVersion() != 0) {
-              copy.put(
-                  entry.key(), new Event.Row(entry.key(), entry.computeVersion(), entry.value()));
-            } else if (entry.changesState()) {
-              copy.remove(entry.key());
-            }
-          }
-        });
+    readUntilCaughtUp(3, entries::addAll);
     recording.addEvent(
         new Listing(
             Listing.Source.SNAPSHOT,
             prefix,
-            List.copyOf(copy.values()),
+            FeedEntry.computeRows(entries),
             startNanos,
             System.nanoTime()));
     Thread.sleep(3000);

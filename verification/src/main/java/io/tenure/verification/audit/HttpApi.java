@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -139,6 +140,23 @@ final class HttpApi implements Api {
     String target =
         "/v1/feed?from=snapshot&prefix=%s&until_caught_up=%b"
             .formatted(HttpRequests.encodeText(prefix), untilCaughtUp);
+    return readStream(target, cursor, listener);
+  }
+
+  @Override
+  public void readWatch(
+      WatchTarget target, String cursor, BiPredicate<List<FeedEntry>, String> listener)
+      throws InterruptedException {
+    String parameter = target.kind().name().toLowerCase(Locale.ROOT);
+    readStream(
+        "/v1/watch?%s=%s".formatted(parameter, HttpRequests.encodeText(target.name())),
+        cursor,
+        listener);
+  }
+
+  private boolean readStream(
+      String target, String cursor, BiPredicate<List<FeedEntry>, String> listener)
+      throws InterruptedException {
     HttpRequest.Builder request = buildRequest(new Message("GET", target, ""), STREAM_TIMEOUT);
     if (!cursor.equals(SNAPSHOT)) {
       request.header("Last-Event-ID", cursor);

@@ -14,6 +14,7 @@ import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
+import io.tenure.client.WatchOptions;
 import io.tenure.verification.audit.Reply.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -128,6 +129,28 @@ final class JavaApi implements Api {
     } catch (TenureException e) {
       requireTransient(e);
       return false;
+    }
+  }
+
+  @Override
+  public void readWatch(
+      WatchTarget target, String cursor, BiPredicate<List<FeedEntry>, String> listener) {
+    WatchOptions options =
+        switch (target.kind()) {
+          case KEY -> WatchOptions.key(target.name());
+          case LOCK -> WatchOptions.lock(target.name());
+          case PREFIX -> WatchOptions.prefix(target.name());
+        };
+    try (FeedReader watch =
+        client.watch(
+            cursor.equals(SNAPSHOT) ? options : options.resumeAfter(FeedCursor.parse(cursor)))) {
+      for (FeedBatch batch : watch) {
+        if (!deliverBatch(batch, listener)) {
+          return;
+        }
+      }
+    } catch (TenureException e) {
+      requireTransient(e);
     }
   }
 

@@ -30,6 +30,7 @@ final class RecordedRun {
     Findings findings = new Findings();
     new CallChecks(run, findings).checkCalls();
     new ListingChecks(run, findings).checkListings();
+    new WatchChecks(run, findings).checkWatches();
     run.registers.values().forEach(register -> register.checkLinearizability(findings));
     new HoldChecks(run, findings).checkHolds();
     new FeedChecks(run, findings).checkReaders();

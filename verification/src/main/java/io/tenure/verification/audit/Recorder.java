@@ -16,16 +16,21 @@ final class Recorder {
   private static final int LOCK_WORKERS_PER_API = 3;
   private static final int EXPIRY_WORKERS_PER_API = 3;
   private static final int READER_COUNT = 2;
+  private static final int WATCHER_COUNT = 16;
   private static final int CONSUMER_INSTANCE_COUNT = 2;
 
   /** How long after the load the cluster may take to answer the last calls and the final reads. */
   private static final Duration FINAL_TIMEOUT = Duration.ofMinutes(3);
+
+  /** How long the watchers may take to get the changes that the final reader has. */
+  private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(1);
 
   private final String runName = "audit-" + UUID.randomUUID().toString().substring(0, 8);
   private final String prefix = runName + "/";
   private final Connections connections;
   private final Recording recording;
   private final List<Thread> threads = new ArrayList<>();
+  private final List<WatchWorker> watchers = new ArrayList<>();
   private final long endNanos;
 
   private interface Step {
@@ -60,6 +65,10 @@ final class Recorder {
     for (int i = 0; i < CONSUMER_INSTANCE_COUNT; i++) {
       repeatStep(consumer::runInstance);
     }
+    for (int i = 0; i < WATCHER_COUNT; i++) {
+      watchers.add(new WatchWorker(prefix, connections.createApis(), recording));
+      startDaemon(watchers.getLast()::followWatches);
+    }
     onStart.run();
     awaitThreads(endNanos + FINAL_TIMEOUT.toNanos());
     startThread(
@@ -87,7 +96,11 @@ final class Recorder {
   private void readFinalState(
       FeedWorker finalReader, List<FeedWorker> readers, ConsumerWorker consumer)
       throws InterruptedException {
-    finalReader.catchUp();
+    List<FeedEntry> finalFeed = finalReader.catchUp();
+    long watchDeadlineNanos = System.nanoTime() + WATCH_TIMEOUT.toNanos();
+    for (WatchWorker watcher : watchers) {
+      watcher.finishWatch(finalFeed, watchDeadlineNanos);
+    }
     do {
       for (FeedWorker reader : readers) {
         reader.catchUp();
@@ -97,7 +110,7 @@ final class Recorder {
       List<Event.Row> rows = new JavaApi(connections.getClient()).scanKeys(prefix).orElseThrow();
       recording.addEvent(
           new Listing(Listing.Source.FINAL_SCAN, prefix, rows, startNanos, System.nanoTime()));
-    } while (finalReader.catchUp());
+    } while (!finalReader.catchUp().isEmpty());
     consumer.deleteConsumer();
   }
 
@@ -119,6 +132,10 @@ final class Recorder {
   }
 
   private void startThread(Step step) {
+    threads.add(startDaemon(step));
+  }
+
+  private Thread startDaemon(Step step) {
     Runnable task =
         () -> {
           try {
@@ -127,7 +144,7 @@ final class Recorder {
             recording.addEvent(new Event.Failure(e + " at " + List.of(e.getStackTrace())));
           }
         };
-    threads.add(Thread.ofPlatform().daemon().start(task));
+    return Thread.ofPlatform().daemon().start(task);
   }
 
   private void awaitThreads(long deadlineNanos) throws InterruptedException {

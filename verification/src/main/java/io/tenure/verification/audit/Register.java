@@ -26,6 +26,8 @@ final class Register {
     /** The version, which is 0 for absence, was the operand. */
     VERSION_IS,
     VERSION_IS_NOT,
+    /** The number of the state was the operand. */
+    STATE_IS,
     /** The call created the state whose number is the operand. */
     CREATED_STATE
   }
@@ -104,6 +106,9 @@ final class Register {
     long operand = observation.operand();
     if (observation.claim() == Claim.CREATED_STATE) {
       return operand > minimumState ? (int) operand : NO_STATE;
+    }
+    if (observation.claim() == Claim.STATE_IS) {
+      return operand >= minimumState ? (int) operand : NO_STATE;
     }
     boolean expectsEqual = observation.claim() == Claim.VERSION_IS;
     if (expectsEqual && operand != 0) {

@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +117,39 @@ class AuditTest {
         .containsExactly(Check.FENCED_WRITES);
   }
 
+  @Test
+  void failsOnWatchThatRepeatsReordersOrMissesChanges() {
+    assertThat(
+            List.of(
+                addWatchWithChanges(0, 0, 1, 1),
+                addWatchWithChanges(0, 0, 2, 1),
+                addWatchWithChanges(Integer.MAX_VALUE, 0, 1)))
+        .map(falsified -> RecordedRun.checkEvents(falsified).getViolatedChecks())
+        .containsOnly(Set.of(Check.WATCH_CHANGES));
+    assertThat(RecordedRun.checkEvents(addWatchWithChanges(0, 1, 2)).getViolatedChecks())
+        .contains(Check.WATCH_STATE);
+  }
+
+  /** Returns a correct watch of the cold keys, of which even a slow run writes several. */
+  private Event.Watch createWatch() {
+    Listing scan = createEmptyListing(Listing.Source.SCAN);
+    WatchTarget target = new WatchTarget(WatchTarget.Kind.PREFIX, scan.prefix() + "{cold}/");
+    return new Event.Watch(
+        target, List.of(), 0, 1, 0, target.selectChanges(new RecordedRun(events).finalFeed));
+  }
+
+  private List<Event> addWatchWithChanges(int awaitedFeedSize, int... changeIndexes) {
+    Event.Watch watch = createWatch();
+    return addEvent(
+        new Event.Watch(
+            watch.target(),
+            watch.rows(),
+            watch.startNanos(),
+            watch.stateNanos(),
+            awaitedFeedSize,
+            IntStream.of(changeIndexes).mapToObj(watch.changes()::get).toList()));
+  }
+
   private boolean hasLaterGrant(Request write) {
     return events.stream()
         .anyMatch(
@@ -175,6 +210,18 @@ class AuditTest {
       case FEED_RESUME -> replaceChange(change, "reader-0", List.of());
       case FEED_ONLY_COMMITTED ->
           addEvent(new Delivery("reader-0", List.of(copyChange(change, 1)), false, 0));
+      case WATCH_STATE -> { // The state had been replaced before the watch started.
+        Event.Watch watch = createWatch();
+        yield addEvent(
+            new Event.Watch(
+                watch.target(),
+                watch.rows(),
+                Event.NEVER - 2,
+                Event.NEVER - 1,
+                0,
+                watch.changes()));
+      }
+      case WATCH_CHANGES -> addWatchWithChanges(0, 0, 2);
       case NAMED_CONSUMERS -> replaceChange(change, Delivery.CONSUMER, List.of());
       case AUTHENTICATION -> addEvent(copyCall(put, CallWorker.UNAUTHORIZED, Outcome.OK));
       case DOCUMENTED_ERRORS -> addEvent(copyCall(put, "java", Outcome.LOCK_HELD));
