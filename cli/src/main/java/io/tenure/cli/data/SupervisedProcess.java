@@ -47,6 +47,7 @@ final class SupervisedProcess implements AutoCloseable {
   private final CompletableFuture<Integer> commandPid = new CompletableFuture<>();
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
   private @Nullable SignalForwarder signalForwarder;
+  private long deadlineNanos = System.nanoTime();
   private boolean closed;
 
   /**
@@ -150,6 +151,7 @@ final class SupervisedProcess implements AutoCloseable {
    * grace period.
    */
   synchronized void setDeadline(long deadlineNanos) throws IOException {
+    this.deadlineNanos = deadlineNanos;
     sendLine(Long.toString(toUptimeCentiseconds(deadlineNanos)));
   }
 
@@ -183,9 +185,10 @@ final class SupervisedProcess implements AutoCloseable {
     if (signalForwarder != null) {
       signalForwarder.close();
     }
+    long overdueNanos = Math.max(0, System.nanoTime() - deadlineNanos);
     watchdog
         .onExit()
-        .completeOnTimeout(watchdog, gracePeriod.toNanos(), TimeUnit.NANOSECONDS)
+        .completeOnTimeout(watchdog, gracePeriod.toNanos() - overdueNanos, TimeUnit.NANOSECONDS)
         .join();
     do {
       ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);

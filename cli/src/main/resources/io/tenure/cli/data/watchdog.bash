@@ -19,6 +19,12 @@ compute_timeout() {
   ((remaining > 0))
 }
 
+# Sets tenure_deadline from the next control line, or fails and keeps it. Takes options of `read`.
+read_deadline() {
+  local line
+  read -r -u "$tenure_control" "$@" line && tenure_deadline=$line
+}
+
 # Appends the descendants of process $1 to tenure_pids.
 find_descendants() {
   local file pid children
@@ -43,13 +49,13 @@ signal_descendants() {
 
 # Starts the command once there is a future deadline, and returns when the last one has passed.
 supervise_command() {
-  read -r -u "$tenure_control" tenure_variables || return
   tenure_deadline=0
+  read -r -u "$tenure_control" tenure_variables || return
   until compute_timeout; do
-    read -r -u "$tenure_control" tenure_deadline || return
+    read_deadline || return
   done
   echo "$tenure_variables" >&"$tenure_start"
-  while compute_timeout && read -r -u "$tenure_control" -t "$tenure_timeout" tenure_deadline; do :; done
+  while compute_timeout && read_deadline -t "$tenure_timeout"; do :; done
 }
 
 trap '' HUP INT QUIT TERM USR1 USR2 PIPE # This process must not end before its descendants.
@@ -57,8 +63,9 @@ exec 2>/dev/null
 tenure_control=$1 tenure_start=$2 tenure_grace=$3
 supervise_command
 
+# The grace period starts no later than the deadline, even if this process was paused past it.
 read_uptime
-tenure_deadline=$((tenure_uptime + tenure_grace))
-signal_descendants TERM
+tenure_deadline=$(((tenure_uptime < tenure_deadline ? tenure_uptime : tenure_deadline) + tenure_grace))
+compute_timeout && signal_descendants TERM
 while compute_timeout && signal_descendants 0; do sleep 0.01; done
 while signal_descendants KILL; do sleep 0.01; done
