@@ -9,6 +9,7 @@ import io.tenure.client.ConditionFailedException;
 import io.tenure.client.UnavailableException;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ForcedRecovery;
+import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
 import java.io.PrintWriter;
@@ -129,6 +130,7 @@ final class PartitionRecoverCommand extends AdminCommand {
                     .setPartition(candidates.getPartition())
                     .setBaseEpoch(candidates.getEpoch())
                     .setMember(chosen.getReport().getSender())
+                    .addAllComparedMembers(all ? listRunningMembers(candidates) : List.of())
                     .setHighestIndex(
                         candidates.getCandidatesList().stream()
                             .mapToLong(candidate -> candidate.getReport().getIndex())
@@ -136,6 +138,13 @@ final class PartitionRecoverCommand extends AdminCommand {
                             .orElseThrow())
                     .setClockIndex(ClockIndex.toIndex(Instant.now()))
                     .setHoldersStopped(holdersStopped)));
+  }
+
+  private static List<MemberId> listRunningMembers(RecoveryCandidates candidates) {
+    return candidates.getCandidatesList().stream()
+        .filter(Candidate::hasReport)
+        .map(candidate -> candidate.getReport().getSender())
+        .toList();
   }
 
   private int recoverAllPartitions(AdminClient client, PrintWriter out)

@@ -272,6 +272,42 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void refusesRecoveryFromNewestCandidateAfterAnotherReplicaReturned() {
+    nodes.forEach(node -> node.process.kill());
+    nodes.forEach(node -> node.storeId = new UUID(0, 1 + nodes.indexOf(node)));
+    startNode(nodeA);
+    startNode(nodeB);
+    nodeB.reportSuspects(nodeC);
+    simulation.runFor(TIMEOUT);
+    RecoveryCandidates candidates =
+        sendAdminRequest(AdminRequest.newBuilder().setListCandidates(3)).getCandidates();
+    ForcedRecovery.Builder recovery =
+        ForcedRecovery.newBuilder()
+            .setPartition(3)
+            .setBaseEpoch(candidates.getEpoch())
+            .setMember(candidates.getCandidates(0).getReport().getSender())
+            .addComparedMembers(ManagerMessages.toMemberId(nodeA.self))
+            .addComparedMembers(ManagerMessages.toMemberId(nodeB.self));
+
+    nodeC.lastPosition = new LogPosition(1, 1_000);
+    startNode(nodeC);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            sendAdminRequest(AdminRequest.newBuilder().setRecover(recovery))
+                .getError()
+                .getMessage())
+        .contains("node 'c' has returned");
+    assertThat(getMap().findConfig(3).generationIndex()).isZero();
+
+    recovery
+        .setMember(ManagerMessages.toMemberId(nodeC.self))
+        .addComparedMembers(ManagerMessages.toMemberId(nodeC.self));
+    assertThat(sendAdminRequest(AdminRequest.newBuilder().setRecover(recovery)).hasMapVersion())
+        .isTrue();
+  }
+
+  @Test
   void deposesStoppingNodeOnlyWhenItExits() {
     nodeA.process.getEventLoop().execute(nodeA.link::announceShutdown);
     simulation.runFor(Duration.ofSeconds(10));

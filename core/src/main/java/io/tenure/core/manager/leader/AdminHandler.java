@@ -12,6 +12,7 @@ import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleChange;
 import io.tenure.core.manager.proto.LifecycleRequest;
 import io.tenure.core.manager.proto.LossDeclared;
+import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RecoveryCandidates;
@@ -301,6 +302,9 @@ final class AdminHandler {
   private void forceRecovery(ForcedRecovery request, Consumer<AdminReply> callback) {
     int partition = request.getPartition();
     AdminReply refusal = findRecoveryRefusal(partition);
+    if (refusal == null && request.getComparedMembersCount() > 0) {
+      refusal = findStaleListingRefusal(request);
+    }
     if (refusal != null) {
       callback.accept(refusal);
       return;
@@ -317,6 +321,21 @@ final class AdminHandler {
             state.getConfig(partition).generationIndex() > baseIndex
                 && state.getConfig(partition).primary().equals(member),
         callback);
+  }
+
+  /** A replica's return does not change the epoch, so {@code base_epoch} cannot detect it. */
+  private @Nullable AdminReply findStaleListingRefusal(ForcedRecovery request) {
+    for (int nodeId : state.getConfig(request.getPartition()).assigned()) {
+      MemberId member = ManagerMessages.toMemberId(state.getMember(nodeId));
+      if (links.isLinked(nodeId) && !request.getComparedMembersList().contains(member)) {
+        return ManagerMessages.createErrorReply(
+            ErrorCode.CONDITION_FAILED,
+            ("node '%s' has returned since the candidates of partition %d were listed, and may have"
+                    + " a newer record; repeat the command")
+                .formatted(state.getNodeName(nodeId), request.getPartition()));
+      }
+    }
+    return null;
   }
 
   private @Nullable AdminReply findRequestRefusal(int partition) {
