@@ -82,6 +82,26 @@ of 2 s was not durable. Refusing every acknowledgement during a drop could starv
 already pauses its commits for a learner that is nearly caught up, which ends the drops. The special case for ordered replacements is deleted. No scenario has shown the early expiry itself: the managers evict a restarted
 member at once, and the simulated power loss kept the unsynced sample.
 
+## An evicted replica whose appends arrive late
+
+A campaign of 100,100 seeds had four late expiries. My guess that overlapping freezes caused them was wrong.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 9405468, 9426003, 9496887 | C was the only replica that had not been frozen. It was cut off or paused, and evicted, and records committed that it lacked. Then a frozen replica was promoted, or one that had joined with a frozen primary's time. Leases were late by 2.1, 1.3 and 0.65 s | The invariant was wrong: it still counted on C's time. It now drops an evicted replica that lacks a record at its commit |
+| 9429595 | The time was right. A lease came due during a failover, and the new primary logged four parked writes before its expiry timer ran, in the same commit. The history checker takes log order as proof that the lock was still held | A write first runs an overdue sweep, at the cost of one clock reading |
+
+C cannot keep its time there. An append that is 2 s behind its clock, and commits a lease, either was delayed by 2 s or comes from members that were frozen for 2 s. In the second case C's time would end that lease 2 s early,
+as `ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease` shows with its broken variant.
+
+The traces showed two other cases in which C gave up time needlessly. Each now has a scenario and a variant.
+
+- The first append after an eviction ordered a replacement, and so went to the very replica that was likely to get it late. The order now waits for the learner's first answer.
+- C limited its time by an uncommitted lease that the new primary lacked. Such a record never committed, so the limit now follows the comparison of the logs.
+
+For 9429595 I rejected excusing stalled lease calls in the checker, because the product could put the records in the right order. Counting a learner's time while nothing has committed since its replacement would
+be safe for leases, but would shorten a TTL that awaits its commit.
+
 ## A key's TTL after a freeze
 
 A lease's reply states its time left, but a put's does not. After a freeze of 400 ms, a key with a TTL of 3 s was gone before 2.95 s, and a longer freeze could expire it at its commit.

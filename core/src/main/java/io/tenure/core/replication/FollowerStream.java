@@ -140,6 +140,7 @@ public final class FollowerStream {
   public void restart() {
     startRound();
     lastAcknowledgement = null;
+    nextSampleRequestNanos = Long.MIN_VALUE;
     if (link.isEstablished()) {
       mode = Mode.STREAMING;
       sentPosition = log.getLastPosition();
@@ -288,9 +289,13 @@ public final class FollowerStream {
     if (isListed()) {
       return Append.TimeOrder.RAISE;
     }
-    return primary.isEpochStarted()
-        ? clock.takeLearnerOrder(node.loop().getNanos(), link.getFailureTimeoutNanos())
-        : Append.TimeOrder.REPLACE_BEFORE_EFFECTS;
+    if (!primary.isEpochStarted()) {
+      return Append.TimeOrder.REPLACE_BEFORE_EFFECTS;
+    }
+    // A replica that was evicted for its silence would get the order late, and lose that delay.
+    return lastAcknowledgement == null
+        ? Append.TimeOrder.REPLACE_BEFORE_COMMIT
+        : clock.takeLearnerOrder(node.loop().getNanos(), link.getFailureTimeoutNanos());
   }
 
   private boolean isListed() {

@@ -134,9 +134,6 @@ public final class Secondary {
     if (ordered || commitsWithoutThisTime(append)) {
       log.replaceTime(append.timeMicros(), nowNanos);
     } else {
-      if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
-        limitTimeByUncommittedDeadline(nowNanos);
-      }
       log.getClock().raiseTime(append.timeMicros(), nowNanos);
     }
     if (!append.records().isEmpty()
@@ -157,15 +154,19 @@ public final class Secondary {
 
   /**
    * A record may have committed after this replica's eviction, and so without its time. Only the
-   * time since the replica has held that record is then provable.
+   * time since the replica has held that record is then provable. Only records up to {@code
+   * matchedIndex} count, because one that the new primary lacks has never committed.
    */
-  private void limitTimeByUncommittedDeadline(long nowNanos) {
+  private void limitTimeByUncommittedDeadline(Append append) {
+    long nowNanos = node.loop().getNanos();
     long index = log.getCommitIndex();
-    while (index < log.getLastIndex()) {
+    while (index < Math.min(matchedIndex, log.getLastIndex())) {
       LogRecord record = log.getRecord(index + 1);
       if (setsDeadline(record)) {
         long limitMicros =
-            record.getTimeMicros() + (nowNanos - replica.getLastRecordNanos()) / 1000;
+            Math.max(
+                append.timeMicros(),
+                record.getTimeMicros() + (nowNanos - replica.getLastRecordNanos()) / 1000);
         if (log.getClock().getTimeMicros(nowNanos) > limitMicros) {
           log.replaceTime(limitMicros, nowNanos);
         }
@@ -210,6 +211,10 @@ public final class Secondary {
         node.counters().increment(Counters.Event.LOG_TRUNCATIONS);
       }
     }
+    matchedIndex = endIndex;
+    if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
+      limitTimeByUncommittedDeadline(append);
+    }
     long lastIndexBefore = log.getLastIndex();
     for (LogRecord record : records) {
       if (record.getIndex() > lastIndexBefore) {
@@ -220,7 +225,6 @@ public final class Secondary {
         log.appendRecord(record);
       }
     }
-    matchedIndex = endIndex;
     log.advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
     if (append.order() == Append.Order.APPEND && endIndex <= lastIndexBefore) {
       acknowledgeRecords();

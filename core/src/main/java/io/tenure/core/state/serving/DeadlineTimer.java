@@ -34,11 +34,20 @@ final class DeadlineTimer {
       task =
           loop.schedule(
               TimeUnit.MICROSECONDS.toNanos(Math.max(0, deadlineMicros - log.getTimeMicros())),
-              () -> {
-                cancelTimer();
-                action.run();
-              });
+              this::fireTimer);
     }
+  }
+
+  /** Fires now if the deadline has passed, which the event loop may not have noticed yet. */
+  void fireIfDue() {
+    if (task != null && scheduledMicros <= log.getTimeMicros()) {
+      fireTimer();
+    }
+  }
+
+  private void fireTimer() {
+    cancelTimer();
+    action.run();
   }
 
   private void rescheduleTimer() {

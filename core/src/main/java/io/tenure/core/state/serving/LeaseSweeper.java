@@ -43,6 +43,11 @@ final class LeaseSweeper {
     timer.scheduleBy(deadlineMicros);
   }
 
+  /** Keeps the writes that waited through a pause or failover from overtaking an overdue sweep. */
+  void sweepIfDue() {
+    timer.fireIfDue();
+  }
+
   /** Runs {@code action} later, once no lease is left that was due at {@code timeMicros}. */
   void awaitExpiry(long timeMicros, Runnable action) {
     listeners.add(new Listener(timeMicros, action));

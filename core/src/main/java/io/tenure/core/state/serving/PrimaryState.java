@@ -193,6 +193,7 @@ public final class PrimaryState {
     if (!admission.admitCall(call)) {
       return;
     }
+    leaseSweeper.sweepIfDue();
     expireObservedState(call.getRequest().operation(), readKeys);
     state.setCaller(call.getCaller());
     Result refusal = fenceRefusal != null ? fenceRefusal : announcer.findReplacementRefusal(call);

@@ -65,6 +65,19 @@ final class MassExpiryTest {
   }
 
   @Test
+  void logsDueExpiryBeforeWriteThatPrecedesTheTimer() {
+    acquireLock(1000);
+    node.pauseProcess(ofSeconds(2));
+
+    node.startCall(new Operation.GrantLease(1000));
+
+    assertThat(node.log.uncommittedRecords)
+        .flatMap(StateFixture::listEffects)
+        .map(effect -> effect.kind())
+        .containsExactly(EffectKind.LOCK_EXPIRE, EffectKind.LEASE_EXPIRE, EffectKind.LEASE_GRANT);
+  }
+
+  @Test
   void grantsToAPollingWaiterAheadOfTheBacklog() {
     attachKeys();
     acquireLock(1001);

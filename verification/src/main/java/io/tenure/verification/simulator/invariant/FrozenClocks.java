@@ -106,6 +106,9 @@ final class FrozenClocks {
       // R11 replaces the time of any other replica before it takes an inherited record.
       currentMembers.retainAll(promotionMembers);
     }
+    if (currentMembers != null) {
+      currentMembers.removeIf(member -> missesCommit(member, config, record));
+    }
     promotionMembers = null;
     startedPrimaryEpoch = record.getPosition().primaryEpoch();
     if (currentMembers == null
@@ -122,6 +125,15 @@ final class FrozenClocks {
       lostNanos += sumFrozenNanos();
     }
     currentMembers.add(config.primary());
+  }
+
+  /**
+   * An evicted replica that gets {@code record} only after its commit cannot tell a delayed append
+   * from a frozen primary, so R11 replaces its time.
+   */
+  private boolean missesCommit(Member member, PartitionConfig config, LogRecord record) {
+    return config.findInSync(member.nodeId()) == null
+        && cluster.getNode(member.nodeId()).getLog(partition).getLastIndex() < record.getIndex();
   }
 
   private boolean isFrozen(Member member) {

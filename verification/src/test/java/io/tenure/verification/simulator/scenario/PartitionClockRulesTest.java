@@ -161,12 +161,15 @@ class PartitionClockRulesTest extends ScriptedPartition {
 
   @Test
   void proposesNoLearnerWhoseTimeCameFromDelayedAppend() {
-    FrameRules.Rule appendsToC = evictNodeC();
+    FrameRules.Rule appendsToC =
+        rules.holdFrames(
+            selectAppends(nodeC, append -> append.timeOrder() == Append.TimeOrder.REPLACE));
+    evictNodeC().remove();
     cluster.runFor(Duration.ofSeconds(2));
     FrameRules.Rule proposals = holdProposals();
     FrameRules.Rule laterAppends =
         rules.holdFrames(
-            selectAppends(nodeC, append -> append.timeMicros() > getTimeMicros(nodeA) - 1_000_000));
+            selectAppends(nodeC, append -> append.timeMicros() > getTimeMicros(nodeA) - 1_950_000));
     appendsToC.remove();
 
     assertJoinCount(nodeA, 0);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
+import io.tenure.core.Counters;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.history.HistoryEvent.PrimaryLag;
 import io.tenure.history.HistoryHeader;
@@ -14,6 +15,7 @@ import io.tenure.history.check.HistoryChecks;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.workload.PrimaryLagRecorder;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +84,51 @@ class PromotionClockRulesTest extends ScriptedPartition {
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
     assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
         .isBetween(PERIOD.plusMillis(1_900), PERIOD.plusMillis(2_300));
+  }
+
+  /** To C, the late appends look like those of a primary that was frozen. */
+  @Test
+  void losesFrozenTimeIfEvictedReplicaGetsLeaseOnlyAfterItsCommit() {
+    acquireLock();
+    long grantNanos = cluster.getNanos();
+    FrameRules.Rule appendsToC = holdAppends(nodeA, nodeC);
+    startLease(nodeB);
+    nodeB.freeze();
+    evictNodeC().remove();
+    assertThat(getCommitIndex()).isGreaterThan(nodeC.getLog(0).getLastIndex());
+
+    failOverToNodeBAfterLateAppends(appendsToC);
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+    assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
+        .isBetween(PERIOD.plusMillis(1_900), PERIOD.plusMillis(2_300));
+  }
+
+  @Test
+  void regainsFrozenTimeFromEvictedReplicaThatGotLateAppendWithoutRecords() {
+    Lock lock = acquireLock();
+    deliverMessages();
+    FrameRules.Rule appendsToC = evictNodeC();
+    nodeB.freeze();
+
+    failOverToNodeBAfterLateAppends(appendsToC);
+
+    assertExpiry(lock);
+  }
+
+  @Test
+  void regainsFrozenTimeFromEvictedReplicaWhoseLateLeaseIsTruncated() {
+    Lock lock = acquireLock();
+    deliverMessages();
+    FrameRules.Rule appendsToC = evictNodeC();
+    holdAppends(nodeA, nodeB);
+    nodeB.freeze();
+    startLease(nodeA);
+
+    failOverToNodeBAfterLateAppends(appendsToC);
+
+    assertExpiry(lock);
+    assertThat(getCount(nodeC, Counters.Event.LOG_TRUNCATIONS)).isOne();
   }
 
   @Test
@@ -181,9 +228,30 @@ class PromotionClockRulesTest extends ScriptedPartition {
     nodeB.freeze();
   }
 
+  private void startLease(SimulatedNode syncingNode) {
+    long index = nodeA.getLog(0).getLastIndex() + 1;
+    var _ =
+        client.acquireLockAsync("other", LockOptions.ttl(PERIOD.multipliedBy(2)).withoutRenewal());
+    awaitSync(syncingNode, index);
+    deliverMessages();
+  }
+
   private void failOverToNodeB() {
     holdAppends(nodeA, nodeB);
     cluster.runFor(Duration.ofSeconds(2));
+    replaceNodeAByNodeB();
+  }
+
+  private void failOverToNodeBAfterLateAppends(FrameRules.Rule appendsToC) {
+    holdAppends(nodeA, nodeB);
+    cluster.runFor(Duration.ofSeconds(2));
+    rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    appendsToC.remove();
+    deliverMessages();
+    replaceNodeAByNodeB();
+  }
+
+  private void replaceNodeAByNodeB() {
     rules.holdFrames(FrameRules.selectFrames(nodeA, nodeB, FrameTypes.ACKNOWLEDGEMENT));
     nodeB.unfreeze();
     promoteNode(nodeB);

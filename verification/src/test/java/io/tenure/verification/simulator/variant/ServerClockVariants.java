@@ -62,7 +62,7 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "An evicted replica keeps its time despite an uncommitted lease",
                 "PartitionClockRulesTest.ignoresTimeOfReplicaThatWasEvictedBeforeItAcknowledgedLease")
-            .replaceSource(SECONDARY, "limitTimeByUncommittedDeadline(nowNanos);", ""),
+            .replaceSource(SECONDARY, "limitTimeByUncommittedDeadline(append);", ""),
         new BrokenVariant(
                 "A learner keeps its time when it installs a lease",
                 "PartitionClockRulesTest.ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease")
@@ -124,6 +124,15 @@ final class ServerClockVariants {
                 STREAM,
                 "return Append.TimeOrder.RAISE;",
                 "return Append.TimeOrder.REPLACE_BEFORE_EFFECTS;"),
+        new BrokenVariant(
+                "A silent learner is ordered to replace its time",
+                "PromotionClockRulesTest.regainsFrozenTimeFromEvictedReplicaThatGotLateAppendWithoutRecords")
+            .replaceSource(STREAM, "return lastAcknowledgement == null", "return false"),
+        new BrokenVariant(
+                "A lease that never committed limits the time",
+                "PromotionClockRulesTest.regainsFrozenTimeFromEvictedReplicaWhoseLateLeaseIsTruncated")
+            .replaceSource(
+                SECONDARY, "Math.min(matchedIndex, log.getLastIndex())", "log.getLastIndex()"),
         new BrokenVariant(
                 "A power loss forgets the idle time before it",
                 "PartitionClockRulesTest.countsTimeUpToPowerLossOfIdlePartition")
