@@ -26,9 +26,31 @@ inside a transaction.
 | `e42ee6a`, `51b9939` | 5 and 6 min on four saturated cores, seeds 1781671430 and 995263677 | Held. A process took 20 to 40 s to start, so calls stalled for up to 60 s |
 | `6adeb83` | Seed 816284099 | Stopped unchecked after 7 min, because a fix followed |
 | `efa4656` | 15 min with 104 faults (seed 1855985490, 599,219 calls), and 490 s on six machines (475,014 calls) | Held. A split of two servers from three, 40 s after a power loss of all, stalled half of the load for its 10 s. Most server logs were lost with the power, so the cause is not confirmed |
-| `c1d7e72` | [The published runs](../docs/guarantees.md#audited-runs), each made once | Held. The same split stalled writes for 1.0 s. These runs hold little data, so they barely test snapshots of many chunks |
+| `c1d7e72` | [The published runs](#the-runs-of-release-010), each made once | Held. The same split stalled writes for 1.0 s. These runs hold little data, so they barely test snapshots of many chunks |
 
 A role that may read one prefix got 30 of 30 values, 29 of them through a relay, and 30 refusals outside it.
+
+At `7089885`, with TLS and beside the `contended` load, three runs of `all-faults.yaml --audit --duration 5m` on 8 cores had 90 faults and 527,525 calls in all
+(seeds 1764896735, 1985289618 and 922825732). All 20 checks of the audit and all 14 of `tenure check` held.
+
+## The runs of release 0.1.0
+
+Every check held.
+
+| Cluster | Faults | Duration | Java and HTTP calls | Relayed gets | Longest call of the load |
+| --- | --- | --- | --- | --- | --- |
+| 5 nodes and 3 managers on 8 cores of one AMD EPYC machine | 82 from `all-faults.yaml`, seed 2112849030 | 13 min | 477,149 | 259,000 | 32 s, in a series of stops of every process |
+| 5 virtual machines with 4 cores, each with a node and a manager, and one for the clients. The load had a restricted role | 20: power loss of one, two and all servers, partitions (one-way too), pauses, packet loss, a slow disk, a wiped disk, a clock step | 490 s | 525,516 | 286,000 | 17 s, after a power loss of all servers |
+
+On the virtual machines, no call on a key waited 1 s when one server lost power, paused or was cut off from everyone. These faults cost more:
+
+| Fault | Stall |
+| --- | --- |
+| Two servers lose power | 1.0 and 1.2 s |
+| A server loses 10% of its packets | 1.7 s |
+| Clients reach a relay, but it does not reach the primary | 2.6 s, for gets of hot keys |
+| Two servers are cut off from the others within 90 s of a power loss of all | 1.0 s, but all 10 s in an earlier run, probably because the managers [wait during an outage](../docs/cluster-management.md#placement-and-repair) before they repair |
+| The clients cannot reach a primary that the other servers do reach | All 8 s: only servers report failures |
 
 ## Findings from runs
 
@@ -232,7 +254,7 @@ One read the provisional grants and the changes to routing and watches at 6bb374
 | --- | --- |
 | `restore --all-changes` could select a superseded chain, and omit later changes | It refuses, and names both chains |
 | `import` repeated a put with an unknown outcome, which could undo an application's write | Only a restore repeats those |
-| After a freeze past the deadline, the grace period of `lock run` starts at the resumption | None |
-| `partition recover --all` can promote a candidate although a newer replica returned after its listing | None |
+| After a freeze past the deadline, the grace period of `lock run` starts at the resumption | It starts at the deadline at the latest (`WatchdogTest`) |
+| `partition recover --all` can promote a candidate although a newer replica returned after its listing | The request names the candidates that were compared, and the manager refuses it while another runs. With `--node` the choice stays the operator's |
 
-Seed 9496887 fails at 801d1f26 and is not fixed: a replica joins right after two overlapping freezes of its primary and takes over, and a lease then lasts about 650 ms too long, which is the length of the freeze.
+Four seeds failed at 801d1f26 with [late expiries](partition-clock.md#an-evicted-replica-whose-appends-arrive-late).

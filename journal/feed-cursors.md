@@ -42,6 +42,7 @@ The chosen id had two limits, both seen on real processes. A restore wrote each 
 | The origin in the lease id field, which a restored key never uses | Chosen: no new field in any row, and it ends with the next write of the key |
 
 No single id can be right for a row of 0.1.0. One of its readers stored the log's id, another the snapshot's, and the row has no ordinal.
+After an upgrade of real processes, a put that 0.1.0 had delivered as `52.2.0` came again in a full snapshot as `52.2.kb3JkZXIvMg`, and not at all with `--snapshot-if-expired`.
 
 | Ids through the upgrade | Verdict |
 | --- | --- |
