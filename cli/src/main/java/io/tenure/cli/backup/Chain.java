@@ -1,5 +1,6 @@
 package io.tenure.cli.backup;
 
+import io.tenure.client.internal.feed.PositionCursor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
         new Chain(
             directory,
             Manifest.readManifest(directory),
-            Files.exists(directory.resolve(Checkpoint.FILE_NAME))
+            Files.exists(directory.resolve(Checkpoint.FILE_NAME)) || hasLog(directory)
                 ? Checkpoint.readCheckpoint(directory)
                 : null));
   }
@@ -50,8 +52,11 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
 
   /** A log shows that the snapshot was complete, so that a lost manifest counts as damage. */
   static boolean hasSnapshot(Path directory) {
-    return Files.exists(directory.resolve(Manifest.FILE_NAME))
-        || Files.exists(ChangeFile.getSegmentPath(directory, 0));
+    return Files.exists(directory.resolve(Manifest.FILE_NAME)) || hasLog(directory);
+  }
+
+  private static boolean hasLog(Path directory) {
+    return Files.exists(ChangeFile.getSegmentPath(directory, 0));
   }
 
   static List<Path> listDirectories(Path parent) throws IOException {
@@ -82,8 +87,17 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return checkpoint == null ? getStartTime() : Instant.ofEpochMilli(checkpoint.completeMillis());
   }
 
+  static Instant getLatestEndTime(List<Chain> chains) {
+    return chains.stream().map(Chain::getEndTime).max(Instant::compareTo).orElseThrow();
+  }
+
   boolean coversTime(Instant time) {
     return !time.isBefore(getStartTime()) && !time.isAfter(getEndTime());
+  }
+
+  /** Returns the feed's position at the end of the log, which must exist. */
+  PositionCursor parseCursor() {
+    return PositionCursor.parseText(Objects.requireNonNull(checkpoint).cursor());
   }
 
   long getHighestIndex() {

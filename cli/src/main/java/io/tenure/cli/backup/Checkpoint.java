@@ -1,7 +1,9 @@
 package io.tenure.cli.backup;
 
+import io.tenure.runtime.MalformedDataException;
 import io.tenure.storage.disk.FileOperations;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -33,6 +35,10 @@ record Checkpoint(
   record Segment(long firstMillis, Manifest.Part content) {}
 
   static Checkpoint readCheckpoint(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(FILE_NAME))) {
+      throw new MalformedDataException(
+          "%s is damaged: it has no %s, so its log cannot be read".formatted(directory, FILE_NAME));
+    }
     return ChecksummedJson.readFile(directory.resolve(FILE_NAME), Checkpoint.class, FORMAT_VERSION);
   }
 

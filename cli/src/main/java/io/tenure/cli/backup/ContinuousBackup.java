@@ -84,7 +84,7 @@ final class ContinuousBackup {
           updateChains();
           updateSnapshot(executor);
           if (!chains.isEmpty()) {
-            onStep.accept(RestorePoint.selectLatest(listChains(), false).time());
+            onStep.accept(Chain.getLatestEndTime(listChains()));
           }
           Thread.sleep(STEP_INTERVAL);
         }

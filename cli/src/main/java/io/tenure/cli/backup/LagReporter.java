@@ -63,6 +63,10 @@ final class LagReporter {
       while (!ended && completeTime.isBefore(stopTime) && System.nanoTime() - deadlineNanos < 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
       }
+      if (!ended && completeTime.isBefore(stopTime)) {
+        errorWriter.println(
+            "warning: the backup stops before it has caught up; 'tenure restore --list' shows what it covers");
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

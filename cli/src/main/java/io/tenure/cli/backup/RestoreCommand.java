@@ -50,15 +50,9 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--time",
       paramLabel = "TIME",
       description =
-          "Restore a continuous backup as of this time, such as 2026-03-01T08:00:00Z. Default: the"
-              + " latest time at which it is complete.")
+          "Restore a continuous backup as of this time, such as 2026-03-01T08:00:00Z. Default:"
+              + " every change that it has.")
   @Nullable String timeText;
-
-  @Option(
-      names = "--all-changes",
-      description =
-          "Also restore what a continuous backup got from some partitions after that latest time.")
-  boolean allChanges;
 
   @Option(
       names = "--list",
@@ -76,9 +70,6 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (timeText != null && allChanges) {
-      throw new IllegalArgumentException("--time and --all-changes exclude each other");
-    }
     List<Chain> chains = Chain.readChains(directory);
     if (listOnly) {
       printChains(chains);
@@ -86,7 +77,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     RestorePoint point =
         timeText == null
-            ? RestorePoint.selectLatest(chains, allChanges)
+            ? RestorePoint.selectLatest(chains)
             : RestorePoint.selectTime(chains, parseTime(timeText));
     String action = verifyOnly ? "verified" : "restored";
     long changeCount;
@@ -104,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ObjectNode json =
         JsonLines.createObject().put("changes", changeCount).put("restored", !verifyOnly);
     String text = "%s %d keys and changes".formatted(action, changeCount);
-    if (point.chain().checkpoint() != null) {
+    if (point.getNewestChain().checkpoint() != null) {
       json.put("time", point.time().toString());
       text += ", complete up to " + point.time();
     }
@@ -174,11 +165,8 @@ public final class RestoreCommand implements Callable<Integer> {
     verifyFiles(point);
     long restoreId = previousId + new SecureRandom().nextLong(1, 1L << 32);
     changeRestoreId(point, previousId, restoreId);
-    if (point.chain().checkpoint() != null && !allChanges) {
-      spec.commandLine().getErr().println("restoring with --time " + point.time());
-    }
     try (TenureClient client = Backups.connectForRestore(arguments.createOptions(), restoreId)) {
-      new Consumers(client).importDefinitions(point.chain().manifest().consumers());
+      new Consumers(client).importDefinitions(point.getNewestChain().manifest().consumers());
     }
     long changeCount =
         runParts(
@@ -220,7 +208,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long entryCount = point.listFiles().stream().mapToLong(file -> file.content().changes()).sum();
     return PartTasks.runTasks(
-            point.chain().listParts().size(),
+            point.getNewestChain().listParts().size(),
             task,
             spec.commandLine().getErr(),
             count -> "%s %d of %d keys and changes".formatted(action, count, entryCount))

@@ -1,40 +1,68 @@
 package io.tenure.cli.backup;
 
+import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.protocol.Slots;
 import io.tenure.runtime.Sha256;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The state of a backup at {@code time}. Each partition's log ends before its first later change,
- * so a transaction is included whole or not at all.
+ * One state of a backup. Each partition comes from one chain, whose log ends for it before its
+ * first change after {@code lastMillis}, so a transaction is included whole or not at all.
  *
- * @param includesLaterChanges whether the log is read to its end instead
+ * @param sources newest first
+ * @param time the state has every write that was acknowledged before it, and TTLs count from it
  */
-record RestorePoint(Chain chain, Instant time, boolean includesLaterChanges) {
+record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
   interface ChangeHandler {
     void handleChange(KeyChange change) throws InterruptedException;
   }
 
-  static RestorePoint selectLatest(List<Chain> chains, boolean includesLaterChanges) {
-    // Of equal elements, max returns the first.
-    Chain chain =
-        chains.reversed().stream().max(Comparator.comparing(Chain::getEndTime)).orElseThrow();
-    Chain newest = chains.getLast();
-    if (includesLaterChanges && !newest.equals(chain) && newest.coversTime(newest.getStartTime())) {
-      throw new IllegalArgumentException(
-          ("--all-changes is ambiguous: %s is complete up to a later time than %s, which replaced"
-                  + " it and may have later changes; restore one of those directories")
-              .formatted(chain.directory(), newest.directory()));
+  /** A chain, without the partitions that other sources supply. */
+  record Source(Chain chain, BitSet omittedPartitions) {
+    Predicate<String> createKeyFilter() {
+      if (omittedPartitions.isEmpty()) {
+        return _ -> true;
+      }
+      int partitionCount = chain.parseCursor().partitions().size();
+      return key ->
+          !omittedPartitions.get(
+              Slots.getPartition(key.getBytes(StandardCharsets.UTF_8), partitionCount));
     }
-    return new RestorePoint(chain, chain.getEndTime(), includesLaterChanges);
+  }
+
+  /**
+   * Returns every change that the backup has. Two chains are written at once after a snapshot, so
+   * each partition comes from the newest chain with its highest index. No clock decides that.
+   */
+  static RestorePoint selectLatest(List<Chain> chains) {
+    List<Source> sources = new ArrayList<>(List.of(new Source(chains.getLast(), new BitSet())));
+    if (chains.size() > 1) {
+      PositionCursor highest = chains.getLast().parseCursor();
+      int partitionCount = highest.partitions().size();
+      for (Chain chain : chains.subList(0, chains.size() - 1).reversed()) {
+        PositionCursor cursor = chain.parseCursor();
+        BitSet omittedPartitions = new BitSet();
+        omittedPartitions.set(0, partitionCount);
+        for (int partition : cursor.listAdvancedPartitions(highest)) {
+          omittedPartitions.clear(partition);
+          sources.forEach(source -> source.omittedPartitions.set(partition));
+        }
+        sources.add(new Source(chain, omittedPartitions));
+        highest = highest.advanceTo(cursor);
+      }
+      sources.removeIf(source -> source.omittedPartitions.cardinality() == partitionCount);
+    }
+    return new RestorePoint(sources, Chain.getLatestEndTime(chains), Long.MAX_VALUE);
   }
 
   static RestorePoint selectTime(List<Chain> chains, Instant time) {
@@ -46,7 +74,10 @@ record RestorePoint(Chain chain, Instant time, boolean includesLaterChanges) {
     return chains.reversed().stream()
         .filter(chain -> chain.coversTime(time))
         .findFirst()
-        .map(chain -> new RestorePoint(chain, time, /* includesLaterChanges= */ false))
+        .map(
+            chain ->
+                new RestorePoint(
+                    List.of(new Source(chain, new BitSet())), time, time.toEpochMilli()))
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
@@ -59,35 +90,50 @@ record RestorePoint(Chain chain, Instant time, boolean includesLaterChanges) {
                                 .collect(Collectors.joining(", ")))));
   }
 
-  private long getLastMillis() {
-    return includesLaterChanges ? Long.MAX_VALUE : time.toEpochMilli();
+  Chain getNewestChain() {
+    return sources.getFirst().chain;
   }
 
   List<ChangeFile> listFiles() {
-    return chain.listFiles(getLastMillis());
+    return sources.stream().flatMap(source -> source.chain.listFiles(lastMillis).stream()).toList();
   }
 
   /** Returns what every run of one restore has in common. */
   byte[] computeHash() throws IOException {
     MessageDigest digest = Sha256.createDigest();
-    digest.update(ChecksummedJson.toBytes(chain.manifest()));
-    if (chain.checkpoint() != null) {
-      digest.update(Long.toString(getLastMillis()).getBytes(StandardCharsets.UTF_8));
+    for (Source source : sources) {
+      digest.update(ChecksummedJson.toBytes(source.chain.manifest()));
+      if (source.chain.checkpoint() != null) {
+        digest.update(Long.toString(lastMillis).getBytes(StandardCharsets.UTF_8));
+        digest.update(source.omittedPartitions.toByteArray());
+      }
     }
     return digest.digest();
   }
 
   /**
-   * Passes on one part of the snapshot, and then the log of that part's partitions.
+   * Passes on one part of each source's snapshot, and then the log of that part's partitions.
    *
    * @param progress counts the part's and its partitions' entries, also those that are left out
    * @return the number of changes passed on
    */
   long readChanges(int partIndex, LongAdder progress, ChangeHandler handler)
       throws IOException, InterruptedException {
-    List<ChangeFile> parts = chain.listParts();
-    ChangeFile part = parts.get(partIndex);
+    long changeCount = 0;
+    for (Source source : sources) {
+      changeCount += readPart(source, partIndex, progress, handler);
+      changeCount += readLog(source, partIndex, progress, handler);
+    }
+    return changeCount;
+  }
+
+  private long readPart(Source source, int partIndex, LongAdder progress, ChangeHandler handler)
+      throws IOException, InterruptedException {
+    Chain chain = source.chain;
+    ChangeFile part = chain.listParts().get(partIndex);
+    Predicate<String> keyFilter = source.createKeyFilter();
     long snapshotAgeMillis = time.toEpochMilli() - chain.getStartTime().toEpochMilli();
+    long changeCount = 0;
     try (DataInputStream input = part.openChanges()) {
       for (long i = 0; i < part.content().changes(); i++) {
         KeyChange change = KeyChange.readChange(input, chain.manifest().formatVersion());
@@ -96,18 +142,26 @@ record RestorePoint(Chain chain, Instant time, boolean includesLaterChanges) {
               "backup %s has the key %s: it was taken during an incomplete restore, and lacks keys"
                   .formatted(chain.directory(), RestoreCommand.MARKER_KEY));
         }
-        handler.handleChange(change.reduceTtl(snapshotAgeMillis));
+        if (keyFilter.test(change.key())) {
+          handler.handleChange(change.reduceTtl(snapshotAgeMillis));
+          changeCount++;
+        }
         progress.increment();
       }
     }
-    long changeCount = part.content().changes();
-    long lastMillis = getLastMillis();
-    BitSet endedPartitions = new BitSet();
-    for (ChangeFile segment : chain.listSegments(lastMillis)) {
+    return changeCount;
+  }
+
+  private long readLog(Source source, int partIndex, LongAdder progress, ChangeHandler handler)
+      throws IOException, InterruptedException {
+    int partCount = source.chain.manifest().parts().size();
+    BitSet endedPartitions = (BitSet) source.omittedPartitions.clone();
+    long changeCount = 0;
+    for (ChangeFile segment : source.chain.listSegments(lastMillis)) {
       try (DataInputStream input = segment.openChanges()) {
         for (long i = 0; i < segment.content().changes(); i++) {
           TimedChange entry = TimedChange.readChange(input);
-          if (SnapshotWriter.getPartIndex(entry.partition(), parts.size()) != partIndex) {
+          if (SnapshotWriter.getPartIndex(entry.partition(), partCount) != partIndex) {
             continue;
           }
           if (entry.timeMillis() > lastMillis) {

@@ -297,7 +297,7 @@ class BackupCommandsTest {
   private static TenureClient startRestore(LocalCluster cluster, Path backup) throws Exception {
     RestoreCommand command = new RestoreCommand();
     command.arguments = createArguments(cluster);
-    command.changeRestoreId(RestorePoint.selectLatest(Chain.readChains(backup), false), 1, 2);
+    command.changeRestoreId(RestorePoint.selectLatest(Chain.readChains(backup)), 1, 2);
     return Backups.connectForRestore(command.arguments.createOptions(), 2);
   }
 

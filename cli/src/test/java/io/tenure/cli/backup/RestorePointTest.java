@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.protocol.Slots;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Checksums;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -19,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestorePointTest {
+  private static final int PARTITION_COUNT = 2;
+
   @TempDir Path directory;
 
   @Test
@@ -32,9 +38,8 @@ class RestorePointTest {
         createPut(5_000, 1, "b", 0),
         createPut(9_500, 1, "incomplete", 0));
     assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 0", "b 0");
-    List<Chain> chains = Chain.readChains(directory);
-    assertThat(readKeys(RestorePoint.selectLatest(chains, false))).hasSize(5);
-    assertThat(readKeys(RestorePoint.selectLatest(chains, true))).hasSize(6);
+    assertThat(readKeys(selectTime(9_000))).hasSize(5);
+    assertThat(readKeys(selectLatest())).hasSize(6);
     assertThat(selectTime(5_000).computeHash()).isNotEqualTo(selectTime(5_001).computeHash());
   }
 
@@ -64,24 +69,51 @@ class RestorePointTest {
   }
 
   @Test
-  void restoresNoLessWithLaterChangesWhileTheNewestChainCatchesUp() throws Exception {
-    writeChain(1_000, 9_000, createPut(8_000, 0, "a", 0), createPut(9_500, 0, "b", 0));
-    writeChain(8_500, 7_000);
-    List<Chain> chains = Chain.readChains(directory);
-    assertThat(readKeys(RestorePoint.selectLatest(chains, false))).contains("a 0");
-    assertThat(readKeys(RestorePoint.selectLatest(chains, true))).contains("a 0", "b 0");
+  void restoresAcknowledgedWriteOfPrimaryWhoseClockIsAhead() throws Exception {
+    writeChain(1_000, 9_000, createPut(9_900, 0, "a", 0));
+
+    assertThat(readKeys(selectLatest())).containsExactly("row 2000", "a 0");
   }
 
   @Test
-  void refusesAllChangesIfASupersededChainEndsLater() throws Exception {
-    writeChain(1_000, 9_000, createPut(8_900, 0, "a", 0));
-    writeChain(8_500, 8_700, createPut(20_000, 1, "b", 0));
-    List<Chain> chains = Chain.readChains(directory);
-    assertThat(readKeys(RestorePoint.selectLatest(chains, false))).contains("a 0");
-    assertThatThrownBy(() -> RestorePoint.selectLatest(chains, true))
-        .hasMessageContainingAll("chain-000000001", "chain-000000002");
-    List<Chain> newest = Chain.readChains(chains.getLast().directory());
-    assertThat(readKeys(RestorePoint.selectLatest(newest, true))).contains("b 0");
+  void restoresOlderChainWhileTheNewestCatchesUp() throws Exception {
+    writeChain(1_000, 9_000, createPut(8_000, 0, "a", 0), createPut(9_500, 1, "b", 0));
+    writeChain(8_500, 7_000);
+
+    assertThat(readKeys(selectLatest())).containsExactly("row 2000", "a 0", "b 0");
+  }
+
+  @Test
+  void restoresEachPartitionFromTheChainWithItsHighestIndex() throws Exception {
+    int rowPartition = Slots.getPartition("row".getBytes(UTF_8), PARTITION_COUNT);
+    int otherPartition = 1 - rowPartition;
+    writeChain(
+        1_000,
+        9_000,
+        createPut(2_000, otherPartition, "deleted-before-next-snapshot", 0),
+        createPut(8_900, rowPartition, "a", 0));
+    writeChain(8_500, 8_700, createPut(20_000, otherPartition, "b", 0));
+
+    assertThat(readKeys(selectLatest())).containsExactly("b 0", "row 2000", "a 0");
+    assertThat(selectLatest().time()).isEqualTo(Instant.ofEpochMilli(9_000));
+  }
+
+  @Test
+  void restoresNewestChainAfterTheClockSteppedBack() throws Exception {
+    writeChain(1_000, 10_000, createPut(2_000, 0, "old", 0));
+    writeChain(5_000, 9_000, createPut(8_000, 0, "new", 0));
+
+    assertThat(readKeys(selectLatest())).containsExactly("row 5000", "new 0");
+  }
+
+  @Test
+  void refusesChainWithLogButNoCheckpoint() throws Exception {
+    Path chain = writeChain(1_000, 9_000, createPut(2_000, 0, "a", 0));
+    Files.delete(chain.resolve(Checkpoint.FILE_NAME));
+
+    for (Path path : List.of(directory, chain)) {
+      assertThatThrownBy(() -> Chain.readChains(path)).hasMessageContaining("checkpoint.json");
+    }
   }
 
   @Test
@@ -94,8 +126,8 @@ class RestorePointTest {
   void refusesTimesOutsideOfChains() throws Exception {
     writeChain(1_000, 2_000);
     writeChain(5_000, 6_000);
-    assertThat(selectTime(2_000).chain().directory()).hasFileName("chain-000000001");
-    assertThat(selectTime(5_000).chain().directory()).hasFileName("chain-000000002");
+    assertThat(selectTime(2_000).getNewestChain().directory()).hasFileName("chain-000000001");
+    assertThat(selectTime(5_000).getNewestChain().directory()).hasFileName("chain-000000002");
     for (long timeMillis : List.of(999L, 2_001L, 6_001L)) {
       assertThatThrownBy(() -> selectTime(timeMillis))
           .hasMessageContaining("1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z, ");
@@ -128,6 +160,28 @@ class RestorePointTest {
     assertThat(TimedChange.correctTime(11_500, 10_000, 11_000)).isEqualTo(11_500);
     assertThat(TimedChange.correctTime(0, 10_000, 11_000)).isEqualTo(9_000);
     assertThat(TimedChange.correctTime(Long.MAX_VALUE, 10_000, 11_000)).isEqualTo(12_000);
+  }
+
+  private RestorePoint selectLatest() throws IOException {
+    return RestorePoint.selectLatest(Chain.readChains(directory));
+  }
+
+  /** Each partition's index is the time of its last change. */
+  private static String encodeCursor(TimedChange... changes) {
+    long[] indexes = new long[PARTITION_COUNT];
+    for (TimedChange change : changes) {
+      indexes[change.partition()] = change.timeMillis();
+    }
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(1);
+    writer.writeUuid(new UUID(1, 2));
+    writer.writeVarInt(PARTITION_COUNT);
+    for (long index : indexes) {
+      writer.writeVarLong(0);
+      writer.writeVarLong(index + 1);
+    }
+    writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
+    return Base64.getUrlEncoder().encodeToString(writer.toByteArray());
   }
 
   private RestorePoint selectTime(long timeMillis) throws IOException {
@@ -168,7 +222,8 @@ class RestorePointTest {
           changes.length == 0
               ? List.of()
               : List.of(new Checkpoint.Segment(changes[0].timeMillis(), log.syncChanges()));
-      new Checkpoint(Checkpoint.FORMAT_VERSION, endMillis, endMillis, 0, "", segments)
+      new Checkpoint(
+              Checkpoint.FORMAT_VERSION, endMillis, endMillis, 0, encodeCursor(changes), segments)
           .writeFile(chain);
       new Manifest(
               Manifest.FORMAT_VERSION,
