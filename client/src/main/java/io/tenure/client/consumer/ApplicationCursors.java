@@ -22,7 +22,6 @@ final class ApplicationCursors {
   private final Map<AssignedShard, FeedCursor> savedCursors = new LinkedHashMap<>();
   private Map<AssignedShard, FeedCursor> dueCursors = Map.of();
   private long nextIdleSaveNanos;
-  private boolean inDoubt;
 
   ApplicationCursors(ConsumerInstance instance, ShardListener listener, long nowNanos) {
     this.instance = instance;
@@ -30,21 +29,22 @@ final class ApplicationCursors {
     nextIdleSaveNanos = nowNanos;
   }
 
-  /** Notes that the last changes may or may not have been stored. Only the stored cursors tell. */
-  void markInDoubt() {
-    inDoubt = true;
-  }
-
-  void announceShards() {
+  /**
+   * An unacknowledged transaction may still commit, also after {@code onAssigned} has read its
+   * cursors. Only higher tokens fence it, so the instance then joins again.
+   */
+  void announceShards(boolean changesUnacknowledged) {
+    if (changesUnacknowledged || !savedCursors.entrySet().containsAll(dueCursors.entrySet())) {
+      instance.rejoinConsumer();
+    }
     dueCursors = Map.of();
     List<AssignedShard> owned = instance.getShards();
     for (AssignedShard shard : List.copyOf(savedCursors.keySet())) {
-      if (inDoubt || !owned.contains(shard)) {
+      if (!owned.contains(shard)) {
         listener.onRevoked(shard);
         savedCursors.remove(shard);
       }
     }
-    inDoubt = false;
     for (AssignedShard shard : owned) {
       if (!savedCursors.containsKey(shard)) {
         FeedCursor cursor = listener.onAssigned(shard).orElseGet(() -> instance.getStart(shard));

@@ -110,6 +110,11 @@ final class ConsumerInstance {
             });
   }
 
+  /** Releases the shards before the next step. A later poll gets shards under new tokens. */
+  void rejoinConsumer() {
+    var unused = runStep(this::leaveSession);
+  }
+
   @Nullable FeedCursor findAcknowledgedCursor() {
     ConsumerSession current = session;
     return current == null ? null : current.findAcknowledgedCursor();
@@ -224,7 +229,12 @@ final class ConsumerInstance {
 
   private CompletableFuture<?> checkTarget() {
     FeedCursor expected = target;
-    return expected == null || needsApplicationCursor()
+    ConsumerSession current = session;
+    // A stored overlay may be ahead of the application's cursor.
+    return expected == null
+            || current == null
+            || needsApplicationCursor(current)
+            || !current.hasCommittedThrough(expected)
         ? completedFuture(true)
         : store
             .loadCursors(definition)

@@ -182,6 +182,12 @@ final class ConsumerSession {
     replaceBatch(null);
   }
 
+  /** Returns whether the committed cursors of the owned shards have reached {@code target}. */
+  boolean hasCommittedThrough(FeedCursor target) {
+    return !hasShards()
+        || mergeCommittedCursors().hasReached(target.selectPartitions(getPartitions()));
+  }
+
   boolean hasUncommittedChanges() {
     return countAcknowledgedChanges() > committedChangeCount;
   }

@@ -193,11 +193,8 @@ public final class FeedConsumer implements AutoCloseable {
           poll.startNanos - lastPoll.endNanos);
     }
     if (applicationCursors != null) {
-      if (slice != null && slice.getAcknowledgedCount() == 0) {
-        applicationCursors.markInDoubt();
-      }
       lastPoll = null;
-      applicationCursors.announceShards();
+      applicationCursors.announceShards(slice != null && slice.getAcknowledgedCount() == 0);
     }
     lastPoll = poll;
     return poll;

@@ -27,8 +27,36 @@ class ApplicationCursorsTest extends FeedScenario {
 
     assertThat(pollKeys(consumer)).containsExactly("order/0");
     storeCursors(consumer);
+    assertThat(pollKeys(consumer)).as("keys before the assignment").isEmpty();
     assertThat(pollKeys(consumer)).as("after a commit").containsExactly("order/1");
+    assertThat(pollKeys(consumer)).as("keys before the assignment").isEmpty();
     assertThat(pollKeys(consumer)).as("after a rollback").containsExactly("order/1");
+  }
+
+  @Test
+  void fencesDelayedCommitBeforeRepeatingItsChanges() {
+    putOrders(1);
+    FeedConsumer consumer = openInstance();
+    assertThat(pollKeys(consumer)).containsExactly("order/0");
+
+    assertTokenRisesBeforeFirstOrder(consumer);
+  }
+
+  @Test
+  void fencesDelayedCommitOfIdleCursor() {
+    FeedConsumer consumer = openInstance();
+    assertThat(pollKeys(consumer)).isEmpty();
+    assertThat(consumer.getCursorsToStore()).isNotEmpty();
+    putOrders(1);
+
+    assertTokenRisesBeforeFirstOrder(consumer);
+  }
+
+  private void assertTokenRisesBeforeFirstOrder(FeedConsumer consumer) {
+    long delayedToken = assignedTokens.getLast();
+    List<String> keys = pollKeys(consumer);
+    assertThat(keys.isEmpty() ? pollKeys(consumer) : keys).containsExactly("order/0");
+    assertThat(assignedTokens.getLast()).isGreaterThan(delayedToken);
   }
 
   @Test

@@ -6,9 +6,12 @@ import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
+import io.tenure.client.internal.keys.InternalWrites;
+import io.tenure.protocol.Keys;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +76,25 @@ class RestoredOutputTest {
 
     assertThat(consumer.isFinished()).isTrue();
     assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void doesNotFinishAtIdleProgressFromBeforeTheRestore() {
+    FeedConsumer idle = openInstance(fromEarliest);
+    copyBatches(idle);
+    // An internal key advances its partition without a change.
+    for (String key : keys) {
+      Transaction transaction = client.transaction();
+      InternalWrites.addPut(transaction, Keys.INTERNAL_PREFIX + "{" + key + "}", new byte[0]);
+      cluster.awaitResult(transaction.commitAsync());
+    }
+    copyBatches(idle);
+    copyBatches(idle);
+    cluster.awaitResult(idle.closeAsync().thenApply(_ -> true));
+    storedKeys.clear();
+    storedCursors.clear();
+
+    finishesOnlyOnceApplicationCursorsHaveCaughtUp();
   }
 
   private FeedConsumer openInstance(FeedOptions feed) {
