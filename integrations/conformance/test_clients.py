@@ -1,6 +1,8 @@
 """The behavior that every client must have."""
 
+import select
 import signal
+import socket
 import ssl
 import time
 import uuid
@@ -61,6 +63,17 @@ def test_range_scan_and_prefix_deletion_cover_all_partitions(client, observer):
     assert client.call("scan", prefix, reverse=True, limit=2) == keys[:7:-1]
     assert client.call("delete_prefix", prefix) == len(keys)
     assert client.call("scan", prefix[:-1]) == [prefix[:-1]]
+
+
+def test_python_prefix_deletion_ends_at_unanswered_attempt():
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as executor:
+        client = tenure.Client(f"http://127.0.0.1:{server.getsockname()[1]}")
+        deletion = executor.submit(client.delete_prefix, "prefix/")
+        with server.accept()[0] as connection:
+            connection.recv(65536)
+        with expect_error("outcome_unknown"):
+            deletion.result()
+        assert select.select([server], [], [], 0)[0] == []
 
 
 def count_waiters(observer, name):

@@ -118,7 +118,7 @@ type ScanOptions struct {
 	Limit                 int // 0 means no limit.
 }
 
-// DeletePrefix deletes the keys with prefix, not atomically. The returned count omits those of a failed attempt.
+// DeletePrefix deletes the keys with prefix, not atomically. After "outcome_unknown", the deletion may still run.
 func (c *Client) DeletePrefix(ctx context.Context, prefix string) (deletedCount int64, err error) {
 	query := fields{"prefix": prefix}
 	for {
@@ -127,7 +127,7 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) (deletedCount 
 			NextStartAfter string `json:"next_start_after"`
 		}
 		target := "/v1/keys" + query.encodeQuery()
-		err = c.call(ctx, request{method: "DELETE", target: target, repeatable: true, attemptTimeout: retryWindow / 4}, &page)
+		err = c.call(ctx, request{method: "DELETE", target: target, sendOnce: true, attemptTimeout: retryWindow}, &page)
 		deletedCount += page.Deleted
 		if err != nil || page.NextStartAfter == "" {
 			return deletedCount, err

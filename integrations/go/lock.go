@@ -136,7 +136,7 @@ func (l *Lock) IsHeld() bool { return l.TimeLeft() > 0 }
 // Release stops the renewal and releases the grant, even if ctx is canceled; its deadline applies.
 // It does nothing after a loss or release.
 func (l *Lock) Release(ctx context.Context) error {
-	l.cancel(ErrReleased)
+	l.cancel(cmp.Or(l.checkHeld(), ErrReleased))
 	if l.released.Load() || context.Cause(l.lifetime) != ErrReleased {
 		return nil
 	}

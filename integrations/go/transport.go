@@ -94,13 +94,14 @@ type request struct {
 	method, target       string
 	body                 []byte
 	repeatable           bool // It needs no idempotency key.
+	sendOnce             bool // Servers cannot deduplicate it, so an attempt that may still take effect is the last.
 	wait, attemptTimeout time.Duration
 	idempotencyKey       string
 }
 
 // call retries r on successive endpoints, and decodes its response into result.
 func (c *Client) call(ctx context.Context, r request, result any) error {
-	if !r.repeatable {
+	if !r.repeatable && !r.sendOnce {
 		r.idempotencyKey = rand.Text()
 	}
 	timeout := min(c.timeout+r.wait, retryWindow)
@@ -126,7 +127,7 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		}
 		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
 		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
-		if isRetryable(err) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
+		if isRetryable(err) && !(ambiguous && r.sendOnce) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
 			continue
 		}
 		if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {

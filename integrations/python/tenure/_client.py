@@ -129,13 +129,11 @@ class Client:
             query["start_after"] = page["next_start_after"]
 
     def delete_prefix(self, prefix: str) -> int:
-        """Deletes the keys with `prefix`, not atomically. The returned count omits those of a failed attempt."""
+        """Deletes the keys with `prefix`, not atomically. After `outcome_unknown`, the deletion may still run."""
         query: Json = {"prefix": prefix}
         deleted_count = 0
         while True:
-            page = self._transport.call(
-                "DELETE", add_query("/v1/keys", query), repeatable=True, attempt_timeout=RETRY_WINDOW / 4
-            )
+            page = self._transport.call("DELETE", add_query("/v1/keys", query), send_once=True)
             deleted_count += int(page["deleted"])
             if "next_start_after" not in page:
                 return deleted_count

@@ -96,18 +96,23 @@ class Transport:
         body: Json | bytes | None = None,
         *,
         repeatable: bool = False,
+        send_once: bool = False,
         wait: float = 0,
         timeout: float | None = None,
         attempt_timeout: float = ATTEMPT_TIMEOUT,
     ) -> Json:
-        """Retries a request until `timeout` plus `wait`, under one idempotency key unless it is `repeatable`."""
-        headers = self._headers if repeatable else self._headers | {"Idempotency-Key": secrets.token_hex(16)}
+        """Retries a request until `timeout` plus `wait`, under one idempotency key unless it is `repeatable`.
+
+        With `send_once`, servers cannot deduplicate it, so an attempt that may still take effect is the last.
+        """
+        headers = self._headers | ({} if repeatable or send_once else {"Idempotency-Key": secrets.token_hex(16)})
         deadline = read_clock() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
         ambiguous = False
         failure_count = 0
         error = TenureError("unavailable", "the timeout expired before the first attempt")
         while (time_left := deadline - read_clock()) > 0:
-            index, connection = self._take_connection()
+            # A request on an idle connection that the server has closed would have an unknown outcome.
+            index, connection = self._take_connection(reuse=not send_once)
             connected = False
             try:
                 self._connect(connection, min(time_left, attempt_timeout))
@@ -115,7 +120,7 @@ class Transport:
                 if time_left <= 0:
                     raise TimeoutError("the timeout expired while connecting")
                 connected = True
-                connection.sock.settimeout(min(time_left, attempt_timeout + wait))
+                connection.sock.settimeout(time_left if send_once else min(time_left, attempt_timeout + wait))
                 with self._send_request(connection, method, target, body, headers) as response:
                     fields = read_json(response)
             except (OSError, HTTPException) as cause:
@@ -134,7 +139,7 @@ class Transport:
                 self._return_connection(index, connection)
                 raise error
             connection.close()
-            if error.code not in RETRYABLE_CODES:
+            if error.code not in RETRYABLE_CODES or (ambiguous and send_once):
                 break
             failure_count += 1
             self._fail_over(index, failure_count)
@@ -185,10 +190,10 @@ class Transport:
         if self._closed.is_set():
             raise TenureError("closed", "the client is closed")
 
-    def _take_connection(self) -> tuple[int, HTTPConnection]:
+    def _take_connection(self, *, reuse: bool = True) -> tuple[int, HTTPConnection]:
         with self._mutex:
             index = self._endpoint_index
-            if self._idle_connections:
+            if reuse and self._idle_connections:
                 return index, self._idle_connections.pop()
         url = self._urls[index]
         if url.scheme == "https":
