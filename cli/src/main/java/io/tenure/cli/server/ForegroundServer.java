@@ -6,6 +6,7 @@ import io.tenure.cli.local.LocalProcess;
 import io.tenure.core.manager.link.NodeRejectedException;
 import io.tenure.http.server.HttpServer;
 import io.tenure.server.process.ConfigurationException;
+import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.ServerProcess;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -98,7 +99,8 @@ final class ForegroundServer {
         http.get().drain(server.getTermination());
       }
       server.getTermination().join();
-    } catch (InterruptedException exception) {
+      DataDirectory.deletePidFiles();
+    } catch (InterruptedException | IOException exception) {
       throw new CompletionException(exception);
     }
   }

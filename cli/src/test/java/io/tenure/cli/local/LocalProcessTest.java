@@ -1,12 +1,10 @@
 package io.tenure.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.tenure.runtime.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,7 +34,7 @@ class LocalProcessTest {
       process.pause();
       process.terminate().get();
       assertThat(process.getExitCode().join()).isZero();
-      await().atMost(Duration.ofMinutes(1)).until(() -> Files.notExists(directory.resolve("pid")));
+      assertThat(directory.resolve("pid")).doesNotExist();
     } finally {
       process.kill();
     }

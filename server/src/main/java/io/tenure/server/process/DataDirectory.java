@@ -64,6 +64,15 @@ public final class DataDirectory implements Closeable {
     return dataDirectory;
   }
 
+  /**
+   * Deletes the {@code pid} file of every directory that is still locked, before this JVM halts.
+   */
+  public static void deletePidFiles() throws IOException {
+    for (Path path : LOCKED_PATHS) {
+      Files.deleteIfExists(path.resolve(PID_FILE));
+    }
+  }
+
   public Path getPath() {
     return path;
   }
