@@ -137,6 +137,53 @@ class ShedLockTest {
   }
 
   @Test
+  void keepsTheLockThroughFreezesWithinTheReadLease() {
+    runScheduler(
+        scheduler -> {
+          // The count varies the read lease's age at the freeze.
+          for (int lockCount = 30; lockCount < 40; lockCount++) {
+            renewReadLease(scheduler, lockCount);
+            freezePrimary(scheduler, ofMillis(35));
+            assertThat(acquireLock(scheduler, ofMillis(100))).isPresent();
+            scheduler.sleepFor(ofMillis(95));
+            assertThat(acquireLock(scheduler, ofHours(1))).as("a second holder").isEmpty();
+            scheduler.sleepFor(ofMillis(100));
+
+            renewReadLease(scheduler, lockCount);
+            SimpleLock lock = acquireLock(scheduler, ofMillis(40)).orElseThrow();
+            freezePrimary(scheduler, ofMillis(35));
+            assertThat(lock.extend(ofMillis(5), ZERO)).as("a timely extension").isPresent();
+            scheduler.sleepFor(ofMillis(100));
+          }
+        });
+  }
+
+  private static void renewReadLease(SimulatedScheduler scheduler, int lockCount) {
+    for (int index = 0; index < lockCount; index++) {
+      acquireLock(scheduler, ofHours(1)).orElseThrow().unlock();
+      scheduler.sleepFor(ofMillis(5));
+    }
+  }
+
+  private void freezePrimary(SimulatedScheduler scheduler, Duration duration) {
+    SimulatedNode primary = cluster.getPrimary(0);
+    schedule(ZERO, primary::freeze);
+    schedule(duration, primary::unfreeze);
+    scheduler.sleepFor(duration);
+  }
+
+  /** The limit of ShedLock's test kit, which needs a fast machine. */
+  @Test
+  void endsALockOfFiftyMillisecondsWithinTwiceItsPeriod() {
+    runScheduler(
+        scheduler -> {
+          assertThat(acquireLock(scheduler, ofMillis(50))).isPresent();
+          scheduler.sleepFor(ofMillis(100));
+          assertThat(acquireLock(scheduler, ofMillis(50))).isPresent();
+        });
+  }
+
+  @Test
   void freesTheLockOfAnInterruptedCall() {
     runScheduler(
         scheduler -> {

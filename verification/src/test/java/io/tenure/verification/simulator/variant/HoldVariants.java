@@ -122,6 +122,8 @@ final class HoldVariants {
   }
 
   private static List<BrokenVariant> listShedLockVariants() {
+    // The primary's own guard covers a longer freeze.
+    String shortFreeze = "ShedLockTest.keepsTheLockThroughFreezesWithinTheReadLease";
     String seededRuns = "ShedLockTest.tellsNoTwoCallersThatTheyHoldTheLock";
     return List.of(
         new BrokenVariant(
@@ -131,12 +133,7 @@ final class HoldVariants {
                 "shedlock.Acquisition",
                 "endNanos - previousStartNanos <= Limits.discountSlew(allowanceNanos)",
                 "true"),
-        new BrokenVariant(
-                "ShedLock trusts a single write",
-                "ShedLockTest.returnsAWholePeriodAfterAFreezeOfThePrimary")
-            // The primary's own guard hides this defect for a freeze longer than its read lease.
-            .replaceSource("core.state.serving.FenceQueue", "put.ttlMillis() > 0", "false")
-            .replaceSource("core.peer.PeerLink", "> MAX_CLOCK_GAIN_NANOS", "> Long.MAX_VALUE")
+        new BrokenVariant("ShedLock trusts a single write", shortFreeze)
             .replaceSource(
                 "shedlock.Acquisition",
                 "(writeCount > 0 && timely)",
@@ -155,12 +152,7 @@ final class HoldVariants {
                 "shedlock.TenureLockProvider",
                 "Limits.discountSlew(runtime.getNanos() - startNanos)",
                 "(runtime.getNanos() - startNanos)"),
-        new BrokenVariant(
-                "ShedLock's first write moves the deadline back",
-                "ShedLockTest.keepsTheLockWhenAFreezeOfThePrimaryExceedsTheExtension")
-            // The primary's own guard hides this defect for a freeze longer than its read lease.
-            .replaceSource("core.state.serving.FenceQueue", "put.ttlMillis() > 0", "false")
-            .replaceSource("core.peer.PeerLink", "> MAX_CLOCK_GAIN_NANOS", "> Long.MAX_VALUE")
+        new BrokenVariant("ShedLock's first write moves the deadline back", shortFreeze)
             .replaceSource("shedlock.Acquisition", "writeCount == 0 ? currentTtlNanos : 0", "0"),
         new BrokenVariant("ShedLock keeps the key of a failed call", seededRuns)
             .replaceSource(
