@@ -258,3 +258,29 @@ One read the provisional grants and the changes to routing and watches at 6bb374
 | `partition recover --all` can promote a candidate although a newer replica returned after its listing | The request names the candidates that were compared, and the manager refuses it while another runs. With `--node` the choice stays the operator's |
 
 Four seeds failed at 801d1f26 with [late expiries](partition-clock.md#an-evicted-replica-whose-appends-arrive-late).
+
+## Reading backup, application cursors and the Python and Go clients
+
+A model-run audit read `f17ed087`. It found no second holder. It found losses in restore and in a prefix deletion, and a repeated batch; each fix has the named test.
+
+| Area | Finding | Change |
+| --- | --- | --- |
+| Restore | The default cut the log by the primaries' clocks and chose the chain by the backup's, so it omitted acknowledged writes that the backup had. The last three losses were also selections by time | The default is every change, each partition from the chain with its highest index, and `--all-changes` is gone. Only `--time` selects by a clock. `RestorePointTest` |
+| Restore | A chain's directory without `checkpoint.json` was restored as a snapshot, without its log | It is refused. `RestorePointTest` |
+| Restore | The hour without grants does not cover ShedLock, whose locks are keys | Only documented |
+| Import, export | None | |
+| Application cursors | After an unacknowledged poll, shards kept their tokens, so a delayed commit could apply a batch twice. The PostgreSQL example was safe, through its row lock | The instance joins again. `ApplicationCursorsTest` |
+| Application cursors | `untilCaughtUp` finished without a change if stored idle progress was ahead of a restored output | An instance's own cursors must reach the end too. `RestoredOutputTest`. The reported lag is still too low until it catches up |
+| Reset, skip, HTTP consumers | None | |
+| Python and Go | A prefix deletion was repeated after an unanswered attempt, which could then delete keys that were put after the call had succeeded | It ends with `outcome_unknown`. `TestPrefixDeletionEndsAtUnansweredAttempt` and its Python equivalent |
+| Their deadlines, renewals and cursors | No loss. Go reported a release after the deadline as a release | `TestReleaseAfterDeadlineReportsLoss` |
+| A put, a grant, a failover, a gateway's call and shared watch, a feed read | None | |
+| Recovery of the journal and the value log, inline rows and request ids of 0.1.0 | None | |
+
+| Changed check | Verdict |
+| --- | --- |
+| `HttpFailoverTest`, `CallerAttributionTest` | As strict: the assertions are unchanged |
+| `ConsumerCommandTest`, with a retention of 20 s | It allows a later warning. `ConsumerStatusTest` now checks both thresholds to the millisecond |
+| `LocalProcessTest` waited for `pid` to disappear after the exit | Ineffective, because nothing deletes it then. The server's halt raced with that deletion. It is fixed, and the assertion is restored |
+| ShedLock's `shouldTimeout` at 1 s | `ShedLockTest` checks the kit's 50 ms in simulated time |
+| The two ShedLock variants | They leave the primary's guard on again. Freezes of 35 ms, within the read lease, catch both |

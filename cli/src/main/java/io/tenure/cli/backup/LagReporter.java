@@ -65,7 +65,8 @@ final class LagReporter {
       }
       if (!ended && completeTime.isBefore(stopTime)) {
         errorWriter.println(
-            "warning: the backup stops before it has caught up; 'tenure restore --list' shows what it covers");
+            "warning: the backup stops before it has caught up; 'tenure restore --list' shows what"
+                + " it covers");
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
