@@ -1,6 +1,7 @@
 package io.tenure.cli.backup;
 
-import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.system.Backups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,9 +96,9 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return !time.isBefore(getStartTime()) && !time.isAfter(getEndTime());
   }
 
-  /** Returns the feed's position at the end of the log, which must exist. */
-  PositionCursor parseCursor() {
-    return PositionCursor.parseText(Objects.requireNonNull(checkpoint).cursor());
+  /** Returns each partition's index at the end of the log, which must exist. */
+  long[] listEndIndexes() {
+    return Backups.listIndexes(FeedCursor.parse(Objects.requireNonNull(checkpoint).cursor()));
   }
 
   long getHighestIndex() {

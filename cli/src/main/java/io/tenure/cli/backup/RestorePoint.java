@@ -1,6 +1,5 @@
 package io.tenure.cli.backup;
 
-import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.protocol.Slots;
 import io.tenure.runtime.Sha256;
 import java.io.DataInputStream;
@@ -33,7 +32,7 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
       if (omittedPartitions.isEmpty()) {
         return _ -> true;
       }
-      int partitionCount = chain.parseCursor().partitions().size();
+      int partitionCount = chain.listEndIndexes().length;
       return key ->
           !omittedPartitions.get(
               Slots.getPartition(key.getBytes(StandardCharsets.UTF_8), partitionCount));
@@ -45,24 +44,33 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
    * each partition comes from the newest chain with its highest index. No clock decides that.
    */
   static RestorePoint selectLatest(List<Chain> chains) {
-    List<Source> sources = new ArrayList<>(List.of(new Source(chains.getLast(), new BitSet())));
-    if (chains.size() > 1) {
-      PositionCursor highest = chains.getLast().parseCursor();
-      int partitionCount = highest.partitions().size();
-      for (Chain chain : chains.subList(0, chains.size() - 1).reversed()) {
-        PositionCursor cursor = chain.parseCursor();
-        BitSet omittedPartitions = new BitSet();
-        omittedPartitions.set(0, partitionCount);
-        for (int partition : cursor.listAdvancedPartitions(highest)) {
-          omittedPartitions.clear(partition);
-          sources.forEach(source -> source.omittedPartitions.set(partition));
-        }
-        sources.add(new Source(chain, omittedPartitions));
-        highest = highest.advanceTo(cursor);
-      }
-      sources.removeIf(source -> source.omittedPartitions.cardinality() == partitionCount);
-    }
+    List<Source> sources =
+        chains.size() == 1
+            ? List.of(new Source(chains.getFirst(), new BitSet()))
+            : selectSources(chains);
     return new RestorePoint(sources, Chain.getLatestEndTime(chains), Long.MAX_VALUE);
+  }
+
+  private static List<Source> selectSources(List<Chain> chains) {
+    List<Source> sources = new ArrayList<>();
+    long[] highestIndexes = new long[chains.getFirst().listEndIndexes().length];
+    for (Chain chain : chains) {
+      long[] indexes = chain.listEndIndexes();
+      BitSet omittedPartitions = new BitSet();
+      for (int partition = 0; partition < indexes.length; partition++) {
+        if (indexes[partition] < highestIndexes[partition]) {
+          omittedPartitions.set(partition);
+        } else {
+          highestIndexes[partition] = indexes[partition];
+          for (Source older : sources) {
+            older.omittedPartitions.set(partition);
+          }
+        }
+      }
+      sources.addFirst(new Source(chain, omittedPartitions));
+      sources.removeIf(source -> source.omittedPartitions.cardinality() == indexes.length);
+    }
+    return sources;
   }
 
   static RestorePoint selectTime(List<Chain> chains, Instant time) {

@@ -33,6 +33,11 @@ public final class Backups {
     return PositionCursor.of(cursor).getHighestIndex();
   }
 
+  /** Returns the index that {@code cursor} has passed in each of its partitions. */
+  public static long[] listIndexes(FeedCursor cursor) {
+    return PositionCursor.of(cursor).listIndexes();
+  }
+
   /** Returns the number of partitions that have snapshot rows after {@code cursor}. */
   public static int countSnapshotPartitions(FeedCursor cursor) {
     return PositionCursor.of(cursor).countSnapshotPartitions();

@@ -93,10 +93,11 @@ public final class PositionCursor implements FeedCursor {
 
   /** Returns the highest index that this cursor has passed in any partition. */
   public long getHighestIndex() {
-    return partitions().stream()
-        .mapToLong(partition -> getPosition(partition).index())
-        .max()
-        .orElse(0);
+    return Arrays.stream(listIndexes()).max().orElse(0);
+  }
+
+  public long[] listIndexes() {
+    return partitions().stream().mapToLong(partition -> getPosition(partition).index()).toArray();
   }
 
   /** Returns the number of partitions that have snapshot rows after this cursor. */

@@ -69,6 +69,10 @@ class RestoredOutputTest {
 
   @Test
   void finishesOnlyOnceApplicationCursorsHaveCaughtUp() {
+    assertFinishesAfterAllKeys();
+  }
+
+  private void assertFinishesAfterAllKeys() {
     FeedConsumer consumer = openInstance(fromEarliest.untilCaughtUp());
     copyBatch(consumer);
     cluster.runFor(Duration.ofSeconds(1)); // The next poll coordinates before it reads.
@@ -94,7 +98,7 @@ class RestoredOutputTest {
     storedKeys.clear();
     storedCursors.clear();
 
-    finishesOnlyOnceApplicationCursorsHaveCaughtUp();
+    assertFinishesAfterAllKeys();
   }
 
   private FeedConsumer openInstance(FeedOptions feed) {
