@@ -3,6 +3,7 @@ package io.tenure.core.health;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
+import io.tenure.core.peer.PeerLink;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.Membership;
 import io.tenure.core.replication.MembershipAdvisor;
@@ -134,8 +135,9 @@ final class MembershipPolicy implements MembershipAdvisor {
     return membership.getConfig().handoverTarget() == PartitionConfig.NO_NODE;
   }
 
-  private boolean hasDiskSpace(FollowerStream stream) {
-    return !health.getPeerHealth(stream).getLink().isDiskNearlyFull();
+  private boolean acceptsPrimaries(FollowerStream stream) {
+    PeerLink link = health.getPeerHealth(stream).getLink();
+    return !link.isDiskNearlyFull() && !link.getNodeInfo().suppressed();
   }
 
   private boolean proposeHandover(List<FollowerStream> fit, List<FollowerStream> responsive) {
@@ -143,7 +145,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     List<FollowerStream> candidates =
         fit.stream()
             .filter(stream -> shouldHandOver() || stream.getMember().nodeId() == targetId)
-            .filter(stream -> canTakeOver(stream) && hasDiskSpace(stream))
+            .filter(stream -> canTakeOver(stream) && acceptsPrimaries(stream))
             .toList();
     if (candidates.isEmpty() && cannotServe()) {
       candidates = responsive.stream().filter(this::canTakeOver).toList();
@@ -154,7 +156,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     LocalHealth local = health.getLocalHealth();
     // A stopping node stays listed, so that stopping a whole cluster leaves three copies for R7.
     boolean leaves =
-        (cannotServe() || local.isSuppressed())
+        cannotServe()
             && !local.isStopping()
             && fit.size() >= PartitionConfig.MIN_IN_SYNC;
     FollowerStream successor = candidates.get(node.loop().getRandom().nextInt(candidates.size()));

@@ -16,13 +16,17 @@ final class PeerHealth {
   /** How long a replica that has delayed a commit is presumed to be stuck. */
   static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * How long a peer must be an outlier before it is slow. A gap shorter than the probation counts
-   * too.
-   */
-  private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** The {@link #outlierNanos} at which a peer is slow, so that the manager moves its primaries. */
+  private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long NEVER = Long.MAX_VALUE;
+  /**
+   * The {@link #outlierNanos} at which it is evicted. An eviction removes no load, because a
+   * learner gets every record. So it is only for a peer that stays slow without its primaries.
+   */
+  private static final long EVICTION_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A peer that is suppressed for this long has not been cured by losing its primaries. */
+  private static final long MAX_SUPPRESSED_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private final PeerLink link;
   private final RunningClock clock;
@@ -32,7 +36,12 @@ final class PeerHealth {
 
   private long overdueUntilNanos;
   private long probationEndNanos;
-  private long outlierSinceNanos = NEVER;
+  private long comparisonNanos;
+  private long suppressedNanos;
+
+  /** Rises with the time for which the peer is an outlier, and falls with the other time. */
+  private long outlierNanos;
+
   private boolean lagging;
   private boolean slow;
 
@@ -41,7 +50,8 @@ final class PeerHealth {
     this.clock = clock;
     this.localHealth = localHealth;
     this.probationNanos = probationNanos;
-    probationEndNanos = clock.getNanos() + probationNanos;
+    comparisonNanos = clock.getNanos();
+    probationEndNanos = comparisonNanos + probationNanos;
   }
 
   PeerLink getLink() {
@@ -55,17 +65,19 @@ final class PeerHealth {
 
   /** Returns whether the peer stays in sync although another could replace it. */
   boolean canStayInSync() {
-    return isResponsive() && !lagging && !link.getNodeInfo().suppressed();
+    return isResponsive() && !lagging && suppressedNanos < MAX_SUPPRESSED_NANOS;
   }
 
   /**
    * A restarted peer first compiles its code and catches up, as a learner that delays no commit.
    */
   boolean hasPassedProbation() {
-    return canStayInSync() && outlierSinceNanos == NEVER && clock.getNanos() >= probationEndNanos;
+    return canStayInSync()
+        && !link.getNodeInfo().suppressed()
+        && clock.getNanos() >= probationEndNanos;
   }
 
-  /** Returns whether the peer was overdue or slow, and has not been prompt since. */
+  /** Returns whether the peer was overdue or stayed slow, and has not been prompt since. */
   boolean isLagging() {
     return lagging;
   }
@@ -86,23 +98,26 @@ final class PeerHealth {
   /** Reports, on every tick, whether the peer's delay far exceeds that of the others. */
   void recordComparison(boolean outlier) {
     long runningNanos = clock.getNanos();
+    long elapsedNanos = runningNanos - comparisonNanos;
+    comparisonNanos = runningNanos;
+    suppressedNanos = link.getNodeInfo().suppressed() ? suppressedNanos + elapsedNanos : 0;
+    outlierNanos = Math.max(0, outlierNanos + (outlier ? elapsedNanos : -elapsedNanos));
     if (link.isSuspected()) {
-      outlierSinceNanos = NEVER;
+      outlierNanos = 0;
       probationEndNanos = runningNanos + probationNanos;
     } else if (outlier) {
-      outlierSinceNanos = Math.min(outlierSinceNanos, runningNanos);
       probationEndNanos = runningNanos + probationNanos;
-      if (!slow && runningNanos - outlierSinceNanos >= SLOW_PERIOD_NANOS) {
-        slow = true;
+      slow |= outlierNanos >= SLOW_NANOS;
+      if (!lagging && outlierNanos >= EVICTION_NANOS) {
         markLagging(
             "its acknowledgements take %d ms"
                 .formatted(link.getDelay().getAverageNanos() / 1_000_000));
       }
     } else if (runningNanos >= probationEndNanos) {
-      outlierSinceNanos = NEVER;
+      outlierNanos = 0;
+      slow = false;
       if (lagging && runningNanos >= overdueUntilNanos) {
         lagging = false;
-        slow = false;
         localHealth.requestReview();
       }
     }

@@ -22,7 +22,7 @@ public interface ManagerLink {
   /** Replaces the list of peers that this node reports as failed. */
   void reportSuspects(List<Member> suspects);
 
-  /** Replaces the lists of peers that delay commits. {@code slowPeers} are among the lagging. */
+  /** Replaces the lists of the peers that this node evicts, and of those that it finds slow. */
   void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers);
 
   /**

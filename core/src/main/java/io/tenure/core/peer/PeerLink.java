@@ -363,8 +363,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   }
 
   /**
-   * One stall delays every ping in flight, and counts once. The interval is random, so that the
-   * samples do not always fall into the same phase of a periodic delay.
+   * One stall delays every ping in flight, and counts once. The interval is random and starts at
+   * the ping, so that the samples do not always fall into the same phase of a periodic delay.
    */
   private void sampleDelay(Pong pong, long nowNanos) {
     if (pong.ping().sequence() <= sampledPingSequence) {
@@ -375,7 +375,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       delay.addSample(nowNanos - pong.ping().sentNanos(), pong.syncLatencyNanos(), nowNanos);
       long heartbeatNanos = node.settings().heartbeatInterval.toNanos();
       nextSampleNanos =
-          nowNanos + node.loop().getRandom().nextLong(heartbeatNanos / 2, heartbeatNanos);
+          pong.ping().sentNanos()
+              + node.loop().getRandom().nextLong(heartbeatNanos / 2, heartbeatNanos);
     }
   }
 

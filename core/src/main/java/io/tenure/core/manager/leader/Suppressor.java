@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Suppresses the nodes that two hosts report as slow, or that have failed repeatedly. A suppressed
- * node hands its primaries over and is evicted, except where R3 needs it.
+ * node hands its primaries over, and is evicted if it stays suppressed, except where R3 needs it.
  */
 final class Suppressor {
   private static final Logger logger = LoggerFactory.getLogger(Suppressor.class);
@@ -81,16 +81,19 @@ final class Suppressor {
         for (MemberId peer : session.laggingPeers) {
           if (state.isCurrent(ManagerMessages.toMember(peer))) {
             history.recordSymptom(peer.getNodeId(), nowNanos);
-            if (session.slowPeers.contains(peer)) {
-              hostsBySlowNodeId
-                  .computeIfAbsent(peer.getNodeId(), _ -> new HashSet<>())
-                  .add(state.getNode(reporterId).getProcess().getHost());
-            }
+          }
+        }
+        for (MemberId peer : session.slowPeers) {
+          if (state.isCurrent(ManagerMessages.toMember(peer))) {
+            hostsBySlowNodeId
+                .computeIfAbsent(peer.getNodeId(), _ -> new HashSet<>())
+                .add(state.getNode(reporterId).getProcess().getHost());
           }
         }
       }
     }
     hostsBySlowNodeId.values().removeIf(hosts -> hosts.size() < FailureDetector.MIN_WITNESS_COUNT);
+    hostsBySlowNodeId.keySet().forEach(nodeId -> history.recordSlowness(nodeId, nowNanos));
     return hostsBySlowNodeId.keySet();
   }
 

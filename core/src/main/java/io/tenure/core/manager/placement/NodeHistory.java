@@ -31,6 +31,9 @@ public final class NodeHistory {
 
   private static final long UNSTABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** A machine's speed changes slowly, and each test of it costs the handover of its primaries. */
+  private static final long SLOWNESS_HALF_LIFE_NANOS = TimeUnit.MINUTES.toNanos(30);
+
   private final ClusterState state;
   private final ManagerSettings settings;
   private final long[] changeNanos = new long[ClusterSettings.MAX_NODES];
@@ -41,6 +44,9 @@ public final class NodeHistory {
 
   /** Those of the current one, which keep it out of sync. A restart may be the cure. */
   private final Penalty[] processPenalties = new Penalty[ClusterSettings.MAX_NODES];
+
+  /** The periods in which the current one was slow, which reduce its share of the primaries. */
+  private final Penalty[] slownessPenalties = new Penalty[ClusterSettings.MAX_NODES];
 
   private int lastFalseAlarmNodeId;
   private long lastFalseAlarmNanos = -UNSTABLE_NANOS;
@@ -57,6 +63,7 @@ public final class NodeHistory {
                 : new Penalty();
     Arrays.setAll(nodePenalties, penaltyFactory);
     Arrays.setAll(processPenalties, penaltyFactory);
+    Arrays.setAll(slownessPenalties, _ -> new Penalty(SLOWNESS_HALF_LIFE_NANOS));
   }
 
   public void onMapChanged(MapChange change, long nowNanos) {
@@ -69,6 +76,7 @@ public final class NodeHistory {
         }
         if (!state.isCurrent(previous.toMember())) {
           processPenalties[previous.id()] = new Penalty();
+          slownessPenalties[previous.id()] = new Penalty(SLOWNESS_HALF_LIFE_NANOS);
         }
       }
     }
@@ -111,6 +119,11 @@ public final class NodeHistory {
   public void recordSymptom(int nodeId, long nowNanos) {
     nodePenalties[nodeId].recordSymptom(nowNanos);
     processPenalties[nodeId].recordSymptom(nowNanos);
+  }
+
+  /** Reports that the node's peers find it slow. */
+  public void recordSlowness(int nodeId, long nowNanos) {
+    slownessPenalties[nodeId].recordSymptom(nowNanos);
   }
 
   /**
@@ -161,14 +174,17 @@ public final class NodeHistory {
 
   /**
    * Returns the multiple of the mean weight up to which balancing gives the node primaries. It
-   * rises slowly after a failure, because a restarted JVM must compile a primary's code first.
+   * rises slowly after a failure, because a restarted JVM must compile a primary's code first. A
+   * node that was slow twice gets half, so that it does not return to the load that slowed it.
    */
   double getWeightLimit(int nodeId, long nowNanos) {
     long rampNanos = RAMP_FACTOR * settings.primaryBalanceDelay.toNanos();
     long acceptingNanos = getAcceptingNanos(nodeId, nowNanos);
+    double slowness = slownessPenalties[nodeId].getValue(nowNanos);
+    double limit = slowness > 1 ? 1 / slowness : Double.POSITIVE_INFINITY;
     return !failedNodeIds.get(nodeId) || acceptingNanos >= rampNanos
-        ? Double.POSITIVE_INFINITY
-        : (double) acceptingNanos / rampNanos;
+        ? limit
+        : Math.min(limit, (double) acceptingNanos / rampNanos);
   }
 
   private long getAcceptingNanos(int nodeId, long nowNanos) {

@@ -4,10 +4,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Flap damping as in RFC 2439: each incident adds one to a value that decays. One incident is free,
- * and a second within 30 s damps for at least as long.
+ * and a second within the half-life damps for at least as long.
  */
 final class Penalty {
-  private static final double HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long DEFAULT_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final double MAX_VALUE = 12;
   private static final double SUPPRESS_THRESHOLD = 1.5;
   private static final double REUSE_THRESHOLD = 0.75;
@@ -15,10 +15,19 @@ final class Penalty {
   /** Symptoms that follow each other within this time belong to one incident. */
   private static final long INCIDENT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private final double halfLifeNanos;
   private double value;
   private long incidentNanos;
   private long lastSymptomNanos = -INCIDENT_GAP_NANOS;
   private long reuseNanos;
+
+  Penalty() {
+    this(DEFAULT_HALF_LIFE_NANOS);
+  }
+
+  Penalty(long halfLifeNanos) {
+    this.halfLifeNanos = (double) halfLifeNanos;
+  }
 
   /** Returns the penalty of a node that an earlier leader has suppressed. */
   static Penalty createDamped(long nowNanos) {
@@ -38,7 +47,7 @@ final class Penalty {
   }
 
   double getValue(long nowNanos) {
-    return value * Math.pow(0.5, (nowNanos - incidentNanos) / HALF_LIFE_NANOS);
+    return value * Math.pow(0.5, (nowNanos - incidentNanos) / halfLifeNanos);
   }
 
   boolean isDamped(long nowNanos) {
@@ -55,7 +64,7 @@ final class Penalty {
     incidentNanos = nowNanos;
     if (damped) {
       reuseNanos =
-          nowNanos + (long) (HALF_LIFE_NANOS * Math.log(value / REUSE_THRESHOLD) / Math.log(2));
+          nowNanos + (long) (halfLifeNanos * Math.log(value / REUSE_THRESHOLD) / Math.log(2));
     }
   }
 }
