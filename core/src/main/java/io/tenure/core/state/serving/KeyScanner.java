@@ -33,6 +33,8 @@ final class KeyScanner {
 
   /** A page that a scan thread fills and the event loop then reads. */
   private static final class StoredPage {
+    final byte[] startAfter;
+    final int rowLimit;
     final List<ScanRow> rows = new ArrayList<>();
     final List<Key> dueKeys = new ArrayList<>();
     int byteCount;
@@ -43,6 +45,11 @@ final class KeyScanner {
     long readIndex;
     boolean mayHaveDueLease;
     Set<Long> changedDueLeaseIds = Set.of();
+
+    StoredPage(byte[] startAfter, int rowLimit) {
+      this.startAfter = startAfter;
+      this.rowLimit = rowLimit;
+    }
   }
 
   private final SpeculativeState state;
@@ -80,7 +87,10 @@ final class KeyScanner {
   }
 
   private void queueScan(ScanCall scanCall) {
-    StoredPage page = new StoredPage();
+    queueRead(scanCall, new StoredPage(scanCall.scan.startAfter(), scanCall.scan.limit()));
+  }
+
+  private void queueRead(ScanCall scanCall, StoredPage page) {
     Runnable onRead = responder.createContinuation(scanCall.call, () -> answerScan(scanCall, page));
     scans.addTask(
         scanCall.call.getCaller(),
@@ -108,6 +118,20 @@ final class KeyScanner {
         });
   }
 
+  /**
+   * Searches for further due keys after those of {@code expired}. A read from the start would step
+   * over the deletions of all earlier turns, which takes quadratic time.
+   */
+  private void resumeScan(ScanCall scanCall, StoredPage expired) {
+    if (expired.dueKeys.size() < ExpiryPacer.TURN_EFFECTS) {
+      queueScan(scanCall);
+    } else {
+      queueRead(
+          scanCall,
+          new StoredPage(expired.dueKeys.getLast().bytes, expired.rowLimit - expired.rows.size()));
+    }
+  }
+
   private void answerScan(ScanCall scanCall, StoredPage page) {
     ClientCall call = scanCall.call;
     if (page.readIndex < 0) {
@@ -117,7 +141,9 @@ final class KeyScanner {
               "scan reached its deadline behind other scans or expired keys"));
     } else if (!page.dueKeys.isEmpty()) {
       keySweeper.expireInTurn(
-          page.dueKeys, responder.createContinuation(call, () -> queueScan(scanCall)));
+          page.dueKeys, responder.createContinuation(call, () -> resumeScan(scanCall, page)));
+    } else if (!Arrays.equals(page.startAfter, scanCall.scan.startAfter())) {
+      queueScan(scanCall); // An answer comes from one view.
     } else if (page.mayHaveDueLease
         && page.rows.stream()
             .anyMatch(
@@ -143,8 +169,8 @@ final class KeyScanner {
       StateStore.View view, Keyspace keyspace, ScanCall scanCall, long timeMicros, StoredPage page)
       throws IOException {
     Operation.Scan scan = scanCall.scan;
-    byte[] lowerBound = scan.reverse() ? scan.endBefore() : scan.startAfter();
-    byte[] upperBound = scan.reverse() ? scan.startAfter() : scan.endBefore();
+    byte[] lowerBound = scan.reverse() ? scan.endBefore() : page.startAfter;
+    byte[] upperBound = scan.reverse() ? page.startAfter : scan.endBefore();
     byte[] fromKey =
         keyspace.createKey(Keyspace.KEYS, Key.getPageStart(scan.prefix(), lowerBound).bytes);
     byte[] toKey = Keyspace.getPrefixEnd(keyspace.createKey(Keyspace.KEYS, scan.prefix()));
@@ -193,7 +219,7 @@ final class KeyScanner {
 
     private boolean tryContinuePage(byte[] key, boolean isLarge) {
       page.hasMore =
-          page.rows.size() >= scanCall.scan.limit()
+          page.rows.size() >= page.rowLimit
               || page.byteCount >= MAX_PAGE_BYTES
               || page.dueKeys.size() == ExpiryPacer.TURN_EFFECTS
               || (isLarge && scanCall.call.defersLargeRows());

@@ -11,8 +11,11 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.simulation.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many leases or keys are due at once, and other calls neither wait for them nor observe them. */
 final class MassExpiryTest {
@@ -105,6 +108,21 @@ final class MassExpiryTest {
     assertThat(((Result.KeyPage) page).rows()).isEmpty();
     assertThat(node.committedRecords)
         .allMatch(record -> StateFixture.listEffects(record).size() <= 256);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scanReturnsTheLiveKeysAmongManyExpiredOnes(boolean reverse) {
+    for (int i = 1000; i < 5000; i++) {
+      node.runOperation(new Mutation.Put(createKey(i), EMPTY, i % 1000 == 0 ? 0 : 1000, 0));
+    }
+    node.pauseProcess(ofSeconds(2));
+
+    Result page = node.runOperation(new Operation.Scan(EMPTY, EMPTY, 3, EMPTY, reverse, List.of()));
+
+    List<Integer> expected = reverse ? List.of(4000, 3000, 2000) : List.of(1000, 2000, 3000);
+    assertThat(((Result.KeyPage) page).rows().stream().map(row -> row.key()))
+        .containsExactlyElementsOf(expected.stream().map(MassExpiryTest::createKey).toList());
   }
 
   /** Returns the id of the last of the leases, which are all due after a second. */
