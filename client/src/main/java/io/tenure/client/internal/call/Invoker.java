@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Admits users' calls from any thread and passes them to the event loop. */
@@ -27,7 +28,11 @@ public final class Invoker {
   /** The low bits of {@link #usage} count bytes, the others calls. */
   private static final int BYTE_BITS = 40;
 
+  /** A value up to this size is bounded by {@code maxCallsInFlight}, like the call itself. */
+  private static final int FREE_VALUE_BYTES = 1 << 10;
+
   private final ClientEngine engine;
+  private final Predicate<Result> resultReserver = this::tryReserveResult;
   private final int partitionCount;
 
   private final AtomicLong usage = new AtomicLong();
@@ -68,8 +73,12 @@ public final class Invoker {
                       () -> {
                         releaseUsage(
                             byteCount); // Releasing this late bounds the callback queue too.
+                        if (caller == Caller.ASYNC) {
+                          releaseResult(result);
+                        }
                         Futures.completeWithResult(future, result, decoder);
                       }));
+      call.resultReserver = caller == Caller.ASYNC ? resultReserver : null;
       engine.getLoop().execute(() -> engine.startCall(call));
     }
     return future;
@@ -116,6 +125,31 @@ public final class Invoker {
                 + " and maxBytesInFlight is "
                 + options.getMaxBytesInFlight()));
     return false;
+  }
+
+  /** A get's size is unknown at its admission, so its value is charged on arrival. */
+  private boolean tryReserveResult(Result result) {
+    int byteCount = countChargedBytes(result);
+    if (byteCount > 0) {
+      if (engine.getRuntime().resultMemory().getFreeBytes() == 0) {
+        return false;
+      }
+      engine.getRuntime().resultMemory().addUsage(byteCount);
+    }
+    return true;
+  }
+
+  private void releaseResult(Result result) {
+    int byteCount = countChargedBytes(result);
+    if (byteCount > 0) {
+      engine.getRuntime().resultMemory().addUsage(-byteCount);
+    }
+  }
+
+  private static int countChargedBytes(Result result) {
+    return result instanceof Result.Found found && found.valueLength() > FREE_VALUE_BYTES
+        ? found.valueLength()
+        : 0;
   }
 
   private void releaseUsage(int byteCount) {

@@ -6,7 +6,7 @@ import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.route.RouteTable;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
-import io.tenure.client.internal.support.ScanMemory;
+import io.tenure.client.internal.support.SharedMemoryLimit;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows that exceed the buffer limit are dropped. The partition then keeps only the first dropped
  * key, and is read again when the merge reaches it. Nodes drop large values in the same way.
  *
- * <p>All scans share a {@link ScanMemory}. While that is full, they drop more rows and deliver
- * shorter pages. A scan has no close, so it drops all its rows when it has been idle for long.
+ * <p>All scans share a {@link SharedMemoryLimit}. While that is full, they drop more rows and
+ * deliver shorter pages. A scan has no close, so it drops all its rows when it has been idle for
+ * long.
  *
  * <p>The merge stops while it reads. So when one partition has no buffered row left, all that have
  * few are read together. Keys take one call per node.
@@ -45,7 +46,7 @@ public final class MergedScan<T> {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final long MAX_PAGE_BYTES = 4 << 20;
 
-  /** A scan may always hold this much, and does not report it to the {@link ScanMemory}. */
+  /** A scan may always hold this much, and does not report it to the {@link SharedMemoryLimit}. */
   private static final long FREE_BYTES = 64 << 10;
 
   /** An idle scan keeps its rows for this long, or for one check while the memory is scarce. */
@@ -89,7 +90,7 @@ public final class MergedScan<T> {
   }
 
   private final ClientEngine engine;
-  private final ScanMemory memory;
+  private final SharedMemoryLimit memory;
   private final byte[] prefix;
   private final int pageSize;
   private final int cursorCount;

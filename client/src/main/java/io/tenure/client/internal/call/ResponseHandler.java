@@ -16,6 +16,13 @@ final class ResponseHandler {
   /** The limit of a refusal that ends as soon as the node has written some responses. */
   private static final String BUFFER_LIMIT_NAME = "buffer_memory";
 
+  private static final Result.Failure RESULT_REFUSAL =
+      new Result.Failure(
+          ErrorCode.OVERLOADED,
+          "values arrive faster than this process's callbacks consume them",
+          BUFFER_LIMIT_NAME,
+          0);
+
   private final EventLoop loop;
   private final CallDispatcher dispatcher;
   private final NodeLinks links;
@@ -63,6 +70,10 @@ final class ResponseHandler {
     } else if (lastAttempt || !(call.write || call.isLongPoll())) {
       // An earlier attempt's result says nothing about the effect of a later attempt of a write,
       // or of a poll, which replaces the token of a grant from before a restart (R7).
+      if (call.resultReserver != null && !call.resultReserver.test(result)) {
+        handleRefusal(call, RESULT_REFUSAL, awaited);
+        return;
+      }
       links.getSearchTokens().recordSuccess();
       if (call.backoff == null) {
         dispatcher.getLinks(call).getRetryTokens().recordSuccess();

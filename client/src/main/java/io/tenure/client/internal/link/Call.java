@@ -8,6 +8,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request id with the state of its attempts (R10). */
@@ -64,6 +65,9 @@ public final class Call {
 
   /** The links of the call's own caller, or null for those of the dispatcher's client. */
   public @Nullable NodeLinks callerLinks;
+
+  /** If set, it reserves memory for a read's result. Without that memory, the read is retried. */
+  public @Nullable Predicate<Result> resultReserver;
 
   /** Whether the call has spent a retry token on a watch of its partition. */
   public boolean watchAllowed;

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     thread-safe
  * @param nanoTimeOffsets {@link System#nanoTime} less the loop's clock, which also counts suspend
  * @param unslewedClock a clock that counts suspend and that NTP does not adjust, or null (R21)
+ * @param scanMemory limits the rows that scans buffer
+ * @param resultMemory limits the values that wait in {@code callbackExecutor}
  */
 public record ClientRuntime(
     EventLoop loop,
@@ -22,8 +24,9 @@ public record ClientRuntime(
     Executor lossExecutor,
     LongSupplier nanoTimeOffsets,
     @Nullable LongSupplier unslewedClock,
-    ScanMemory scanMemory) {
-  private static final long DEFAULT_SCAN_BYTES = 64 << 20;
+    SharedMemoryLimit scanMemory,
+    SharedMemoryLimit resultMemory) {
+  private static final long DEFAULT_LIMIT_BYTES = 64 << 20;
 
   /** Creates the runtime of a simulation. */
   public ClientRuntime(
@@ -39,7 +42,8 @@ public record ClientRuntime(
         lossExecutor,
         nanoTimeOffsets,
         null,
-        new ScanMemory(DEFAULT_SCAN_BYTES));
+        new SharedMemoryLimit(DEFAULT_LIMIT_BYTES),
+        new SharedMemoryLimit(DEFAULT_LIMIT_BYTES));
   }
 
   public ClientRuntime withNetwork(Network newNetwork) {
@@ -50,7 +54,8 @@ public record ClientRuntime(
         lossExecutor,
         nanoTimeOffsets,
         unslewedClock,
-        scanMemory);
+        scanMemory,
+        resultMemory);
   }
 
   public long nanoTimeOffset() {

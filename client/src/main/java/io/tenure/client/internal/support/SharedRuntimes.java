@@ -26,8 +26,10 @@ public final class SharedRuntimes {
               Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
   private static final Executor CALLBACK_THREADS = HelperThreads.getCallbackExecutor();
 
-  private static final ScanMemory SCAN_MEMORY =
-      new ScanMemory(Runtime.getRuntime().maxMemory() / 8);
+  private static final SharedMemoryLimit SCAN_MEMORY =
+      new SharedMemoryLimit(Runtime.getRuntime().maxMemory() / 8);
+  private static final SharedMemoryLimit RESULT_MEMORY =
+      new SharedMemoryLimit(Runtime.getRuntime().maxMemory() / 8);
   private static final LoopGroup DEFAULT_LOOPS = new LoopGroup("tenure-client-", false);
 
   /** Separate, so that a blocking inline callback cannot delay another kind of client. */
@@ -96,7 +98,8 @@ public final class SharedRuntimes {
           CALLBACK_THREADS,
           CLOCK::getOriginNanos,
           createUnslewedClock(),
-          SCAN_MEMORY);
+          SCAN_MEMORY,
+          RESULT_MEMORY);
     }
 
     /** Adds the time suspended, by which the origin falls. */

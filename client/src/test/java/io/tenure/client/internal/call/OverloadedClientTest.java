@@ -7,17 +7,24 @@ import com.sun.management.ThreadMXBean;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.SharedMemoryLimit;
+import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import java.io.Closeable;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A client with many stalled calls must leave its event loop free for renewals. */
@@ -45,6 +52,40 @@ class OverloadedClientTest {
 
     assertThat(puts).noneMatch(CompletableFuture::isDone);
     assertThat(allocatedBytes / CALL_COUNT).as("bytes per call in ten ticks").isLessThan(50);
+  }
+
+  @Test
+  void repeatsGetsWhoseValuesWouldExceedTheResultMemory() {
+    byte[] value = new byte[64 << 10];
+    cluster.script = attempt -> new Result.Found(value, 0, value.length, 1, 1, 0, 0);
+    SharedMemoryLimit memory = new SharedMemoryLimit(4L * value.length);
+    ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+    boolean[] callbacksBlocked = {false};
+    EventLoop loop = cluster.clientProcess.getEventLoop();
+    Executor executor =
+        callback -> (callbacksBlocked[0] ? (Executor) callbacks::add : loop).execute(callback);
+    ClientRuntime runtime =
+        new ClientRuntime(
+            loop,
+            cluster.clientProcess.getNetwork(),
+            executor,
+            loop,
+            () -> 0,
+            null,
+            memory,
+            memory);
+    TenureClient client =
+        cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
+    callbacksBlocked[0] = true;
+
+    var gets = Stream.generate(() -> client.getAsync(cluster.getKey(0))).limit(40).toList();
+    cluster.simulation.runFor(ofSeconds(1));
+    assertThat(callbacks).hasSize(4);
+
+    callbacksBlocked[0] = false;
+    callbacks.forEach(loop::execute);
+    assertThat(gets).allMatch(get -> cluster.await(get).isPresent());
+    assertThat(memory.getUsedBytes()).isZero();
   }
 
   @Test

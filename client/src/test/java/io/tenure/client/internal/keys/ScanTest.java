@@ -14,7 +14,7 @@ import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.support.ClientRuntime;
-import io.tenure.client.internal.support.ScanMemory;
+import io.tenure.client.internal.support.SharedMemoryLimit;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
@@ -129,11 +129,11 @@ class ScanTest {
   @Test
   void sharesOneMemoryLimitAmongScansAndFreesThatOfIdleOnes() {
     value = new byte[256 << 10];
-    ScanMemory memory = new ScanMemory(8 << 20);
+    SharedMemoryLimit memory = new SharedMemoryLimit(8 << 20);
     EventLoop loop = cluster.clientProcess.getEventLoop();
     ClientRuntime runtime =
         new ClientRuntime(
-            loop, cluster.clientProcess.getNetwork(), loop, loop, () -> 0, null, memory);
+            loop, cluster.clientProcess.getNetwork(), loop, loop, () -> 0, null, memory, memory);
     client = cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
     List<Scan> scans =
         Stream.generate(() -> client.scan("key-", ScanOptions.defaults().pageSize(1)))

@@ -9,7 +9,7 @@ import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.support.ClientRuntime;
-import io.tenure.client.internal.support.ScanMemory;
+import io.tenure.client.internal.support.SharedMemoryLimit;
 import io.tenure.core.Counters;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.ClockRange;
@@ -83,7 +83,8 @@ class ClientClockTest {
                 loop,
                 () -> 0,
                 cluster::getNanos,
-                new ScanMemory(0)),
+                new SharedMemoryLimit(0),
+                new SharedMemoryLimit(0)),
             cluster.createClientOptions()));
   }
 

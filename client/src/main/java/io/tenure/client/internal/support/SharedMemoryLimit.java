@@ -2,12 +2,12 @@ package io.tenure.client.internal.support;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Limits the rows that the scans of all clients of one runtime buffer. Thread-safe. */
-public final class ScanMemory {
+/** Limits one kind of buffered data for all clients of a runtime. Thread-safe. */
+public final class SharedMemoryLimit {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  public ScanMemory(long limitBytes) {
+  public SharedMemoryLimit(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
