@@ -8,7 +8,6 @@ import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.Membership;
 import io.tenure.core.replication.MembershipAdvisor;
 import io.tenure.core.replication.Primary;
-import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,8 @@ final class MembershipPolicy implements MembershipAdvisor {
   /** How urgently the partition needs a learner. */
   private enum Need {
     NONE,
-    /** Its secondaries are overdue, so a suppressed or new learner will do. */
-    OVERDUE,
+    /** Its secondaries are overdue or a member is full, so a suppressed or new learner will do. */
+    URGENT,
     /** R3 blocks it, so a learner joins before it has copied the history. */
     BLOCKED
   }
@@ -82,21 +81,23 @@ final class MembershipPolicy implements MembershipAdvisor {
       PeerHealth peer = health.getPeerHealth(stream);
       if (membership.isInSync(stream) && peer.isResponsive() && !stream.isDivergent()) {
         responsive.add(stream);
-        if (peer.canStayInSync()) {
+        if (peer.canStayInSync() || isNeededForSpace(stream)) {
           secondaries.add(stream);
         }
       }
     }
-    if (proposeHandover(secondaries, responsive)) {
+    if (!awaitsJoinForSpace() && proposeHandover(secondaries, responsive)) {
       return;
     }
     Need need =
         !responsive.isEmpty()
             ? Need.NONE
-            : membership.needsReplacement() || primary.isStalled() ? Need.BLOCKED : Need.OVERDUE;
+            : membership.needsReplacement() || primary.isStalled() ? Need.BLOCKED : Need.URGENT;
     int joinCount = 0;
     for (FollowerStream stream : membership.getStreams()) {
-      if (!membership.isInSync(stream) && prepareJoin(stream, need)) {
+      if (!membership.isInSync(stream)
+          && prepareJoin(
+              stream, need == Need.NONE && isNeededForSpace(stream) ? Need.URGENT : need)) {
         secondaries.add(stream);
         joinCount++;
       }
@@ -111,6 +112,34 @@ final class MembershipPolicy implements MembershipAdvisor {
       node.counters().add(Counters.Event.EVICTIONS_PROPOSED, evictionCount);
       awaitedLearner = null;
     }
+  }
+
+  /** A successor would refuse puts until it had heard from the learner. */
+  private boolean awaitsJoinForSpace() {
+    for (FollowerStream stream : membership.getStreams()) {
+      if (!membership.isInSync(stream)
+          && membership.isComplete(stream)
+          && isNeededForSpace(stream)) {
+        return !cannotServe();
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether puts would be refused without {@code follower} (R16), even if it is slow. */
+  private boolean isNeededForSpace(FollowerStream follower) {
+    int memberCount = health.getLocalHealth().isDiskNearlyFull() ? 0 : 1;
+    boolean hasFullMember = memberCount == 0;
+    for (FollowerStream stream : membership.getRequiredStreams()) {
+      if (health.getPeerHealth(stream).getLink().isDiskNearlyFull()) {
+        hasFullMember = true;
+      } else if (!stream.equals(follower)) {
+        memberCount++;
+      }
+    }
+    return hasFullMember
+        && memberCount < PartitionConfig.MIN_IN_SYNC
+        && !health.getPeerHealth(follower).getLink().isDiskNearlyFull();
   }
 
   private boolean shouldHandOver() {
@@ -156,9 +185,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     LocalHealth local = health.getLocalHealth();
     // A stopping node stays listed, so that stopping a whole cluster leaves three copies for R7.
     boolean leaves =
-        cannotServe()
-            && !local.isStopping()
-            && fit.size() >= PartitionConfig.MIN_IN_SYNC;
+        cannotServe() && !local.isStopping() && fit.size() >= PartitionConfig.MIN_IN_SYNC;
     FollowerStream successor = candidates.get(node.loop().getRandom().nextInt(candidates.size()));
     if (!membership.proposeHandover(successor, leaves)) {
       return false;
@@ -175,8 +202,7 @@ final class MembershipPolicy implements MembershipAdvisor {
    * Returns whether the learner may be proposed now. Otherwise it takes the next step towards that.
    */
   private boolean prepareJoin(FollowerStream learner, Need need) {
-    Acknowledgement acknowledgement = learner.getLastAcknowledgement();
-    if (acknowledgement == null || !learner.isStreaming()) {
+    if (learner.getLastAcknowledgement() == null || !learner.isStreaming()) {
       return false;
     }
     if (learner.isDivergent()) {
@@ -187,7 +213,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     boolean complete =
         (need == Need.NONE ? peer.hasPassedProbation() : peer.isResponsive())
             && peer.getLink().isUp()
-            && acknowledgement.status() == Acknowledgement.Status.SYNCED;
+            && membership.isComplete(learner);
     if (peer.getLink().isSuspected() || !(complete || need == Need.BLOCKED)) {
       return false;
     }

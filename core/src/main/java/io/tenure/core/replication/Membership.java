@@ -69,13 +69,35 @@ public final class Membership {
     return proposal != null && !proposal.primary().equals(self);
   }
 
-  /** Returns whether fewer than two members have space beyond their reserves (R16). */
+  /**
+   * Returns whether fewer than two members have space beyond their reserves (R16). A learner that
+   * is about to join counts, because the reserves last until then.
+   */
   boolean lacksDiskSpace(boolean ownDiskNearlyFull) {
-    int availableCount = ownDiskNearlyFull ? 0 : 1;
-    for (FollowerStream stream : requiredStreams) {
-      availableCount += stream.getLink().isDiskNearlyFull() ? 0 : 1;
+    int missingCount =
+        Math.min(PartitionConfig.MIN_IN_SYNC, requiredStreams.length + 1)
+            - (ownDiskNearlyFull ? 0 : 1);
+    for (FollowerStream stream : streams) {
+      if (missingCount > 0
+          && !stream.getLink().isDiskNearlyFull()
+          && (isRequired(stream) || isComplete(stream))) {
+        missingCount--;
+      }
     }
-    return availableCount < Math.min(PartitionConfig.MIN_IN_SYNC, requiredStreams.length + 1);
+    return missingCount > 0;
+  }
+
+  /** Returns whether {@code learner} answers, has its history and receives the newest records. */
+  public boolean isComplete(FollowerStream learner) {
+    Acknowledgement acknowledgement = learner.getLastAcknowledgement();
+    return acknowledgement != null
+        && acknowledgement.status() == Acknowledgement.Status.SYNCED
+        && learner.isStreaming()
+        && !learner.getLink().isSuspected();
+  }
+
+  private boolean isRequired(FollowerStream stream) {
+    return Arrays.asList(requiredStreams).contains(stream);
   }
 
   /** Returns a stream for every other assigned node. The caller must not modify the array. */
@@ -140,7 +162,7 @@ public final class Membership {
   }
 
   boolean isCommitBlockedOn(FollowerStream stream) {
-    return Arrays.asList(requiredStreams).contains(stream) || needsReplacement();
+    return isRequired(stream) || needsReplacement();
   }
 
   /**

@@ -49,6 +49,20 @@ class SickNodeTest {
   }
 
   @Test
+  void admitsSlowNodeWithoutRefusingPutWhereMemberIsFull() {
+    SimulatedNode fullNode = cluster.getSecondaries(0).getFirst();
+    sickNode.getDisk().setSyncLatency(ofMillis(40), ofMillis(60));
+    measureLongestWrite(ofSeconds(10));
+    assertThat(cluster.getConfig(0).inSync()).doesNotContain(sickNode.getMember());
+
+    fullNode.setFreeBytes(1 << 20);
+    measureLongestWrite(ofSeconds(10));
+
+    assertThat(cluster.getConfig(0).inSync()).contains(sickNode.getMember());
+    assertThat(countPrimaries(fullNode)).isZero();
+  }
+
+  @Test
   void refusesPutsOnceOnlyOneMemberHasSpace() {
     sickNode.setFreeBytes(1 << 20);
     cluster.getSecondaries(0).getFirst().setFreeBytes(1 << 20);
