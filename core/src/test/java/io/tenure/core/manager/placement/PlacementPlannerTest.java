@@ -52,6 +52,24 @@ final class PlacementPlannerTest {
         .isLessThanOrEqualTo(scatterWidth == 0 ? nodeCount : scatterWidth);
   }
 
+  @ParameterizedTest(name = "slowCount={0}")
+  @CsvSource({"1,30,32", "2,16,18", "3,11,13"})
+  void returnsFewerPrimariesToNodeThatWasSlowRepeatedly(int slowCount, int minCount, int maxCount) {
+    PlannerFixture fixture = new PlannerFixture(new ClusterSettings(96, 3), 1, 1);
+    for (int count = 0; count < slowCount; count++) {
+      fixture.runFor(Duration.ofSeconds(10));
+      fixture.reportSlowness(0);
+    }
+    fixture.setLiveness(0, Liveness.DOWN);
+    fixture.runFor(Duration.ofSeconds(1));
+    fixture.setLiveness(0, Liveness.UP);
+
+    fixture.runFor(Duration.ofMinutes(2));
+    assertThat(fixture.state.getPrimaryCount(0)).isBetween(minCount, maxCount);
+    fixture.runFor(Duration.ofHours(1));
+    assertThat(fixture.state.getPrimaryCount(0)).isGreaterThanOrEqualTo(30);
+  }
+
   @Test
   void waitsForThreeHosts() {
     PlannerFixture fixture = new PlannerFixture(new ClusterSettings(8, 4), 2, 1);

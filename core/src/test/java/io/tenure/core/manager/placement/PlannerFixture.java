@@ -76,6 +76,10 @@ final class PlannerFixture {
     observeChange(cluster.setLiveness(nodeId, liveness));
   }
 
+  void reportSlowness(int nodeId) {
+    history.recordSlowness(nodeId, nowNanos);
+  }
+
   void observeChange(MapChange change) {
     history.onMapChanged(change, nowNanos);
     planner.onMapChanged(change);
