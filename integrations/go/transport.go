@@ -109,6 +109,7 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ambiguous := false
+	var previousErr error
 	for failureCount := 1; ; failureCount++ {
 		index := c.endpointIndex.Load()
 		var connectionCount atomic.Int32
@@ -128,7 +129,12 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
 		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
 		if isRetryable(err) && !(ambiguous && r.sendOnce) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
+			previousErr = err
 			continue
+		}
+		// An attempt that the call's timeout ended does not show why the others failed.
+		if previousErr != nil && errors.Is(err, context.DeadlineExceeded) {
+			err = fmt.Errorf("%w; previous error: %v", err, previousErr)
 		}
 		if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
 			err = fmt.Errorf("%w: %w", err, ctx.Err())

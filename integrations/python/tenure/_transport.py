@@ -124,7 +124,9 @@ class Transport:
                 with self._send_request(connection, method, target, body, headers) as response:
                     fields = read_json(response)
             except (OSError, HTTPException) as cause:
-                error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}")
+                # An attempt that the call's timeout ended does not show why the others failed.
+                previous = f"; previous error: {error}" if failure_count and read_clock() >= deadline else ""
+                error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}{previous}")
                 ambiguous |= connected
             except TenureError as cause:
                 error = cause
