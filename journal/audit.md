@@ -284,3 +284,6 @@ A model-run audit read `f17ed087`. It found no second holder. It found losses in
 | `LocalProcessTest` waited for `pid` to disappear after the exit | Ineffective, because nothing deletes it then. The server's halt raced with that deletion. It is fixed, and the assertion is restored |
 | ShedLock's `shouldTimeout` at 1 s | `ShedLockTest` checks the kit's 50 ms in simulated time |
 | The two ShedLock variants | They leave the primary's guard on again. Freezes of 35 ms, within the read lease, catch both |
+| `c3337066`, `9c8fd52a`: the audit's watch checks, `ArchitectureTest` | Stricter |
+| `c8fa6fa0`: `FrozenClocks` drops an evicted replica that missed a commit | Weaker for late expiry only, and accepted: it matches the guarantee, and adopting that time could end a lease early. It also excuses a missed record without a deadline, which is more than safety needs |
+| `c8fa6fa0`: `proposesNoLearnerWhoseTimeCameFromDelayedAppend` | As strict: the same assertions |
