@@ -3,6 +3,7 @@ package io.tenure.core.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.link.NodeRejectedException;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ForcedRecovery;
@@ -326,13 +327,24 @@ final class ManagerServiceTest {
     assertThat(changeLifecycle("c", NodeLifecycle.REMOVED).getError().getMessage())
         .contains("drain it first");
     assertThat(changeLifecycle("c", NodeLifecycle.DRAINING).hasMapVersion()).isTrue();
-    simulation.runUntil(
-        () ->
-            getConfigs(getMap()).stream()
-                .noneMatch(config -> config.assigned().contains(nodeC.self.nodeId())),
-        TIMEOUT);
+    awaitDrain(nodeC);
     assertProcessFails(
         nodeC.machine, "node 'c' was removed", () -> changeLifecycle("c", NodeLifecycle.REMOVED));
+  }
+
+  @Test
+  void rejectsNodeThatWasRemovedWhileDetached() {
+    startNode(extraNode);
+    simulation.runUntil(() -> extraNode.self != null, TIMEOUT);
+    changeLifecycle("c", NodeLifecycle.DRAINING);
+    awaitDrain(nodeC);
+    simulation.getNetwork().isolate(nodeC.machine);
+    simulation.runFor(TIMEOUT);
+    assertThat(changeLifecycle("c", NodeLifecycle.REMOVED).hasMapVersion()).isTrue();
+    assertThat(
+            assertProcessFails(
+                nodeC.machine, "node 'c' was removed", simulation.getNetwork()::heal))
+        .isInstanceOf(NodeRejectedException.class);
   }
 
   @Test
@@ -465,13 +477,22 @@ final class ManagerServiceTest {
     assertThat(getMap().getVersion()).isEqualTo(version);
   }
 
-  private void assertProcessFails(SimulatedMachine machine, String message, Runnable action) {
+  private void awaitDrain(ModelNode node) {
+    simulation.runUntil(
+        () ->
+            getConfigs(getMap()).stream()
+                .noneMatch(config -> config.assigned().contains(node.self.nodeId())),
+        TIMEOUT);
+  }
+
+  private Throwable assertProcessFails(SimulatedMachine machine, String message, Runnable action) {
     Map<SimulatedMachine, Throwable> failures = new LinkedHashMap<>();
     simulation.setFailureHandler((process, failure) -> failures.put(process.getMachine(), failure));
     action.run();
     simulation.runFor(TIMEOUT);
     assertThat(failures).containsOnlyKeys(machine);
     assertThat(failures.get(machine)).hasMessageContaining(message);
+    return failures.get(machine);
   }
 
   private AdminReply changeLifecycle(String nodeName, NodeLifecycle lifecycle) {

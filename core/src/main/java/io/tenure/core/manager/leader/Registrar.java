@@ -93,7 +93,8 @@ final class Registrar {
     if (error == null) {
       attachSession(session, request, member);
     } else {
-      sendReply(session, AttachReply.newBuilder().setRejection(error));
+      boolean removed = node != null && node.lifecycle() == NodeInfo.Lifecycle.REMOVED;
+      sendReply(session, AttachReply.newBuilder().setRejection(error).setRemoved(removed));
     }
   }
 

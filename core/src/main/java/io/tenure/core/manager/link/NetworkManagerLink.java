@@ -301,7 +301,7 @@ public final class NetworkManagerLink implements ManagerLink {
       }
       case REJECTION ->
           // A rejection of a registered process may concern only its incarnation.
-          throw self == null
+          throw self == null || reply.getRemoved()
               ? new NodeRejectedException(reply.getRejection())
               : new IllegalStateException(reply.getRejection());
       case OUTCOME_NOT_SET -> throw new MalformedDataException("attach reply has no outcome");
