@@ -43,6 +43,7 @@ public final class Forwarder {
   private final RawFrame rawFrame = new RawFrame();
   private final Set<CallerConnection> callers = new LinkedHashSet<>();
   private final Set<WorkerSession> chargedSessions = new LinkedHashSet<>();
+  private int clientCount;
   private long lastCallerId;
   private long tickCount;
   private boolean tickScheduled;
@@ -135,7 +136,6 @@ public final class Forwarder {
   }
 
   Usage measureUsage() {
-    int clientCount = (int) callers.stream().filter(WorkerSession.class::isInstance).count();
     return new Usage(
         clientCount,
         callers.size() - clientCount,
@@ -200,12 +200,12 @@ public final class Forwarder {
   }
 
   void addCaller(CallerConnection caller) {
-    callers.add(caller);
+    clientCount += callers.add(caller) && caller instanceof WorkerSession ? 1 : 0;
     scheduleTick();
   }
 
   void removeCaller(CallerConnection caller) {
-    callers.remove(caller);
+    clientCount -= callers.remove(caller) && caller instanceof WorkerSession ? 1 : 0;
     checkDrained();
   }
 

@@ -39,6 +39,9 @@ final class SecureNetwork implements AuthenticatingNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(SecureNetwork.class);
   private static final int MAX_AUTHENTICATE_BYTES = 4096;
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CHECK_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MIN_CHECKS_PER_STEP = 64;
+  private static final int MAX_CHECK_STEPS = 200;
   private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_WARNINGS_PER_INTERVAL = 32;
 
@@ -110,8 +113,17 @@ final class SecureNetwork implements AuthenticatingNetwork {
   }
 
   private void closeOutdatedConnections() {
-    List.copyOf(openConnections).forEach(SecureConnection::closeIfOutdated);
+    checkConnections(List.copyOf(openConnections));
     scheduleReload();
+  }
+
+  /** Works in steps, because the checks of thousands of connections would pause every call. */
+  private void checkConnections(List<SecureConnection> connections) {
+    int stepSize = Math.max(MIN_CHECKS_PER_STEP, connections.size() / MAX_CHECK_STEPS);
+    for (int index = 0; index < connections.size(); index += stepSize) {
+      List<SecureConnection> step = connections.subList(index, Math.min(index + stepSize, connections.size()));
+      loop.schedule(index / stepSize * CHECK_STEP_NANOS, () -> step.forEach(SecureConnection::closeIfOutdated));
+    }
   }
 
   private void admitConnection(

@@ -210,9 +210,7 @@ public final class FeedEngine implements FollowerHost {
     dispatchCount = 0;
     if (reading) {
       List.copyOf(streamsByNodeId.values()).forEach(NodeStream::checkTimeouts);
-      for (int remaining = delayedSearches.size(); remaining > 0; remaining--) {
-        delayedSearches.remove().continueSearch();
-      }
+      continueSearches();
       snapshots.fetchPages();
     }
     long timeoutMillis = client.getOptions().getCallTimeout().toMillis();
@@ -237,6 +235,25 @@ public final class FeedEngine implements FollowerHost {
       reader.flushAdvances();
     }
     reader.dispatchPoll();
+  }
+
+  /**
+   * While no node is reachable, a few searches per tick suffice to reconnect. Thousands of them
+   * would take the time of the handshakes, and then all subscribe at once.
+   */
+  private void continueSearches() {
+    boolean disconnected =
+        delayedSearches.size() > NodeStream.MIN_MOVES_PER_TICK
+            && streamsByNodeId.values().stream().allMatch(NodeStream::isUnreachable);
+    int searchCount = disconnected ? NodeStream.MIN_MOVES_PER_TICK : delayedSearches.size();
+    for (int count = 0; count < searchCount; count++) {
+      PartitionFollower follower = delayedSearches.remove();
+      if (disconnected) {
+        follower.sendRequest();
+      } else {
+        follower.continueSearch();
+      }
+    }
   }
 
   @Override

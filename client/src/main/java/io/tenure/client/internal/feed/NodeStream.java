@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.UnavailableException;
+import io.tenure.client.internal.link.Link;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.feed.FeedChanges;
@@ -16,6 +17,7 @@ import io.tenure.runtime.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,7 @@ final class NodeStream implements ConnectionHandler {
 
   // A failed node's partitions move gradually, so that all readers' subscriptions do not delay the
   // failover.
-  private static final int MIN_MOVES_PER_TICK = 64;
+  static final int MIN_MOVES_PER_TICK = 64;
   private static final int MAX_MOVE_TICKS = FeedEngine.toTicks(1_000);
 
   final int nodeId;
@@ -45,6 +47,9 @@ final class NodeStream implements ConnectionHandler {
 
   /** The node's last refusal, until it serves this stream or fails otherwise. */
   @Nullable Refusal refusal;
+
+  /** The gateway of the last connection, or null for a direct client. */
+  private @Nullable Link gateway;
 
   private boolean failed;
   private boolean welcomed;
@@ -60,7 +65,12 @@ final class NodeStream implements ConnectionHandler {
   /** Connects if needed, and sends {@code request} unless the node is considered failed. */
   boolean trySend(Message request) {
     idleTicks = 0;
+    Link currentGateway = engine.getClient().getLinks().findGatewayLink();
+    // A failure on an earlier gateway is no evidence against the node. Otherwise the first node to
+    // answer after a move would get the partitions of all nodes.
+    failed &= Objects.equals(gateway, currentGateway);
     if (connection == null && (!failed || silentTicks >= RECONNECT_DELAY_TICKS)) {
+      gateway = currentGateway;
       connection = engine.connectToNode(nodeId, this);
       welcomed = false;
       silentTicks = 0;
@@ -72,11 +82,19 @@ final class NodeStream implements ConnectionHandler {
     return true;
   }
 
+  /** Returns whether the connection has failed without an answer of the node. */
+  boolean isUnreachable() {
+    return failed && refusal == null;
+  }
+
   /** Called on each tick during which the engine reads. */
   void checkTimeouts() {
     silentTicks = Math.min(silentTicks + 1, MAX_SILENCE_TIMEOUT_TICKS);
     if (connection == null) {
       return;
+    }
+    if (gateway != null && connection.getPhase() != Connection.Phase.ESTABLISHED) {
+      silentTicks = 0; // The handshake is with the gateway, whose own link detects its failure.
     }
     idleTicks = partitions.isEmpty() ? idleTicks + 1 : 0;
     if (silentTicks >= (failed ? RECONNECT_TIMEOUT_TICKS : silenceTimeoutTicks)) {
