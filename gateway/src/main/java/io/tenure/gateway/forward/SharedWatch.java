@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedWatch implements ConnectionHandler {
   private static final int STREAM_ID = 1;
-  private static final int MEMBERS_PER_ITERATION = 8;
+  private static final int MIN_MEMBERS_PER_ITERATION = 8;
+
+  /** A busy loop has long iterations, so their number bounds the delay of a change. */
+  private static final int MAX_ITERATIONS_PER_CHANGE = 64;
 
   /** The delay between iterations while no member waits for more than a position. */
   private static final long PROGRESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -176,7 +179,10 @@ final class SharedWatch implements ConnectionHandler {
   }
 
   private void copyFrames() {
-    for (int count = 0; count < MEMBERS_PER_ITERATION && !unsentFramesByMember.isEmpty(); count++) {
+    int turnCount =
+        Math.max(
+            MIN_MEMBERS_PER_ITERATION, urgent ? members.size() / MAX_ITERATIONS_PER_CHANGE : 0);
+    for (int count = 0; count < turnCount && !unsentFramesByMember.isEmpty(); count++) {
       Map.Entry<WatchMember, List<Message>> turn = unsentFramesByMember.pollFirstEntry();
       turn.getValue().forEach(turn.getKey()::deliverFrame);
     }

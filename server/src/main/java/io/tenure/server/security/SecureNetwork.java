@@ -121,8 +121,11 @@ final class SecureNetwork implements AuthenticatingNetwork {
   private void checkConnections(List<SecureConnection> connections) {
     int stepSize = Math.max(MIN_CHECKS_PER_STEP, connections.size() / MAX_CHECK_STEPS);
     for (int index = 0; index < connections.size(); index += stepSize) {
-      List<SecureConnection> step = connections.subList(index, Math.min(index + stepSize, connections.size()));
-      loop.schedule(index / stepSize * CHECK_STEP_NANOS, () -> step.forEach(SecureConnection::closeIfOutdated));
+      List<SecureConnection> step =
+          connections.subList(index, Math.min(index + stepSize, connections.size()));
+      loop.schedule(
+          index / stepSize * CHECK_STEP_NANOS,
+          () -> step.forEach(SecureConnection::closeIfOutdated));
     }
   }
 
