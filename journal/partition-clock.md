@@ -99,6 +99,12 @@ The traces showed two other cases in which C gave up time needlessly. Each now h
 - The first append after an eviction ordered a replacement, and so went to the very replica that was likely to get it late. The order now waits for the learner's first answer.
 - C limited its time by an uncommitted lease that the new primary lacked. Such a record never committed, so the limit now follows the comparison of the logs.
 
+Seed 9602947 then had a lease 0.6 s late, counted from its record's creation. After a power loss, a new primary adopted 0.9 s from a third replica. Its appends to the only member were delayed for 2.7 s, during which it
+created the lease and was frozen. No member had the time in which that deadline was set, and the lease ended 0.2 s after its commit. The invariant now counts such a period from the commit, by at most the time adopted.
+
+Such seeds are about one in 25,000, so I also ran a copy of the simulator with dense freezes, pauses and partitions and few other faults. It found that the invariant took any commit as proof that a frozen member had regained its
+time, even one whose append was 1.5 s old. Only a commit within 250 ms, as for a join, counts now.
+
 For 9429595 I rejected excusing stalled lease calls in the checker, because the product could put the records in the right order. Counting a learner's time while nothing has committed since its replacement would
 be safe for leases, but would shorten a TTL that awaits its commit.
 

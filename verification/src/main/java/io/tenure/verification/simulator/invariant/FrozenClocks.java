@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * is left.
  */
 final class FrozenClocks {
+  /**
+   * A time arrives late by its message's delay, so a slower commit does not count as an exchange.
+   */
+  private static final long MAX_EXCHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final SimulatedCluster cluster;
   private final int partition;
   private final Set<LogPosition> laggingRecords = new HashSet<>();
@@ -113,6 +119,7 @@ final class FrozenClocks {
     startedPrimaryEpoch = record.getPosition().primaryEpoch();
     if (currentMembers == null
         || creationNanos <= lastFreezeNanos
+        || cluster.getNanos() - creationNanos > MAX_EXCHANGE_NANOS
         || record.getPosition().primaryEpoch() != config.primaryEpoch()
         || config.inSync().stream().anyMatch(this::isFrozen)) {
       return;

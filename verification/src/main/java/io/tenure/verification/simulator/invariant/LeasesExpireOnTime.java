@@ -34,13 +34,25 @@ final class LeasesExpireOnTime extends Invariant {
   /**
    * @param earliestEndNanos when the fastest clock uses up the time that was left at the commit
    * @param lostNanos {@link FrozenClocks#getLostNanos} at the start
+   * @param unsharedNanos how much of an {@link EpochGain} the other members may have lacked
    */
   private record Period(
       long startNanos,
       long durationNanos,
       long deadlineMicros,
       long earliestEndNanos,
-      long lostNanos) {}
+      long lostNanos,
+      long unsharedNanos) {}
+
+  /**
+   * The time that a new primary adopted after it had created its epoch-start record. Its members
+   * get it only with a later record.
+   *
+   * @param sharedAtNanos when the first later record committed, or {@code Long.MAX_VALUE}
+   */
+  private record EpochGain(long gainNanos, long sharedAtNanos) {}
+
+  private final Map<Integer, EpochGain> epochGains = new HashMap<>();
 
   private final List<FrozenClocks> frozenClocks;
 
@@ -170,6 +182,7 @@ final class LeasesExpireOnTime extends Invariant {
     }
     FrozenClocks clocks = frozenClocks.get(partition);
     clocks.recordCommit(record, creationNanos);
+    EpochGain gain = updateEpochGain(partition, record, creationNanos);
     Map<Long, Period> periods =
         periodsByPartitionAndLease.computeIfAbsent(partition, _ -> new LinkedHashMap<>());
     periods.forEach(
@@ -209,9 +222,24 @@ final class LeasesExpireOnTime extends Invariant {
                 durationMicros * 1000,
                 change.deadlineMicros(),
                 creationNanos + computeMinLifetimeNanos(partition, change),
-                clocks.getLostNanos()));
+                clocks.getLostNanos(),
+                creationNanos < gain.sharedAtNanos
+                    ? Math.clamp(gain.gainNanos, 0, cluster.getNanos() - creationNanos)
+                    : 0));
       }
     }
+  }
+
+  private EpochGain updateEpochGain(int partition, LogRecord record, long creationNanos) {
+    EpochGain gain = epochGains.getOrDefault(partition, new EpochGain(0, 0));
+    if (record.getKind() == LogRecord.Kind.EPOCH_START) {
+      long advanceNanos = 1000 * (getCommitTimeMicros(partition) - record.getTimeMicros());
+      gain = new EpochGain(advanceNanos - (cluster.getNanos() - creationNanos), Long.MAX_VALUE);
+    } else {
+      gain = new EpochGain(gain.gainNanos, Math.min(gain.sharedAtNanos, cluster.getNanos()));
+    }
+    epochGains.put(partition, gain);
+    return gain;
   }
 
   /**
@@ -243,7 +271,9 @@ final class LeasesExpireOnTime extends Invariant {
             ? clocks.isLagging(Objects.requireNonNull(committingNode).getMember())
             : clocks.isLagging(record))
         && elapsedNanos + leftNanos - (clocks.getLostNanos() - period.lostNanos)
-            > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT) + MAX_SKEW_NANOS) {
+            > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT)
+                + MAX_SKEW_NANOS
+                + period.unsharedNanos) {
       checkCondition(
           powerLossNanos.getOrDefault(partition, -1L) > period.startNanos,
           "partition %d: lease %d with a period of %d ms has %d ms left at %s, %d ms after its"
