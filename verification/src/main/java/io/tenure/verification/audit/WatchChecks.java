@@ -59,6 +59,9 @@ record WatchChecks(RecordedRun run, Findings findings) {
         "the state before the first delivered change",
         expectedRows,
         watch);
+    if (!expectedRows.equals(watch.rows())) {
+      return; // An observation of a state that the watch never had would make correct calls fail.
+    }
     Map<String, Long> statesByName =
         earlierChanges.stream()
             .collect(Collectors.groupingBy(FeedEntry::key, Collectors.counting()));
