@@ -283,6 +283,7 @@ paths:
         - {name: partitions, in: query, description: 'Comma-separated partitions or ranges, such as 0,8-15.', schema: {type: string}}
         - {name: until_caught_up, in: query, schema: {type: boolean, default: false}}
         - {name: snapshot_if_expired, in: query, schema: {type: boolean, default: false}}
+        - {name: short_ids, in: query, description: 'A reader name, which needs the consumers permission. Event ids then have at most 4,000 characters, and resume only with this name.', schema: {type: string}}
       responses:
         '200': {$ref: '#/components/responses/Events'}
         default: {$ref: '#/components/responses/Error'}
@@ -305,6 +306,7 @@ paths:
                 partitions: {type: string}
                 until_caught_up: {type: boolean}
                 snapshot_if_expired: {type: boolean}
+                short_ids: {type: string}
       responses:
         '200': {$ref: '#/components/responses/Events'}
         default: {$ref: '#/components/responses/Error'}

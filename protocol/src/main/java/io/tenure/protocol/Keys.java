@@ -3,6 +3,7 @@ package io.tenure.protocol;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Predicates on keys and lock names. */
@@ -13,7 +14,11 @@ public final class Keys {
    */
   public static final String INTERNAL_PREFIX = "\0tenure/";
 
+  /** Ends the key that holds a named consumer's filter and start. */
+  public static final String CONSUMER_DEFINITION_SUFFIX = "/definition";
+
   private static final String CONSUMERS_PREFIX = INTERNAL_PREFIX + "consumer/";
+  private static final Pattern CONSUMER_NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private static final byte[] INTERNAL_PREFIX_BYTES =
       INTERNAL_PREFIX.getBytes(StandardCharsets.UTF_8);
 
@@ -38,6 +43,27 @@ public final class Keys {
     return text.startsWith(CONSUMERS_PREFIX)
         ? text.substring(CONSUMERS_PREFIX.length()).split("/", 2)[0]
         : null;
+  }
+
+  /**
+   * Returns the prefix of the cursors behind short event ids. A role grants it with the consumer.
+   */
+  public static String getBaseCursorPrefix(String consumerName) {
+    return INTERNAL_PREFIX + "base-cursor/" + consumerName + "/";
+  }
+
+  public static void checkConsumerName(String parameterName, String name) {
+    if (!CONSUMER_NAME_PATTERN.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "%s is %s; it must have 1 to 128 ASCII letters, digits, '.', '_' or '-'"
+              .formatted(parameterName, formatKey(name.getBytes(StandardCharsets.UTF_8))));
+    }
+  }
+
+  public static boolean isConsumerDefinition(byte[] key) {
+    return isInternal(key)
+        && findConsumerName(key) != null
+        && new String(key, StandardCharsets.UTF_8).endsWith(CONSUMER_DEFINITION_SUFFIX);
   }
 
   public static boolean isInternal(byte[] key) {

@@ -1,9 +1,13 @@
 package io.tenure.cli.backup;
 
+import io.tenure.cli.admin.AdminClient;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.BackupStart;
 import io.tenure.protocol.Limits;
 import io.tenure.server.process.DataDirectory;
 import java.io.IOException;
@@ -73,6 +77,7 @@ public final class BackupCommand implements Callable<Integer> {
         DataDirectory _ = DataDirectory.lockDirectory(directory)) {
       // Another backup may have completed before the lock was taken.
       checkDirectoryReusable();
+      sendAuditEvent();
       SnapshotWriter snapshotWriter = new SnapshotWriter(arguments, spec.commandLine().getErr());
       if (continuous) {
         runContinuously(client, snapshotWriter);
@@ -88,6 +93,22 @@ public final class BackupCommand implements Callable<Integer> {
           "the backup to %s failed: %s".formatted(directory, exception.getMessage()), exception);
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private void sendAuditEvent() throws InterruptedException {
+    try (AdminClient admin = AdminClient.connect(arguments)) {
+      admin.sendQuery(
+          AdminRequest.newBuilder()
+              .setStartBackup(
+                  BackupStart.newBuilder()
+                      .setDirectory(directory.toAbsolutePath().toString())
+                      .setContinuous(continuous)));
+    } catch (TenureException exception) {
+      // Release 0.1.0 has no audit log, and refuses the request as invalid.
+      if (exception.getCode() != TenureException.Code.INVALID_ARGUMENT) {
+        throw exception;
+      }
+    }
   }
 
   private void validateArguments() {

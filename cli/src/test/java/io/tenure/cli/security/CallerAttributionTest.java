@@ -11,10 +11,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.client.ClientOptions;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.Consumers;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -150,6 +154,39 @@ class CallerAttributionTest {
     awaitEvent(
         cluster.processes.getNodes(),
         "admin_change admin " + FORWARDED + " revoke lease " + leaseId + " of principal 'shop'");
+  }
+
+  @Test
+  void auditsBackupsAndChangesOfConsumers(@TempDir Path backupDirectory) {
+    Consumers consumers = new Consumers(cluster.admin);
+    FeedOptions options = FeedOptions.fromEarliest().prefix("audited/");
+    cluster.admin.put("audited/1", "value");
+    consumers.openInstance("billing", ConsumerOptions.of(options)).close();
+    try (FeedReader reader = cluster.admin.openFeed(options.untilCaughtUp())) {
+      reader.forEach(
+          batch -> batch.changes().forEach(change -> consumers.skipChange("billing", change.id())));
+    }
+    runAsAdmin("consumer reset billing --to latest");
+    runAsAdmin("consumer delete billing");
+    runAsAdmin("backup " + backupDirectory);
+
+    for (String event :
+        List.of(
+            DIRECT + " create",
+            DIRECT + " reset or skip",
+            FORWARDED + " reset or skip",
+            FORWARDED + " delete")) {
+      awaitEvent(
+          cluster.processes.getNodes(),
+          "consumer_change admin " + event + " consumer 'billing' at index \\d+");
+    }
+    awaitEvent(
+        cluster.processes.getNodes(),
+        "admin_read admin "
+            + FORWARDED
+            + " start_backup.*"
+            + Pattern.quote(backupDirectory.toString())
+            + ".*");
   }
 
   @Test

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,9 +34,7 @@ import java.util.stream.IntStream;
  * cursor by a lock.
  */
 final class ConsumerStore {
-  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private static final String CONSUMERS_PREFIX = Keys.INTERNAL_PREFIX + "consumer/";
-  private static final String DEFINITION_SUFFIX = "/definition";
 
   /**
    * Bounds a transaction's size: during a snapshot, a shard's cursor may hold 256 keys of 1 KiB.
@@ -50,11 +47,7 @@ final class ConsumerStore {
   private final String keyPrefix;
 
   ConsumerStore(TenureClient client, String name) {
-    if (!NAME_PATTERN.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "consumer name is %s; it must have 1 to 128 ASCII letters, digits, '.', '_' or '-'"
-              .formatted(Keys.formatKey(name.getBytes(StandardCharsets.UTF_8))));
-    }
+    Keys.checkConsumerName("consumer name", name);
     this.client = client;
     this.engine = InternalWrites.getEngine(client);
     this.name = name;
@@ -65,14 +58,14 @@ final class ConsumerStore {
     int nameOffset = CONSUMERS_PREFIX.length();
     return client.scan(CONSUMERS_PREFIX).stream()
         .map(KeyValue::key)
-        .filter(key -> key.endsWith(DEFINITION_SUFFIX))
+        .filter(key -> key.endsWith(Keys.CONSUMER_DEFINITION_SUFFIX))
         .map(key -> key.substring(nameOffset, key.indexOf('/', nameOffset)))
         .sorted()
         .toList();
   }
 
   String getDefinitionKey() {
-    return keyPrefix + DEFINITION_SUFFIX;
+    return keyPrefix + Keys.CONSUMER_DEFINITION_SUFFIX;
   }
 
   String getInstanceLockName(long leaseId) {

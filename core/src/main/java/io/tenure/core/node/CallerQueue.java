@@ -238,6 +238,9 @@ final class CallerQueue {
     if (result instanceof Result.Failure failure && failure.code() == ErrorCode.NOT_AUTHORIZED) {
       AuditLog.recordEvent(
           AuditLog.Event.PERMISSION_DENIED, principal.getName(), address, failure.message());
+    } else if (result instanceof Result.Written written) {
+      new ConsumerAudit(principal.getName(), address)
+          .recordWrite(request.operation(), written.index());
     }
     connection.send(
         new Response(request.sequence(), request.attempt(), result, queues.loop.getNanos()));

@@ -202,6 +202,11 @@ final class ClientSession implements ConnectionHandler {
           ManagerMessages.createErrorReply(ErrorCode.NOT_AUTHORIZED, denial).toByteArray());
       return;
     }
+    if (request.hasStartBackup()) {
+      AdminAudit.recordOutcome(request, AdminReply.getDefaultInstance());
+      sendReply.accept(AdminReply.getDefaultInstance().toByteArray());
+      return;
+    }
     manager.forwardAdminRequest(
         request.toByteArray(),
         reply -> {

@@ -19,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,15 @@ final class EventStream {
   private static final int FREE_EVENT_KIBIBYTES = 16;
 
   private final Exchange exchange;
+  private Function<FeedCursor, String> idFormatter = FeedCursor::toString;
   private boolean inSnapshot;
 
   EventStream(Exchange exchange) {
     this.exchange = exchange;
+  }
+
+  void useShortIds(ShortEventIds ids) {
+    idFormatter = ids::formatId;
   }
 
   /**
@@ -131,7 +137,7 @@ final class EventStream {
       data.put("snapshot_complete", true);
     }
     inSnapshot = !snapshotComplete;
-    String id = cursor.toString();
+    String id = idFormatter.apply(cursor);
     int dataBytes = sendEvent("changes", data, id);
     LockSupport.parkNanos(
         TimeUnit.SECONDS.toNanos(Math.max(0, id.length() - dataBytes)) / CURSOR_BYTES_PER_SECOND);

@@ -7,12 +7,14 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.client.internal.facade.OperationClient;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Permission;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +43,9 @@ public final class FeedApi {
     "snapshot_if_expired"
   };
 
+  private static final String[] READER_PARAMETER_NAMES =
+      Stream.concat(Stream.of(PARAMETER_NAMES), Stream.of("short_ids")).toArray(String[]::new);
+
   /** A stuck reader buffers up to this much, and all of them together may take half of the heap. */
   private static final long READER_BYTES = 20L << 20;
 
@@ -67,23 +72,45 @@ public final class FeedApi {
             "/v1/feed",
             exchange -> streamFeed(exchange, exchange.getQuery()),
             // A query cannot hold an array.
-            Stream.of(PARAMETER_NAMES)
+            Stream.of(READER_PARAMETER_NAMES)
                 .filter(name -> !name.equals("prefixes"))
                 .toArray(String[]::new)),
         Route.create(
             "POST",
             "/v1/feed",
-            exchange -> streamFeed(exchange, exchange.parseBody(PARAMETER_NAMES))),
+            exchange -> streamFeed(exchange, exchange.parseBody(READER_PARAMETER_NAMES))),
         Route.create("POST", "/v1/consumers/{name}/feed", this::streamConsumer),
         Route.create("POST", "/v1/consumers/{name}/acknowledge", this::acknowledgeReceipt),
         Route.create("GET", "/v1/watch", this::streamWatch, "key", "lock", "prefix", "cursor"));
   }
 
   private void streamFeed(Exchange exchange, Parameters parameters) {
-    String lastEventId = exchange.getHeader("Last-Event-ID");
-    FeedOptions options = parseOptions(parameters, lastEventId);
-    checkPermission(exchange, options);
-    runLimitedStream(exchange, stream -> copyFeed(exchange, options, stream));
+    runLimitedStream(
+        exchange,
+        stream -> {
+          String lastEventId = exchange.getHeader("Last-Event-ID");
+          if (parameters.hasField("short_ids")) {
+            ShortEventIds ids = createShortIds(exchange, parameters.getText("short_ids"));
+            stream.useShortIds(ids);
+            String id = lastEventId.isEmpty() ? parameters.getText("cursor", "") : lastEventId;
+            lastEventId = id.isEmpty() ? "" : ids.parseId(id).toString();
+          }
+          FeedOptions options = parseOptions(parameters, lastEventId);
+          checkPermission(exchange, options);
+          copyFeed(exchange, options, stream);
+        });
+  }
+
+  private ShortEventIds createShortIds(Exchange exchange, String readerName) {
+    byte[] prefix = Keys.getConsumerPrefix(readerName).getBytes(StandardCharsets.UTF_8);
+    if (!exchange.getPrincipal().hasPermission(Permission.WRITE, prefix)) {
+      throw new ApiException(
+          ApiError.NOT_AUTHORIZED,
+          exchange.getPrincipal().describeDenial(Permission.WRITE, prefix));
+    }
+    OperationClient client = clients.getOperationClient(exchange);
+    return new ShortEventIds(
+        readerName, operation -> client.submitOperation(operation, null).join());
   }
 
   private static void checkPermission(Exchange exchange, FeedOptions options) {

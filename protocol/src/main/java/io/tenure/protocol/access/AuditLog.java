@@ -25,6 +25,7 @@ public final class AuditLog {
   public enum Event {
     ADMIN_CHANGE,
     ADMIN_READ,
+    CONSUMER_CHANGE,
     CREDENTIAL_REFUSED,
     PERMISSION_DENIED;
 

@@ -170,6 +170,7 @@ public final class AccessPolicy {
         granted.addAll(getPrefixes(role, permission));
         if (permission != Permission.FEED) {
           role.consumers.forEach(consumer -> granted.add(Keys.getConsumerPrefix(consumer)));
+          role.consumers.forEach(consumer -> granted.add(Keys.getBaseCursorPrefix(consumer)));
         }
       }
     }

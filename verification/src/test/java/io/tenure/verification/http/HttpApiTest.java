@@ -234,6 +234,25 @@ class HttpApiTest {
   }
 
   @Test
+  void scopesAnIdempotencyKeyToItsPathAndPartition() throws IOException {
+    try (TenureClient client = TenureClient.connect(CLUSTER.getCluster().getEndpoints())) {
+      List<String> keys = List.of("{a}/scoped", "{b}/scoped");
+      assertThat(keys).map(client::getPartition).doesNotHaveDuplicates();
+      for (ApiClient server : List.of(node, otherNode)) {
+        for (String key : keys) {
+          ApiClient caller = server.withIdempotencyKey("scoped");
+          caller.expectSuccess("POST", "/v1/counters/" + key, "{'delta': 1}");
+          caller.expectSuccess(
+              "POST",
+              "/v1/transactions",
+              "{'operations': [{'increment': '" + key + "', 'delta': 10}]}");
+          assertThat(server.getJson("/v1/keys/" + key).get("value").asText()).isEqualTo("11");
+        }
+      }
+    }
+  }
+
+  @Test
   void appliesOneOfConcurrentBodiesWithTheSameIdempotencyKey() throws Exception {
     List<FutureTask<String>> responses = new ArrayList<>();
     for (int index = 0; index < 20; index++) {

@@ -17,6 +17,7 @@ public final class AdminAudit {
           LIST_AFFECTED_PARTITIONS,
           REGISTER_CONSUMER,
           GATEWAY_REPORT,
+          START_BACKUP,
           KIND_NOT_SET ->
           false;
       default -> true;

@@ -106,7 +106,7 @@ final class AdminHandler {
         statusCollector.recordGateway(request.getGatewayReport());
         callback.accept(AdminReply.getDefaultInstance());
       }
-      case KIND_NOT_SET ->
+      case START_BACKUP, KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }
   }
