@@ -5,12 +5,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
 import org.rocksdb.PerfLevel;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
 
 /** Scans a database around its {@link EmptyRanges}, and records those that it passes through. */
 final class RocksScanner {
@@ -32,29 +29,25 @@ final class RocksScanner {
     this.database = database;
   }
 
-  void scanRows(Snapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
+  void scanRows(
+      SharedSnapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
       throws RocksDBException {
-    scanRows(snapshot, fromKey, toKey, visitor, this::recordGap);
+    new Scan(fromKey, visitor, this::recordGap).readUpTo(snapshot, toKey);
   }
 
   void scanRowsInReverse(
-      Snapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
+      SharedSnapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
       throws RocksDBException {
-    try (Slice lowerBound = new Slice(fromKey);
-        Slice upperBound = new Slice(toKey);
-        ReadOptions options =
-            new ReadOptions()
-                .setSnapshot(snapshot)
-                .setIterateLowerBound(lowerBound)
-                .setIterateUpperBound(upperBound)
-                .setFillCache(false);
-        RocksIterator iterator = database.newIterator(options)) {
-      iterator.seekToLast();
-      while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
-        iterator.prev();
-      }
-      iterator.status();
-    }
+    snapshot.readRange(
+        fromKey,
+        toKey,
+        iterator -> {
+          iterator.seekToLast();
+          while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
+            iterator.prev();
+          }
+          return !iterator.isValid();
+        });
   }
 
   /** Returns how many deleted or replaced entries this thread's scans have stepped over. */
@@ -66,57 +59,62 @@ final class RocksScanner {
     return counts.getInternalDeleteSkippedCount() + counts.getInternalKeySkippedCount();
   }
 
-  private void scanRows(
-      @Nullable Snapshot snapshot,
-      byte[] fromKey,
-      byte[] toKey,
-      StateStore.RowVisitor visitor,
-      GapListener listener)
-      throws RocksDBException {
-    database.setPerfLevel(PerfLevel.ENABLE_COUNT);
-    PerfContext counts = database.getPerfContext();
-    long sequence = snapshot == null ? Long.MAX_VALUE : snapshot.getSequenceNumber();
-    byte[] lastKey = null;
-    long gapStartCount = countSkippedEntries(counts);
-    for (byte[] startKey = fromKey; EmptyRanges.isBelow(startKey, toKey); ) {
-      EmptyRanges.Range empty = emptyRanges.findRange(startKey, toKey, sequence);
-      byte[] endKey = empty == null ? toKey : empty.fromKey();
-      if (EmptyRanges.isBelow(startKey, endKey)) {
-        // A scan bypasses the block cache, so that a snapshot transfer does not evict hot rows.
-        try (Slice upperBound = new Slice(endKey);
-            ReadOptions options =
-                new ReadOptions()
-                    .setSnapshot(snapshot)
-                    .setIterateUpperBound(upperBound)
-                    .setFillCache(false);
-            RocksIterator iterator = database.newIterator(options)) {
-          for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-            byte[] key = iterator.key();
-            long count = countSkippedEntries(counts);
-            if (count - gapStartCount >= EmptyRanges.MIN_NEW_WEIGHT) {
-              listener.onGap(getGapStart(fromKey, lastKey), key, count - gapStartCount);
-              count = countSkippedEntries(counts);
-            }
-            if (!visitor.visitRow(key, iterator.value())) {
-              return;
-            }
-            lastKey = key;
-            gapStartCount = count;
-          }
-          iterator.status();
-        }
-      }
-      gapStartCount -= SEEK_WEIGHT;
-      startKey = empty == null ? toKey : empty.toKey();
-    }
-    long weight = countSkippedEntries(counts) - gapStartCount;
-    if (weight >= EmptyRanges.MIN_NEW_WEIGHT) {
-      listener.onGap(getGapStart(fromKey, lastKey), toKey, weight);
-    }
-  }
+  /** One forward scan. */
+  private final class Scan {
+    private final StateStore.RowVisitor visitor;
+    private final GapListener listener;
+    private final PerfContext counts;
+    private final byte[] fromKey;
+    private byte @Nullable [] lastKey;
+    private long gapStartCount;
 
-  private static byte[] getGapStart(byte[] fromKey, byte @Nullable [] lastKey) {
-    return lastKey == null ? fromKey : EmptyRanges.getSuccessor(lastKey);
+    Scan(byte[] fromKey, StateStore.RowVisitor visitor, GapListener listener) {
+      database.setPerfLevel(PerfLevel.ENABLE_COUNT);
+      this.fromKey = fromKey;
+      this.visitor = visitor;
+      this.listener = listener;
+      this.counts = database.getPerfContext();
+      this.gapStartCount = countSkippedEntries(counts);
+    }
+
+    void readUpTo(SharedSnapshot snapshot, byte[] toKey) throws RocksDBException {
+      for (byte[] startKey = fromKey; EmptyRanges.isBelow(startKey, toKey); ) {
+        EmptyRanges.Range empty = emptyRanges.findRange(startKey, toKey, snapshot.sequence);
+        byte[] seekKey = startKey;
+        byte[] endKey = empty == null ? toKey : empty.fromKey();
+        if (EmptyRanges.isBelow(startKey, endKey)
+            && !snapshot.readRange(startKey, endKey, iterator -> readRows(iterator, seekKey))) {
+          return;
+        }
+        gapStartCount -= SEEK_WEIGHT;
+        startKey = empty == null ? toKey : empty.toKey();
+      }
+      long weight = countSkippedEntries(counts) - gapStartCount;
+      if (weight >= EmptyRanges.MIN_NEW_WEIGHT) {
+        listener.onGap(getGapStart(), toKey, weight);
+      }
+    }
+
+    private boolean readRows(RocksIterator iterator, byte[] startKey) throws RocksDBException {
+      for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
+        byte[] key = iterator.key();
+        long count = countSkippedEntries(counts);
+        if (count - gapStartCount >= EmptyRanges.MIN_NEW_WEIGHT) {
+          listener.onGap(getGapStart(), key, count - gapStartCount);
+          count = countSkippedEntries(counts);
+        }
+        if (!visitor.visitRow(key, iterator.value())) {
+          return false;
+        }
+        lastKey = key;
+        gapStartCount = count;
+      }
+      return true;
+    }
+
+    private byte[] getGapStart() {
+      return lastKey == null ? fromKey : EmptyRanges.getSuccessor(lastKey);
+    }
   }
 
   /** Records the part of a view's gap that is still empty, unless a write is in progress. */
@@ -124,22 +122,23 @@ final class RocksScanner {
     if (writeLock.isHeldByCurrentThread() || !writeLock.tryLock()) {
       return;
     }
+    SharedSnapshot latest = new SharedSnapshot(database);
     try {
+      latest.markViewUsed();
       byte[][] endKey = {toKey};
-      scanRows(
-          null,
-          fromKey,
-          toKey,
-          (key, _) -> {
-            endKey[0] = key;
-            return false;
-          },
-          (_, _, _) -> {});
+      new Scan(
+              fromKey,
+              (key, _) -> {
+                endKey[0] = key;
+                return false;
+              },
+              (_, _, _) -> {})
+          .readUpTo(latest, toKey);
       if (EmptyRanges.isBelow(fromKey, endKey[0])) {
-        emptyRanges.addRange(
-            fromKey.clone(), endKey[0].clone(), database.getLatestSequenceNumber(), weight);
+        emptyRanges.addRange(fromKey.clone(), endKey[0].clone(), latest.sequence, weight);
       }
     } finally {
+      latest.removeView();
       writeLock.unlock();
     }
   }

@@ -74,6 +74,7 @@ final class RocksStateStore implements StateStore {
   private final RocksScanner scanner;
   private final FlushBarrier flushBarrier;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
+  private @Nullable SharedSnapshot lastSnapshot;
 
   private RocksStateStore(
       RateLimiter rateLimiter,
@@ -306,8 +307,11 @@ final class RocksStateStore implements StateStore {
   }
 
   @Override
-  public View openView() {
-    RocksView view = new RocksView(database, scanner, openViews::remove);
+  public synchronized View openView() {
+    if (lastSnapshot == null || !lastSnapshot.tryAddView()) {
+      lastSnapshot = new SharedSnapshot(database);
+    }
+    RocksView view = new RocksView(lastSnapshot, scanner, openViews::remove);
     openViews.add(view);
     return view;
   }

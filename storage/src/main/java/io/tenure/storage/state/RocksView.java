@@ -4,25 +4,22 @@ import io.tenure.runtime.Invariants;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
 import java.util.function.Consumer;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Snapshot;
 
 /**
  * A RocksDB snapshot. Its methods are synchronized because the use of a released native handle
  * would crash the process.
  */
 final class RocksView implements StateStore.View {
-  private final RocksDB database;
   private final RocksScanner scanner;
-  private final Snapshot snapshot;
+  private final SharedSnapshot snapshot;
   private final Consumer<RocksView> closeListener;
+  private boolean used;
   private boolean closed;
 
-  RocksView(RocksDB database, RocksScanner scanner, Consumer<RocksView> closeListener) {
-    this.database = database;
+  RocksView(SharedSnapshot snapshot, RocksScanner scanner, Consumer<RocksView> closeListener) {
     this.scanner = scanner;
-    this.snapshot = database.getSnapshot();
+    this.snapshot = snapshot;
     this.closeListener = closeListener;
   }
 
@@ -39,6 +36,15 @@ final class RocksView implements StateStore.View {
       }
     } catch (RocksDBException failure) {
       throw RocksCalls.translateFailure(failure);
+    } finally {
+      markUsed();
+    }
+  }
+
+  private void markUsed() {
+    if (!used) {
+      used = true;
+      snapshot.markViewUsed();
     }
   }
 
@@ -46,7 +52,8 @@ final class RocksView implements StateStore.View {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      database.releaseSnapshot(snapshot);
+      markUsed();
+      snapshot.removeView();
       closeListener.accept(this);
     }
   }

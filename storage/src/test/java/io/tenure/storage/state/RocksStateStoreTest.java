@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SplittableRandom;
@@ -26,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,66 @@ final class RocksStateStoreTest {
 
   private static String toHex(byte[] bytes) {
     return bytes == null ? null : HexFormat.of().formatHex(bytes);
+  }
+
+  @Test
+  void viewsBetweenTwoWritesShareASnapshotAndKeepTheirOwnRanges() throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    NavigableMap<String, String> model = new TreeMap<>();
+    try (RocksStateStore store = openStore(path)) {
+      for (int round = 0; round < 30; round++) {
+        NavigableMap<String, String> expected = new TreeMap<>(model);
+        List<StateStore.View> views = Stream.generate(store::openView).limit(100).toList();
+        assertThat(store.getProperty("rocksdb.num-snapshots")).isOne();
+        store.writeBatch(
+            batch -> {
+              for (int i = 0; i < 1000; i++) {
+                int number = random.nextInt(5000);
+                byte[] key = createKey(number);
+                if (i % 100 == 0) {
+                  batch.deleteRange(key, createKey(number + 150));
+                  model.subMap(toHex(key), toHex(createKey(number + 150))).clear();
+                } else {
+                  byte[] value = new byte[40];
+                  random.nextBytes(value);
+                  batch.put(key, value, 0, value.length);
+                  model.put(toHex(key), toHex(value));
+                }
+              }
+            });
+        if (round % 3 == 0) {
+          store.flush();
+        }
+        try (StateStore.View laterView = store.openView()) {
+          assertThat(scanRows(laterView, new byte[0], MAX_KEY)).isEqualTo(model);
+        }
+        for (StateStore.View view : views) {
+          try (view) {
+            assertRandomRange(view, expected, random);
+          }
+        }
+      }
+      assertThat(store.getProperty("rocksdb.num-snapshots")).isZero();
+    }
+  }
+
+  private static void assertRandomRange(
+      StateStore.View view, NavigableMap<String, String> expected, SplittableRandom random)
+      throws IOException {
+    int number = random.nextInt(5000);
+    byte[] fromKey = Arrays.copyOf(createKey(number), 4 + random.nextInt(2) * random.nextInt(60));
+    byte[] toKey = createKey(number + 1 + random.nextInt(400));
+    boolean reverse = random.nextBoolean();
+    int limit = 1 + random.nextInt(200);
+    List<Map.Entry<String, String>> rows = new ArrayList<>();
+    view.scanRows(
+        fromKey,
+        toKey,
+        reverse,
+        (key, value) -> rows.add(Map.entry(toHex(key), toHex(value))) && rows.size() < limit);
+    NavigableMap<String, String> range = expected.subMap(toHex(fromKey), true, toHex(toKey), false);
+    assertThat(rows)
+        .isEqualTo((reverse ? range.reversed() : range).entrySet().stream().limit(limit).toList());
   }
 
   @Test

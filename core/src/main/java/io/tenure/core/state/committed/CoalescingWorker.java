@@ -12,6 +12,9 @@ import java.util.function.Consumer;
  * the wake-ups of two threads.
  */
 final class CoalescingWorker implements Worker {
+  /** Bounds a batch, so that the loop can handle one's results while the worker runs the next. */
+  static final int MAX_BATCH_TASKS = 32;
+
   private final EventLoop loop;
   private final Worker worker;
 
@@ -33,6 +36,9 @@ final class CoalescingWorker implements Worker {
           T result = task.call();
           return () -> callback.accept(result);
         });
+    if (pendingTasks.size() == MAX_BATCH_TASKS) {
+      flushTasks();
+    }
   }
 
   /** Submits the pending tasks, so that they precede the worker's next task. */

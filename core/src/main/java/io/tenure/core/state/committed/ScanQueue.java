@@ -1,5 +1,7 @@
 package io.tenure.core.state.committed;
 
+import static io.tenure.core.state.committed.CoalescingWorker.MAX_BATCH_TASKS;
+
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.Caller;
 import io.tenure.core.admission.DiskBucket;
@@ -8,8 +10,10 @@ import io.tenure.core.admission.WorkClass;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Worker;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
@@ -26,7 +30,10 @@ public final class ScanQueue {
   }
 
   private static final int SCANNER_COUNT = 2;
-  private static final int MAX_PAGES_PER_TURN = 64;
+
+  /** A batch each for the event loop, the thread that opens views, and the scan thread. */
+  private static final int MAX_PAGES_PER_TURN = 3 * MAX_BATCH_TASKS;
+
   private static final int LARGE_PAGE_BYTES = 64 << 10;
 
   /** It exists while a caller has tasks, and is in {@link #readyQueues} unless it has a turn. */
@@ -42,7 +49,10 @@ public final class ScanQueue {
     }
   }
 
-  /** One page each of some of a caller's partitions, on one scan thread. */
+  /**
+   * One page each of some of a caller's partitions, on one scan thread. While pages are small and
+   * no other caller waits, each batch that was read is replaced, so the threads work in a pipeline.
+   */
   private final class Turn {
     final CallerQueue queue;
     final Worker scanner;
@@ -52,13 +62,31 @@ public final class ScanQueue {
     Turn(CallerQueue queue, Worker scanner) {
       this.queue = queue;
       this.scanner = scanner;
-      this.unreadPageCount = Math.min(queue.pagesPerTurn, queue.tasksByPartition.size());
+    }
+
+    /** Takes up to {@code maxCount} tasks now, and returns the action that starts them. */
+    Runnable takeTasks(int maxCount) {
+      List<PageTask> taken = new ArrayList<>();
+      for (int count = Math.min(maxCount, queue.tasksByPartition.size()); count > 0; count--) {
+        Map.Entry<Integer, ArrayDeque<PageTask>> tasks = queue.tasksByPartition.pollFirstEntry();
+        taken.add(tasks.getValue().remove());
+        if (!tasks.getValue().isEmpty()) {
+          queue.tasksByPartition.put(tasks.getKey(), tasks.getValue());
+        }
+      }
+      unreadPageCount += taken.size();
+      return () -> taken.forEach(task -> task.startRead(scanner, this::finishPage));
     }
 
     void finishPage(long byteCount) {
       disk.chargeBytes(byteCount, loop.getNanos());
       hasLargePage |= byteCount >= LARGE_PAGE_BYTES;
       if (--unreadPageCount > 0) {
+        if (unreadPageCount == MAX_PAGES_PER_TURN - MAX_BATCH_TASKS
+            && !hasLargePage
+            && readyQueues.isEmpty()) {
+          scheduler.execute(WorkClass.BACKGROUND, takeTasks(MAX_BATCH_TASKS));
+        }
         return;
       }
       idleScanners.push(scanner);
@@ -77,12 +105,14 @@ public final class ScanQueue {
   private final ArrayDeque<Worker> idleScanners = new ArrayDeque<>();
   private final IdentityHashMap<Caller, CallerQueue> queuesByCaller = new IdentityHashMap<>();
   private final ArrayDeque<CallerQueue> readyQueues = new ArrayDeque<>();
+  private final LoopScheduler scheduler;
   private final LoopScheduler.Job job;
 
   ScanQueue(NodeContext context) {
     loop = context.loop();
     disk = context.admission().disk();
-    job = context.admission().scheduler().createJob(WorkClass.BACKGROUND, this::startNextTask);
+    scheduler = context.admission().scheduler();
+    job = scheduler.createJob(WorkClass.BACKGROUND, this::startNextTask);
     for (int i = 0; i < SCANNER_COUNT; i++) {
       idleScanners.add(
           new CoalescingWorker(loop, context.workers().createWorker("state-scanner-" + i)));
@@ -105,15 +135,7 @@ public final class ScanQueue {
       return false;
     }
     CallerQueue queue = readyQueues.remove();
-    Turn turn = new Turn(queue, idleScanners.pop());
-    for (int count = turn.unreadPageCount; count > 0; count--) {
-      Map.Entry<Integer, ArrayDeque<PageTask>> tasks = queue.tasksByPartition.pollFirstEntry();
-      PageTask task = tasks.getValue().remove();
-      if (!tasks.getValue().isEmpty()) {
-        queue.tasksByPartition.put(tasks.getKey(), tasks.getValue());
-      }
-      task.startRead(turn.scanner, turn::finishPage);
-    }
+    new Turn(queue, idleScanners.pop()).takeTasks(queue.pagesPerTurn).run();
     return true;
   }
 

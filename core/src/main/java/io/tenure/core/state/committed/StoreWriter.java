@@ -8,6 +8,7 @@ import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,8 +37,11 @@ public final class StoreWriter {
   private final RowCache cache;
   private final Worker writer;
 
-  /** Runs on {@link #writer}. Flush it before each batch, which its views must not include. */
+  /** Runs on {@link #writer}. Its views must not include a later batch of their partitions. */
   private final CoalescingWorker viewOpener;
+
+  /** Includes each partition for which {@link #viewOpener} has a task that is not submitted. */
+  private final BitSet viewedPartitions = new BitSet();
 
   private final Worker flusher;
   private final long targetDirtyBytes;
@@ -106,7 +110,11 @@ public final class StoreWriter {
     if (state.dirty) {
       StoreBatch batch = new StoreBatch();
       drainState(state, batch);
-      submitBatch(batch);
+      // The views of other partitions open after this batch, together, and so share a snapshot.
+      if (viewedPartitions.get(state.keyspace.partition())) {
+        submitViews();
+      }
+      writeBatch(batch);
     }
   }
 
@@ -127,6 +135,7 @@ public final class StoreWriter {
 
   /** Opens a view of the batches submitted so far. */
   void openWrittenView(Keyspace keyspace, Consumer<StateStore.View> callback) {
+    viewedPartitions.set(keyspace.partition());
     viewOpener.submit(
         () ->
             store.openView(
@@ -218,10 +227,19 @@ public final class StoreWriter {
     state.drainChanges(batch);
   }
 
+  private void submitViews() {
+    viewOpener.flushTasks();
+    viewedPartitions.clear();
+  }
+
   private void submitBatch(StoreBatch batch) {
+    submitViews();
+    writeBatch(batch);
+  }
+
+  private void writeBatch(StoreBatch batch) {
     submittedBatchCount++;
     submittedBytes += batch.getByteCount();
-    viewOpener.flushTasks();
     writer.run(
         () -> store.writeBatch(batch::applyChanges),
         () -> {
