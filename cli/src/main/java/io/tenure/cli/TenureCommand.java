@@ -72,39 +72,6 @@ import picocli.CommandLine.TypeConversionException;
 public final class TenureCommand {
   private static final Duration SERVER_OUTPUT_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final List<Class<?>> SUBCOMMANDS =
-      List.of(
-          PutCommand.class,
-          GetCommand.class,
-          DeleteCommand.class,
-          IncrementCommand.class,
-          ScanCommand.class,
-          TransactionCommand.class,
-          ClaimCommand.class,
-          LockCommand.class,
-          LeaseCommand.class,
-          FeedCommand.class,
-          WatchCommand.class,
-          ConsumerCommand.class,
-          DemoCommand.class,
-          DevCommand.class,
-          BenchCommand.class,
-          CheckCommand.class,
-          InitCommand.class,
-          StatusCommand.class,
-          TopCommand.class,
-          PartitionCommand.class,
-          HostCommand.class,
-          NodeCommand.class,
-          ManagerCommand.class,
-          GatewayCommand.class,
-          SecurityCommand.class,
-          BackupCommand.class,
-          RestoreCommand.class,
-          ExportCommand.class,
-          ImportCommand.class,
-          HelpCommand.class);
-
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -122,16 +89,57 @@ public final class TenureCommand {
     Security.setProperty("networkaddress.cache.stale.ttl", "86400"); // While DNS is unavailable.
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
 
-    int exitCode;
+    int exitCode = ExitCodes.UNAVAILABLE;
     try {
+      Class.forName("java.lang.Shutdown"); // Exiting needs it, also once the metaspace is full.
       CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
       exitCode = commandLine.execute(arguments);
       commandLine.getOut().flush();
       commandLine.getErr().flush();
     } catch (Throwable failure) { // The JVM would exit with 1, which means "not found".
       exitCode = ErrorReporter.reportFailure(failure, createWriter(FileDescriptor.err));
+    } finally {
+      // The launcher can tell a substitute from the 1 of a JVM that failed.
+      System.exit(
+          exitCode == ExitCodes.CONDITION_FAILED
+              ? Integer.getInteger("tenure.condition.exit.code", exitCode)
+              : exitCode);
     }
-    System.exit(exitCode);
+  }
+
+  /** Not a constant, because a failure of this class's initializer would exit with 1. */
+  private static List<Class<?>> listSubcommands() {
+    return List.of(
+        PutCommand.class,
+        GetCommand.class,
+        DeleteCommand.class,
+        IncrementCommand.class,
+        ScanCommand.class,
+        TransactionCommand.class,
+        ClaimCommand.class,
+        LockCommand.class,
+        LeaseCommand.class,
+        FeedCommand.class,
+        WatchCommand.class,
+        ConsumerCommand.class,
+        DemoCommand.class,
+        DevCommand.class,
+        BenchCommand.class,
+        CheckCommand.class,
+        InitCommand.class,
+        StatusCommand.class,
+        TopCommand.class,
+        PartitionCommand.class,
+        HostCommand.class,
+        NodeCommand.class,
+        ManagerCommand.class,
+        GatewayCommand.class,
+        SecurityCommand.class,
+        BackupCommand.class,
+        RestoreCommand.class,
+        ExportCommand.class,
+        ImportCommand.class,
+        HelpCommand.class);
   }
 
   /**
@@ -161,7 +169,7 @@ public final class TenureCommand {
 
   /** Creates the parser with its converters and error handling. Its output is UTF-8. */
   public static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
+    return createCommandLine(listSubcommands());
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {
@@ -210,13 +218,13 @@ public final class TenureCommand {
    * parsers of all of them would take half of a short command's time.
    */
   private static List<Class<?>> selectSubcommands(String[] arguments) {
-    for (Class<?> subcommand : SUBCOMMANDS) {
+    for (Class<?> subcommand : listSubcommands()) {
       if (arguments.length > 0
           && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(subcommand);
       }
     }
-    return SUBCOMMANDS;
+    return listSubcommands();
   }
 
   /** Adapts a parser that throws {@link IllegalArgumentException}, and keeps its message. */

@@ -7,7 +7,7 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
-import io.tenure.client.internal.facade.OperationClient;
+import io.tenure.client.system.OperationClient;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
