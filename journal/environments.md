@@ -10,7 +10,7 @@ Each fault below was reproduced on real processes. The rejected options were rea
 | A clone and its original superseded each other every 4 to 9 s | A linked node keeps its name, and the clone exits with 2 | Exit code 3: the clone would take over at the original's next restart |
 | Four libraries extract native code to the temporary directory | The build unpacks it to `lib/native` | The data directory, which may be `noexec` too, and which a client lacks |
 | Errors were classified by translated text | Sockets by error number; servers set `LC_MESSAGES` to `C`, because Java shows no number for a file error | `LC_MESSAGES` in the launcher, which `LC_ALL` overrides |
-| A JVM that cannot start exits with 1, which means "not found" | A dry run if the environment has JVM options or memory limits | A shell that stays and maps the code: SIGKILL to it would leave the JVM. A dry run always: every command would pay for it |
+| A JVM that cannot start exits with 1, which means "not found" | For a short command the launcher stays and maps the code, and `setpriv` ends the JVM with it. Other commands need their signals, and get a dry run | A dry run only with JVM options or memory limits, which missed other limits. A dry run for every command: 80 to 165 ms more for a `get` of 420 to 520 ms, and it misses a failure between loading and `main` |
 | One caller reloaded a rotated certificate while the other connections used the expired one | All wait for the reload, and a feed reader ends only if every replica refuses it | |
 | A chain under a root loaded, and peers then refused it | It is refused at load until `ca.pem` has the direct issuer | Trusting any path to the root: every intermediate of a shared root could issue a node's certificate |
 
@@ -29,5 +29,11 @@ as a session with another sequence. That needs no new field or record. A reuse i
 
 ## Cursors and proxies
 
-A cursor of 4,096 partitions cannot fit 8 KB. A short event id would have to name a cursor that Tenure stores: a replicated write of 11 to 33 KB for each event, and an id that expires.
-Named consumers already store positions, and `POST /v1/feed` takes a cursor of any size. That leaves `EventSource`, which can follow ranges of partitions.
+A cursor of 4,096 partitions cannot fit 8 KB. Named consumers store their positions, and `POST /v1/feed` takes a cursor of any size. That leaves `EventSource`, which sends only its last id.
+
+| Option | Verdict |
+| --- | --- |
+| A stream for each 512 partitions | The first answer. Eight streams exceed a browser's six connections to an HTTP/1.1 host |
+| A time as the id | Not built. It repeats changes |
+| Store each event's cursor | Not built. A replicated write of 11 to 33 KB per event |
+| Store a base, and put the compressed difference in the id | Chosen. It is a parameter, because such a reader writes, and its ids are no longer cursors of the Java client |

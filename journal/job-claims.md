@@ -60,8 +60,21 @@ The table has the CPU time per scan in ms, summed over three nodes, with their i
 | Scan threads | 299, 194, 207 | 222, 271, 255 |
 
 The loops do about 30% less, but the latency did not measurably change, so the guess was wrong. In a profile, a scan thread spends half of its time in RocksDB,
-with no single hot function. It also pays for a seek in a partition that has no matching key. Not built: one iterator for a whole turn, or an index that is
-ordered by key across a node's partitions. Only the index would remove the cost per partition, and every write would pay for it.
+with no single hot function. It also pays for a seek in a partition that has no matching key.
+
+A second profile showed a node at 0.8 cores: the scan thread with 45% of the samples, the loop with 29% and the thread that opens views with 9%, each waiting for the others. They now
+work on three batches of 32 partitions in a pipeline, and the views between two writes share a RocksDB snapshot and an iterator. Decompression fell from 5.2% to 1.6% of the samples. The two changes were timed only together.
+
+Both versions ran in four alternating rounds of 30 scans for 100 rows, each with three nodes and the client on the same six busy CPUs, without TLS. Medians in ms; the first round is cold.
+
+| Scan | Before | After |
+| --- | --- | --- |
+| First 100 of 1,000 keys | 124, 52, 48, 66 | 56, 36, 30, 37 |
+| Last 100 of 1,000 | 78, 61, 46, 65 | 49, 34, 28, 38 |
+| First 100 of 100,000 | 53, 72, 56, 83 | 49, 37, 37, 43 |
+| Last 100 of 100,000 | 77, 60, 65, 87 | 50, 42, 47, 51 |
+
+About 30 µs of CPU per partition remain. Only an index that is ordered by key across a node's partitions would remove them. It was not built, because every write would pay for it.
 
 Scans have no cursor: a page continues from `next_start_after`, which is one key.
 
