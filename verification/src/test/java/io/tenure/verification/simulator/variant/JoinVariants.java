@@ -26,9 +26,9 @@ final class JoinVariants {
                 "JoinRulesTest.creditsNoAcknowledgementToLaterIncarnation")
             .replaceSource(
                 POLICY,
-                "prepareJoin(stream, need)",
-                "(membership.getConfig().findInSync(stream.getMember().nodeId()) != null ||"
-                    + " prepareJoin(stream, need))")
+                "&& prepareJoin(",
+                "&& membership.getConfig().findInSync(stream.getMember().nodeId()) != null ||"
+                    + " !membership.isInSync(stream) && prepareJoin(")
             .replaceSource(
                 MEMBERSHIP,
                 "!isInSync(stream) && findJoinObstacle(stream)",
