@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +40,17 @@ class GatewayFeedTest {
                   return frame.target().equals(cluster.getPrimary(partition).getMachine());
                 });
 
+    FrameRules.Rule slowHandshake =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                FrameRules.selectFrames(
+                    cluster.getPrimary(0), cluster.getGateways().getLast(), FrameTypes.WELCOME));
+
     cluster.getGateways().getFirst().pause();
+    cluster.runUntil(slowHandshake::hasMatched, ofSeconds(2));
+    cluster.runFor(ofMillis(300));
+    slowHandshake.remove();
     cluster.runFor(ofSeconds(2));
 
     assertThat(subscriptionsAtPrimaries.getMatchCount()).isEqualTo(PARTITION_COUNT);
