@@ -47,10 +47,12 @@ Three nodes and a Python HTTP caller on one 8-core machine, without TLS. Each ce
 | An empty snapshot of 1 prefix | 23 to 97 ms | 0.30 to 1.4 s |
 | The same for 64 prefixes | 0.38 to 0.95 s | 9.7 to 12.6 s |
 
+On the command line, `consumer reset`, `skip` and `shards` took 0.7 to 1.0 s in the small case and 0.9 to 1.6 s in the large one, once each on six busy CPUs.
+
 A snapshot scans each prefix in each partition. One scan of their common prefix would need a wider permission, and could read the whole store.
 
 ## Growth
 
 These were checked again on a shared machine. 60 idle consumers in 4,096 partitions append 0.81 GB per node and day, against 15 GB in 0.1.0; 6 append 0.04 GB, so it is
-still more than linear. With 1,000 abandoned consumers in 16,384 partitions, nodes with 700 MiB of heap answered every scrape. A hash-tagged prefix resumes
-over 4 million other puts as fast as its own partition does.
+still more than linear. With 1,000 abandoned consumers in 16,384 partitions, nodes with 700 MiB of heap answered every scrape, though on six busy CPUs four scrapes in a minute had no measured lag. A hash-tagged prefix resumes
+over 4 million other puts in 0.01 s. 100,000 keys with a TTL of a year took 11.9 MB of RocksDB files after one write each, and 37, 11.4 and 11.2 MB after 10, 20 and 30. A node's heap was 45 MB after 2,000 HTTP principals.

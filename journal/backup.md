@@ -54,16 +54,18 @@ at a load average of 80, so the two runs do not isolate the gain. A chain at fir
 
 The stall timeout was 120 s without any change. Under load that never passed, because the other partitions kept sending changes. Now only rows and finished partitions count, for `--timeout`.
 Two restores on the overloaded machine ended at one call with an unknown outcome, so the loader now repeats those too.
-At a load average of about 200, a run of `verification/restore` with `--scale 0.05` and 4,096 partitions never completed its first snapshot, because nodes did not answer for 10 s.
+At a load average of about 200, a run of `verification/restore` with `--scale 0.05` and 4,096 partitions never completed its first snapshot, because nodes did not answer for 10 s. It passed on six CPUs of its own.
 
-On that machine, with 4,096 partitions and one run each, including the start of the JVM:
+Keys have values of 100 bytes. One run each, including the start of the JVM, with three new nodes on six busy CPUs, without TLS. The restored cluster's export equalled the imported file.
 
-| Command | Small | A million keys of 100 bytes |
+| Command | 1,000 keys, 64 partitions | A million keys, 4,096 partitions |
 | --- | --- | --- |
-| `import` | 7.1 s for 1,000 keys on a cluster that had just started, 2.9 s to repeat it | 51 s; 5.6 s to find a bad line near the end |
-| `export` | 11 s for 1,000 keys on that cluster | 16 s |
-| `backup --continuous`, until it is ready | | 13 s |
-| `restore --verify-only` | | 1.8 s |
+| `import` | 1.4 s | 36 s |
+| `export` | 1.2 and 1.3 s | 5.6 and 8.2 s |
+| `backup` | 1.4 s | 5.5 s |
+| `restore` | 1.7 s | 12.7 s |
+
+On the overloaded machine, with a million keys, `backup --continuous` was ready after 13 s, `restore --verify-only` took 1.8 s, and `import` found a bad line near the end in 5.6 s.
 
 ## Recovering all partitions
 

@@ -30,6 +30,10 @@ Only this design was built.
 
 The last cell exceeds 1% of 20 µs, and is 0.06% of a core. A report with 4,096 partitions took the event loop 2 to 5 ms.
 
+Under `factory` at scale 0.05 (three nodes, 4,096 partitions, no TLS), the sampler had 0.21%, 0.27% and 0.40% of the nodes' CPU-time samples in a 40 s JFR recording, and at most 0.56% of an event loop's. Each node had about 4,500 samples.
+
+`tenure top` took 0.74 s with 64 partitions and 0.85 s with 4,096, mostly to start its JVM. `GET /v1/top` took 12 to 25 ms with either, and 250 to 340 ms as a node's first request.
+
 ```sh
 mvn test-compile -Dquick -pl core -am
 java -XX:+UseZGC -XX:+UseCompactObjectHeaders -cp "core/target/test-classes:$(echo .tenure/build/*/lib)/*" io.tenure.core.node.TrafficSamplerBenchmark
