@@ -60,3 +60,9 @@ A pause of the generator is reported as the cluster's latency. Three alternating
 Latency varied too much at that machine load to favor either. `./tenure bench` uses ZGC for its pauses. Most of those
 cores went to the 60 reader threads (1.2) and the client's event loops (1.3). Readers and request clients share those
 loops, so feed decoding can delay a reply; that effect has not been measured.
+
+## A monitor in the write ledger
+
+In a comparison at 78eea72b, lock cycles had halved for Tenure and for Valkey alike, to 85,000 to 100,000 per second. The check of grants had added two entries of one monitor
+to each cycle, from thousands of virtual threads. Against a store that answers at once, on seven busy cores, the generator reached 191,000 cycles/s, and 500,000 with
+the ledger in 64 stripes (one run each).
