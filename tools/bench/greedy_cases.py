@@ -28,6 +28,30 @@ def start_greedy_clients(cluster, behavior, *numbers):
     return process
 
 
+def list_p99s(summary):
+    return [float("inf") if row["p99_ms"] is None else row["p99_ms"] for row in summary["timeline"]]
+
+
+def run_backlog_readers(reader_count, cluster):
+    """The readers open a backlog of 40 s together. They and its writer share no process or core with the calm client."""
+    cluster.start_servers("--partitions", 64)
+    cluster.generator_cores = cluster.get_client_cores()[1:]
+    backlog_seconds, margin_seconds = 40, 3
+    keyspace = {"keys": 20_000, "zipf": 0, "values": {"size": 700}, "mix": {"put": 1}, "rate": 4500}
+    workload = {"keyspaces": [keyspace], "readers": [{"count": reader_count, "start_delay": f"{backlog_seconds}s"}]}
+    readers = cluster.start_generator(workload, "--key-prefix", "backlog/", "--warmup", "0s", "--duration", "10m")
+    for _ in range(backlog_seconds - 2 * CALM_SECONDS - margin_seconds):
+        readers.stdout.readline()  # One row per second.
+    cluster.generator_cores = cluster.get_client_cores()[:1]
+    summary = cluster.run_workload(CALM_WORKLOAD, warmup=CALM_SECONDS, duration=CALM_SECONDS + margin_seconds + GREEDY_SECONDS)
+    readers.kill()
+    if not (read_count := cluster.read_counter("feed_backlog_reads")):
+        raise RuntimeError("the readers caused no log read")
+    p99s = list_p99s(summary)
+    calm_p99, backlog_p99 = statistics.median(p99s[:CALM_SECONDS]), statistics.median(p99s[-GREEDY_SECONDS:])
+    return summary, f"p99 {calm_p99:.1f} to {backlog_p99:.1f}; {read_count} log reads"
+
+
 def run_greedy(behavior, client_count, load, value_bytes, key_count, cluster, heap="1g", descriptor_limit=None):
     """The row has the calm client's figures. Its note compares the p99 of its median seconds."""
     heap_options = [f"--node-java-option=-Xm{bound}{heap}" for bound in "sx"]
@@ -38,7 +62,7 @@ def run_greedy(behavior, client_count, load, value_bytes, key_count, cluster, he
     cluster.generator_cores = cluster.get_client_cores()[:1]
     actions = {CALM_SECONDS - 1: lambda: print(file=greedy.stdin, flush=True)}
     summary = cluster.run_workload(CALM_WORKLOAD, warmup=5, duration=CALM_SECONDS + GREEDY_SECONDS + RECOVERY_SECONDS, actions=actions)
-    p99s = [float("inf") if row["p99_ms"] is None else row["p99_ms"] for row in summary["timeline"]]
+    p99s = list_p99s(summary)
     calm_p99 = statistics.median(p99s[:CALM_SECONDS])
     greedy_p99 = statistics.median(p99s[CALM_SECONDS + 1 : CALM_SECONDS + GREEDY_SECONDS])
     recovery_p99s = p99s[CALM_SECONDS + GREEDY_SECONDS :]
@@ -46,7 +70,7 @@ def run_greedy(behavior, client_count, load, value_bytes, key_count, cluster, he
     return summary, f"p99 {calm_p99:.1f} to {greedy_p99:.1f}, {recovery}; greedy: {greedy.stdout.readline().strip() or 'no events'}"
 
 
-# The arguments are those of GreedyClients.
+# The arguments of run_greedy are those of GreedyClients.
 GREEDY_CASES = {
     "greedy-gets": partial(run_greedy, "get", 4, 50_000, 512, 100_000),
     "greedy-puts": partial(run_greedy, "put", 4, 20_000, 512, 100_000),
@@ -59,5 +83,6 @@ GREEDY_CASES = {
     "flood": partial(run_greedy, "flood", 6, 100, 512, 1000),
     "unread": partial(run_greedy, "unread", 600, 20, 2**20, 30),
     "partial-frames": partial(run_greedy, "partial", 1500, 1, 3 * 2**20, 1),
+    "backlog-60": partial(run_backlog_readers, 60),
     "idle-sockets": partial(run_greedy, "idle", 9000, 1, 1, 1, descriptor_limit=1024),
 }
