@@ -66,8 +66,14 @@ A scan needs each partition's first key before it can return a row, and read tha
 completed 3 a second, which is the disk bucket's rate. A scan of several partitions now ends each page before a value of over 64 KiB and names its key, and the client fetches it at its turn.
 The first version still returned the first partition's value. That filled the response, the client asked again from the next partition, and nothing was gained.
 
+## Values that wait for callbacks
+
+9,600 gets of 1 MiB in flight exhausted a client's heap of 3 GiB. A get's size is unknown when it is admitted, and a client that stopped reading would delay its renewals.
+So values above an eighth of the heap are dropped, and the gets are retried like those that a node refuses for memory. All 9,600 then completed in 21 s on two cores, in one run.
+
 ## Open
 
 - Three nodes on one disk are limited by it under `large-puts`. Nothing reserves disk time for the journal's syncs.
-- A client bounds the bytes of its requests, but not of its responses: 9,600 gets of 1 MiB in flight exhaust a heap of 4 GiB.
-- A scan over 2 million expired keys waits for their expiry, which took 28 s and over 30 s in two runs.
+- One of three runs of `greedy-puts` had 43 evictions. Its logs were not kept.
+- A scan over 2 million expired keys waits for their expiry, which took 28 s and over 30 s in two runs. The guess was that each turn stepped over the deletions of the earlier ones, which b5fee2fb ends.
+  **No gain is shown:** on eight cores of a busy machine the scan took 9.0 s before it, and 10.1 and 7.7 s after. The expiries reached the feed after 13 to 16 s.

@@ -437,3 +437,24 @@ A client's stall is timed with complete nodes and everything simulated, in virtu
 | None | 279 ms | |
 | A node falls silent | 626 ms | 1 s |
 | One zone of three loses power | 908 ms | 3 s |
+
+## Overload
+
+At 769bbec on eight cores, the calm p99 rose 3.8 to 7.2 times beside `greedy-puts`, and 4.8 to 12 times beside `flood`.
+The following cases ran with `--scale 0.1`, or 35,000 operations/s, on nine cores each of an otherwise idle 32-core machine.
+The three runs were alternated with the release.
+
+| Case | Target | Result | Release 0.1.0 |
+| --- | --- | --- | --- |
+| `kill-64`: the stall | 200 ms | 196, 151, 127 | 149, 120, 154 |
+| The longest call after that node's restart | 200 ms, no refusal | Under 100 ms; no failed call | The same |
+| `recovery`: six times the rate for 10 s, one run | Calm within 10 s | 6 s | |
+| `random-pauses`: some node pauses every second | No failed call | 0, 2,228 and 0 failed; otherwise p99 1.6 and 2.8 s | None failed; p99 2.2, 1.3 and 0.9 s |
+
+The failures in `random-pauses` were `call_queue` refusals, whose rule has [changed since](admission.md#stalls). The changed rule had three runs only on a host that withheld about 30% of the CPU time:
+
+| Case | Result |
+| --- | --- |
+| `random-pauses` | 481, 10,184 and 0 calls refused by the client's backlog; no lease lost |
+| `recovery` | Calm after 4, 16 and 4 s |
+| `kill-64` at 150,000 operations/s, two runs | Stall 378 and 321 ms; longest call after the restart 237 and 249 ms |

@@ -66,7 +66,7 @@ None of these stages has been shortened. The node's queue and loop are not separ
 
 A growth by 25% made 2,129 handovers and was unfinished after 300 s. The first guess was that returning nodes are penalized for catching up. The manager's log refuted that for a zone cut:
 the zone had three replicas 7 s after its return. The node that kept partitions degraded was on a machine that lost 10 to 25% of its CPU to the host. It was slow under load,
-prompt once evicted, and so readmitted about every 50 s. On 150 nodes the log shows the same cycle for many nodes. Whether a higher `slow_peer_delay` would serve better is not measured.
+prompt once evicted, and so readmitted about every 50 s. On 150 nodes the log shows the same cycle for many nodes. [The rule has changed since](health.md#starved-hosts).
 
 ## Power loss
 

@@ -29,3 +29,29 @@ A returning zone has more slow peers than may count as outliers, so a peer's pro
 | A node's output is held for 90 of every 100 ms | 2 | 30 and 39 evictions, and 7 handovers, against none without the comparison |
 
 [Ablation](ablation.md) has the figures for fixed timeouts. `RandomPauseTest` prints the same comparison in the simulator.
+
+## Starved hosts
+
+[On the fleet](fleet-campaign.md#handovers-without-a-fault), a node whose host withheld CPU time was evicted and readmitted every 50 s. An eviction removes no load, because a learner gets every record.
+So the loss of its primaries made the node prompt, and balancing then returned them all.
+
+| Change | Reason |
+| --- | --- |
+| A slow node loses its primaries after 2 s. It is evicted after 4 s, or after 6 s of suppression | Only a node that is slow without them is faulty. A higher threshold would miss a held link, whose mean delay is 40 ms |
+| The time between outliers is subtracted | It was added, so one spike a second made a node slow |
+| A node that was slow *n* times gets 1/*n* of the mean weight | The penalty's half-life of 30 s had forgotten the cause when the primaries returned |
+| The sampling interval starts at the ping, not at its answer | The answer came at the end of a periodic delay, so the samples missed the longest delays |
+
+`StarvedHostsTest.main 1 2 3`: 24 nodes and 192 partitions for ten minutes. Hosts withhold 3 to 25% of the time, in pauses that grow with the node's primaries, up to 120 ms.
+The model is an assumption that reproduces the cycle. The changes were not measured separately.
+
+| Rule | Evictions | Handovers | Seconds with a degraded partition |
+| --- | --- | --- | --- |
+| Before | 498 to 501 | 479 to 546 | 502 to 558 |
+| 448aacc2 | 0 | 91 to 94, of which 71 to 76 in the first two minutes | 0 |
+
+A pause above `replica_timeout` still evicts. A version in which suppression never evicted left a held link in three partitions after 10 s.
+In the fault harness, once each, the held link had 18 evictions and 18 joins, and the pausing node 36 joins.
+
+The fleet's 141 refusals on a full disk probably had the same cause: a partition refuses puts only if fewer than two members have space, and many had two members.
+A retry at the next primary would have been refused too. Since f162c174 the evicted replica joins instead.
