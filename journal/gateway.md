@@ -2,7 +2,7 @@
 
 12,000 direct clients need 1.8 million connections to 150 nodes. With TLS they had not started after nearly three minutes.
 
-All figures here are single runs with TLS on one 8-core AMD EPYC virtual machine that ran nothing else. They were not alternated or repeated, so small differences mean nothing.
+Unless a section says otherwise, figures are single runs with TLS on one 8-core AMD EPYC virtual machine that ran nothing else. They were not alternated or repeated, so small differences mean nothing.
 
 ## Design
 
@@ -67,3 +67,29 @@ A client opened its standby only at a tick with a call in flight, which a worker
 
 Eight simulated tests dropped the frames between a client and its primary, and expected an unknown outcome or an expiry. With forwarding by nodes the client went around the fault and succeeded.
 They now block forwarding too. An HTTP test got `unavailable` instead of `outcome_unknown` when its write took a new connection. That was right: no channel to the paused primary opened, so nothing was sent.
+
+## Feed readers that change gateway
+
+`bench/gateway-faults 4096`, on 9 cores of a busy 32-core Intel Xeon machine. A move fails all of a reader's streams. JFR showed 44% of the readers' samples in the search for a replica, which each of 245,760
+subscriptions repeated at every tick, on the loops that also had the new handshakes to do. The first node to answer then got the partitions of all three.
+
+| Client | Stall after a kill, ms | After a pause, ms | Feed lag p99, s |
+| --- | --- | --- | --- |
+| Before, two runs (the second under JFR) | 1,704 and 2,293 | 797 and 993 | 9.0 and 16 |
+| After, four runs | 456, 371, 665 and 781 | 733, 678, 713 and 735 | 1.0, 1.2, 12 and 1.2 |
+
+Three changes were measured only together, and not alternately: a failure on an earlier gateway no longer counts against a node, 64 searches run per tick while no node is reachable, and a handshake with a gateway is not a node's silence.
+The run with 12 s had stalled for 640 ms at the end of its warm-up. The cause of its lag was not established.
+
+## Earlier figures
+
+On the 8-core AMD EPYC machine, before those changes, with the readers in the main job's process.
+
+| Command | Case | Result |
+| --- | --- | --- |
+| `bench/gateways direct`, `bench/gateways gateway` | Get p50 in `factory` without readers | 0.32 ms direct, 0.41 to 0.53 ms through a gateway |
+| | A gateway's CPU per operation | 8.8 to 9.5 µs at 100,000 gets/s from 32 clients, on one core; 54 to 58 µs in `factory` |
+| | A node's connections with 3,000 clients | 3,040 direct, 6 through a gateway |
+| `bench/clients` | Clients that start at once | 1,920 direct in 4.6 s; 12,000 through gateways in 11.7 s |
+| `bench/gateway-faults 64` | Longest stall; no lease is lost | 385 to 523 ms after a kill, 589 to 592 ms after a pause |
+| `bench/gateway-faults 4096` | The same, where each of the 60 readers has 4,096 subscriptions to move | 746 ms after a kill; **1,116 ms after a pause, above the target of 1 s** |

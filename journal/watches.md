@@ -44,3 +44,26 @@ The two changes of the last row were not measured apart. Relying on the 2 s posi
 A gateway copied each frame to all watchers before it began the next. A change therefore waited behind the position that is sent every 2 s, and a burst cost a socket write per frame and watcher.
 Each watcher now has a list of unsent frames that one write carries. A push replaces an unsent position, positions alone go to 8 watchers per millisecond, and a loop iteration serves 8 watchers instead of 32.
 These came from reading the code, and their gain was not measured.
+
+## On nine shared cores
+
+With the watchers in a process of their own, on 9 cores of a 32-core Intel Xeon machine at a load average near 40. [Performance](../docs/performance.md#gateways-and-watches) has the results.
+The first script measured own keys on cold servers and the baseline last; the nodes' compilers then took two cores. It now warms the servers first.
+
+| Load by itself | Cores: generator | Gateways | Nodes |
+| --- | --- | --- | --- |
+| `factory` | 1.4 to 2.1 | 1.1 | 2.1 |
+| 9,000 clients watch one key | 1.1 | 0.75 (their loops 0.55) | 0.2 |
+| 9,000 clients watch their own keys, with 1,200 puts/s | 1.8 | 1.4 | 1.7 |
+
+With `factory` and own keys together, each gateway's loop ran for 52% of the time and waited for a CPU for 41%, although the CPUs were 30% idle.
+
+| Change | Effect, in single runs | Kept |
+| --- | --- | --- |
+| A change of a shared key takes about 64 iterations, instead of one per 8 watchers | Notification p99 fell from 6,062 ms to 285 to 909 ms. The script's warm-up changed too | Yes |
+| Credentials are checked again in steps of 1 ms, and clients are counted as they come and go | They were 12% and 7% of a gateway's JFR samples, each in one periodic iteration. The gain is below the noise | Yes |
+| The clients' ticks are aligned to 5 ms, to share wake-ups | Their loops took 1.65 cores instead of 1.67 | No |
+| Each kind of process has its own CPUs | Get p99 is 64 ms with own keys, but 39 ms without: two CPUs are too few for the nodes, which flatters the ratio | No |
+
+Not built: heartbeats from the gateway would by estimate halve its system calls for idle watchers, but would hide a one-way partition from a client whose calls get no answer.
+Probing the node only after a missed position would save a round trip per watcher every 2 s, but add 1.2 s to a watch's stall when its primary falls silent.
