@@ -5,7 +5,6 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.TenureClient;
-import io.tenure.client.TenureException;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.BackupStart;
 import io.tenure.protocol.Limits;
@@ -103,11 +102,6 @@ public final class BackupCommand implements Callable<Integer> {
                   BackupStart.newBuilder()
                       .setDirectory(directory.toAbsolutePath().toString())
                       .setContinuous(continuous)));
-    } catch (TenureException exception) {
-      // Release 0.1.0 has no audit log, and refuses the request as invalid.
-      if (exception.getCode() != TenureException.Code.INVALID_ARGUMENT) {
-        throw exception;
-      }
     }
   }
 
