@@ -206,7 +206,7 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Returns the sum of the tasks' results. */
   private long runParts(RestorePoint point, String action, PartTasks.Task<Long> task)
       throws IOException, InterruptedException {
-    long entryCount = point.listFiles().stream().mapToLong(file -> file.content().changes()).sum();
+    long entryCount = point.countEntries();
     return PartTasks.runTasks(
             point.getNewestChain().listParts().size(),
             task,

@@ -116,7 +116,16 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
         digest.update(source.omittedPartitions.toByteArray());
       }
     }
+    if (lastMillis == Long.MAX_VALUE && getNewestChain().checkpoint() != null) {
+      // A run from a shorter log would keep the keys that only an earlier run's log has.
+      digest.update(Long.toString(countEntries()).getBytes(StandardCharsets.UTF_8));
+    }
     return digest.digest();
+  }
+
+  /** Counts the entries of {@link #listFiles}, also those that are left out. */
+  long countEntries() {
+    return listFiles().stream().mapToLong(file -> file.content().changes()).sum();
   }
 
   /**

@@ -106,6 +106,21 @@ class RestorePointTest {
     assertThat(readKeys(selectLatest())).containsExactly("row 5000", "new 0");
   }
 
+  /** A shorter log would not overwrite the keys that an interrupted run took from a longer one. */
+  @Test
+  void distinguishesCopiesOfOneChainWhoseLogsDiffer() throws Exception {
+    TimedChange first = createPut(2_000, 0, "a", 0);
+    TimedChange second = createPut(6_000, 0, "b", 0);
+    List<Chain> earlier = Chain.readChains(writeChain(1_000, 5_000, first));
+    List<Chain> later = Chain.readChains(writeChain(1_000, 9_000, first, second));
+    Instant time = Instant.ofEpochMilli(4_000);
+
+    assertThat(RestorePoint.selectLatest(earlier).computeHash())
+        .isNotEqualTo(RestorePoint.selectLatest(later).computeHash());
+    assertThat(RestorePoint.selectTime(earlier, time).computeHash())
+        .isEqualTo(RestorePoint.selectTime(later, time).computeHash());
+  }
+
   @Test
   void refusesChainWithLogButNoCheckpoint() throws Exception {
     Path chain = writeChain(1_000, 9_000, createPut(2_000, 0, "a", 0));
