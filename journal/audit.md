@@ -287,3 +287,23 @@ A model-run audit read `f17ed087`. It found no second holder. It found losses in
 | `c3337066`, `9c8fd52a`: the audit's watch checks, `ArchitectureTest` | Stricter |
 | `c8fa6fa0`: `FrozenClocks` drops an evicted replica that missed a commit | Weaker for late expiry only, and accepted: it matches the guarantee, and adopting that time could end a lease early. It also excuses a missed record without a deadline, which is more than safety needs |
 | `c8fa6fa0`: `proposesNoLearnerWhoseTimeCameFromDelayedAppend` | As strict: the same assertions |
+
+## Reading the changes after that audit
+
+A model-run audit read the product's changes from `f17ed087` to `267712d8`. It found no lost write, and no second holder within the assumptions. It found one wrong result, in a repeated restore.
+It read for sequences, and ran no faults.
+
+| Area | Finding | Change |
+| --- | --- | --- |
+| Restore | **An interrupted restore could be completed from an older copy of the backup**, because the default's hash omitted the end of the log. Keys that only the first run's log had stayed, which could leave half of a transaction | The hash has the number of changes. `RestorePointTest`. With `--time`, two copies can still differ by the writes that were in flight then |
+| Prefix deletion | Java succeeds only when every delete is answered. Over HTTP, an unanswered request runs on, also after a second one has succeeded | Documented. No client of ours repeats it |
+| ShedLock | After a restore or forced recovery, **two tasks can hold one lock** unless they were stopped | None. The provider could first acquire a real lock, but that needs a permission that its roles may lack, and the hour without grants does not cover a longer `lockAtMostFor` |
+| An evicted replica's time, the sweep before a write, joins for disk space, write order after `DISK_FULL` | None | |
+| Shared snapshots and iterators, resumed scans, short event ids, application cursors, a reader's change of gateway, shared watches, `lock run` | None | |
+
+| Changed check | Verdict |
+| --- | --- |
+| `611274a7`: only a commit within 250 ms gives a frozen member its time back | Weaker for late expiry, and justified by P3: a delayed append carries an old time. It is wider than needed. A slow sync counts as a delayed append, and `LeasesExpireOnTime` skips a lagging primary's records instead of allowing the time frozen, which now lasts until a fast commit |
+| `611274a7`: a lease created before the members have the time that their new primary adopted | Weaker for late expiry, and justified. It also applies if that primary never fails, but is bounded by the commit's latency, so a period still ends on time from its reply. Neither allowance has a scenario of its own |
+| `RestorePointTest`, `ApplicationCursorsTest`, `JoinVariants`, `WatchChecks`, `ScanTest`, `ClientClockTest` | As strict. They follow intended changes |
+| `LocalProcessTest`, `GatewayFeedTest`, the two ShedLock variants | Stricter |
