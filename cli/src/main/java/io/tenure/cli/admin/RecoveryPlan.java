@@ -153,7 +153,8 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
     if (recoverableCount > 0) {
       out.printf(
           "%nAfter the recovery of %d partitions, their feed cursors into the lost history are"
-              + " refused, lost consumers need `tenure consumer delete`, and %s.%n",
+              + " refused, lost consumers need `tenure consumer delete`, and %s. A ShedLock lock"
+              + " is a key that can be lost, so stop its tasks first.%n",
           recoverableCount,
           holdersStopped
               ? "locks are granted at once, also those that were held"
