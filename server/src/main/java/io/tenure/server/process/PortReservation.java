@@ -18,7 +18,7 @@ public final class PortReservation implements AutoCloseable {
   /** Below the ephemeral range, where an outbound connection could take a stopped server's port. */
   private static final int FIRST_BASE_PORT = 11_000;
 
-  private static final int BASE_PORT_COUNT = 400;
+  private static final int BASE_PORT_COUNT = 4_000;
 
   private final int basePort;
   private final List<DatagramSocket> locks = new ArrayList<>();
