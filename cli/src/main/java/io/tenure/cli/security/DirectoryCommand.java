@@ -46,6 +46,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
       differences.forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
     }
     return result
-        + "; copy it to every node and manager, then run 'tenure security check --endpoints ...'";
+        + "; copy it to every node, manager and gateway, then run"
+        + " 'tenure security check --endpoints ...'";
   }
 }

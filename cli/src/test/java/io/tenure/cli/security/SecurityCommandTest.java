@@ -59,6 +59,12 @@ class SecurityCommandTest {
   }
 
   @Test
+  void namesEveryKindOfServerThatNeedsTheAccessFile() {
+    assertThat(runCommand(0, "role reader --read order/"))
+        .contains("copy it to every node, manager and gateway");
+  }
+
+  @Test
   void storesOnlyTheHashOfAToken() {
     runCommand(0, "role reader --read 007 --read= --consumer billing");
     String token = runCommand(0, "token reports --role reader");
