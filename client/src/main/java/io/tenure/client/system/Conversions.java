@@ -1,10 +1,12 @@
 package io.tenure.client.system;
 
+import io.tenure.client.FeedCursor;
 import io.tenure.client.Fence;
 import io.tenure.client.LockInfo;
 import io.tenure.client.TenureException;
 import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.feed.CursorDifference;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.ErrorCode;
@@ -31,6 +33,16 @@ public final class Conversions {
   /** Like {@link #encodeText}, and refuses the prefix of Tenure's own keys. */
   public static byte[] encodeWrittenKey(String key) {
     return Operations.encodeWrittenKey(key);
+  }
+
+  /** Encodes {@code cursor} relative to {@code base}. Returns null if it is behind that. */
+  public static byte @Nullable [] encodeCursorDifference(FeedCursor cursor, FeedCursor base) {
+    return CursorDifference.encodeDifference(cursor, base);
+  }
+
+  /** The caller bounds the size of {@code difference}, which can expand a thousandfold. */
+  public static FeedCursor applyCursorDifference(byte[] difference, FeedCursor base) {
+    return CursorDifference.applyDifference(difference, base);
   }
 
   /** Returns {@code mutation}, in a transaction if it has conditions. A fence is condition 0. */

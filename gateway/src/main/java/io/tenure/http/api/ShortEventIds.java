@@ -1,8 +1,7 @@
 package io.tenure.http.api;
 
 import io.tenure.client.FeedCursor;
-import io.tenure.client.internal.feed.CursorDifference;
-import io.tenure.client.internal.support.Operations;
+import io.tenure.client.system.Conversions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.protocol.Keys;
@@ -55,7 +54,7 @@ final class ShortEventIds {
         return text;
       }
     } else if (System.nanoTime() - baseNanos < BASE_PERIOD.toNanos()) {
-      byte[] difference = CursorDifference.encodeDifference(cursor, base);
+      byte[] difference = Conversions.encodeCursorDifference(cursor, base);
       if (difference != null) {
         String id =
             getBaseId() + Base64.getUrlEncoder().withoutPadding().encodeToString(difference);
@@ -78,7 +77,7 @@ final class ShortEventIds {
     byte[] difference = Base64.getUrlDecoder().decode(fields.group(3));
     return difference.length == 0
         ? storedBase
-        : CursorDifference.applyDifference(difference, storedBase);
+        : Conversions.applyCursorDifference(difference, storedBase);
   }
 
   private String getBaseId() {
@@ -120,6 +119,7 @@ final class ShortEventIds {
   }
 
   private byte[] createKey(String storedStreamId, long sequence) {
-    return Operations.encodeKey(keyPrefix + storedStreamId + "/" + sequence % MAX_STORED_BASES);
+    return Conversions.encodeText(
+        "key", keyPrefix + storedStreamId + "/" + sequence % MAX_STORED_BASES);
   }
 }
