@@ -91,6 +91,18 @@ In one seed of 60,000 a primary was frozen for 1.15 s in total. Meanwhile one me
 
 The primary could keep counting an evicted replica until its next commit or read. That was not built: it adds a case to the rule that exclusion depends on, and does not help a replica that was evicted before the last commit.
 
+## Five seeds at 94acde52
+
+These failed among 100,000. Neither the product nor a check has changed for them.
+
+| Seed | Sequence | Next step |
+| --- | --- | --- |
+| 10076990 | A partition had two members. One returned from a total power loss on a copy that was 1 s old, which R19 cannot detect. The other started on an unmounted volume and reported an empty log. It was restarted with its volume, and 0.4 s later, before it had registered, the managers promoted the copy. 34 committed records were lost. The guarantees except a good copy that is unmounted; this one was mounted again | A report from another store could count as an absence, so that the promotion waits for `recovery_timeout`, and could lapse with its process. That changes R7, so the model comes first |
+| 10063806 | The primary's syncs hung. It created no record for the writes that arrived, and `LagDetector` sees only records, so it never handed over. The first guess, a closed commit window, was wrong | Find what the writes waited for; row loads are the suspect |
+| 10025747 | A learner copied history at the limit of 177 KB/s throughout, and joined 16 s after the check's timeout | The timeout ignores the plan's bandwidth |
+| 10049260 | Scans of 1 MiB values share that limit, here 144 KB/s, and waited 3 to 9 s. With eight times the limit the seed passes | The same |
+| 10075389 | The error names partition 3, and the check that failed has an index of partition 0. Probably a new watch expired while it opened, under a retention of 1,892 bytes, and `FeedActor` applied the previous watch's check | Check a failed open against its own watch |
+
 ## Cost
 
-A seed has 144,000 events on average, up from 90,000.
+A seed has 171,000 events on average, up from 90,000.
