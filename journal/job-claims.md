@@ -80,19 +80,19 @@ Scans have no cursor: a page continues from `next_start_after`, which is one key
 
 ## Python and Go
 
-The same program, with the conformance adapters as its last arguments, on 4,096 partitions without a gateway. That machine's load average was 90 to 120, so
-only the order of magnitude counts. Medians in ms of one run. The adapters' times include a pipe and hexadecimal values.
+The same program, with the conformance adapters as its last arguments, on 4,096 partitions without a gateway. The machine was idle, and the commit 1c118828.
+Medians in ms of one run. The adapters' times include a pipe and hexadecimal values, and the command's the start of a JVM.
 
 | Call | Java | HTTP | Go | Python | Command |
 | --- | --- | --- | --- | --- | --- |
-| Last 100, 1,000 keys | 331 | 384 | 289 | 211 | 2,483 |
-| Delete prefix, 1,000 keys | 376 | 594 | 571 | 549 | 1,644 |
-| Claim, 1,000 jobs of 100 B | 3.9 | 13 | 10 | 13 | 1,484 |
-| Last 100, 100,000 keys | 592 | 259 | 235 | 608 | 3,472 |
-| Delete prefix, 100,000 keys | 10,432 | 28,712 | 11,668 | 19,960 | 9,308 |
-| Claim, 100,000 jobs of 100 B | 4.3 | 13 | 7.7 | 11 | 2,321 |
-| Claim, 900 jobs of 1 MiB | 16 | 30 | 90 | 72 | 2,752 |
-| Increment | 3.0 | 8.2 | 5.7 | 6.5 | 1,433 |
+| Last 100, 1,000 keys | 22 | 42 | 35 | 30 | 911 |
+| Delete prefix, 1,000 keys | 92 | 102 | 120 | 76 | 784 |
+| Claim, 1,000 jobs of 100 B | 2.2 | 4.8 | 3.4 | 4.2 | 1,055 |
+| Last 100, 100,000 keys | 34 | 49 | 47 | 50 | 1,113 |
+| Delete prefix, 100,000 keys | 2,495 | 3,821 | 3,048 | 3,281 | 3,920 |
+| Claim, 100,000 jobs of 100 B | 1.2 | 3.3 | 2.3 | 3.8 | 1,181 |
+| Claim, 900 jobs of 1 MiB | 16 | 18 | 36 | 33 | 1,175 |
+| Increment | 1.2 | 2.7 | 2.1 | 2.5 | 678 |
 
 Neither client adds much to the HTTP call, except at 1 MiB, where the share of the hexadecimal encoding was not measured.
 The worst gap was that they had no limit, end key, reverse order or delete by prefix: the last 100 keys
