@@ -14,6 +14,7 @@ import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -103,7 +104,12 @@ public final class ListingApi {
         () -> {
           LimitedDeletion deletion =
               LimitedDeletion.deletePrefix(
-                  clients.getClient(exchange), prefix, startAfter, MAX_DELETED_KEYS);
+                  clients.getClient(exchange),
+                  prefix,
+                  startAfter,
+                  MAX_DELETED_KEYS,
+                  System.nanoTime() + Exchange.MAX_WRITE_DELAY.toNanos(),
+                  () -> CompletableFuture.completedFuture(!exchange.getDisconnection().isDone()));
           ObjectNode json = Json.createObject().put("deleted", deletion.deletedCount());
           deletion.nextStartAfter().ifPresent(key -> json.put("next_start_after", key));
           return json;

@@ -50,6 +50,12 @@ public final class BatchQueue {
     fillFirstWindow(batches);
   }
 
+  /** Queues {@code writes}, which all go to {@code partition}. */
+  public void addWrites(int partition, QueuedWrites writes) {
+    getQueue(partition).add(writes);
+    advanceQueues(partition);
+  }
+
   /** Starts the calls for which a completed call of {@code partition} has made room. */
   public void advanceQueues(int partition) {
     fillFirstWindow(batches);
@@ -67,11 +73,17 @@ public final class BatchQueue {
     if (batches.isEmpty() && queuesByPartition.isEmpty()) {
       return false;
     }
-    ArrayDeque<QueuedWrites> queue =
-        queuesByPartition.computeIfAbsent(call.partition, unused -> new ArrayDeque<>());
-    batches.forEach(batch -> moveCalls(batch, call.partition, queue));
+    ArrayDeque<QueuedWrites> queue = getQueue(call.partition);
     advanceQueues(call.partition);
     return !queue.isEmpty() && queue.add(new QueuedCall(call, queue));
+  }
+
+  /** Returns the queue of {@code partition}, with all its unstarted writes. */
+  private ArrayDeque<QueuedWrites> getQueue(int partition) {
+    ArrayDeque<QueuedWrites> queue =
+        queuesByPartition.computeIfAbsent(partition, unused -> new ArrayDeque<>());
+    batches.forEach(batch -> moveCalls(batch, partition, queue));
+    return queue;
   }
 
   private static void moveCalls(QueuedBatch batch, int partition, ArrayDeque<QueuedWrites> queue) {
@@ -108,7 +120,7 @@ public final class BatchQueue {
     private void reportTimeout(ArrayDeque<QueuedWrites> queue) {
       queue.remove(this);
       String message =
-          "partition %d did not complete an earlier batch of this client within the timeout of %d ms"
+          "partition %d did not complete an earlier call of this client within the timeout of %d ms"
               .formatted(call.partition, TimeUnit.NANOSECONDS.toMillis(call.timeoutNanos));
       call.listener.onResult(new Result.Failure(ErrorCode.UNAVAILABLE, message), 0);
     }

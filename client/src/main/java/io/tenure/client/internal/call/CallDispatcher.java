@@ -102,6 +102,10 @@ final class CallDispatcher {
     streamingCallers.add(callerLinks);
   }
 
+  boolean hasUndecidedWrites(int partition) {
+    return chains.hasUndecidedWrites(partition);
+  }
+
   boolean hasCalls(NodeLinks callerLinks) {
     return callCountsByCaller.containsKey(callerLinks);
   }

@@ -223,6 +223,11 @@ public final class ClientEngine {
     return batches;
   }
 
+  /** Returns whether a started, ordered write to {@code partition} may still take effect. */
+  public boolean hasUndecidedWrites(int partition) {
+    return getDispatcher().hasUndecidedWrites(partition);
+  }
+
   public long getCallTimeoutNanos() {
     return callTimeoutNanos;
   }

@@ -14,6 +14,7 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -93,11 +94,11 @@ public final class MergedScan<T> {
   private final SharedMemoryLimit memory;
   private final byte[] prefix;
   private final int pageSize;
-  private final int cursorCount;
-  private final int maxFetchSize;
+  private int cursorCount;
+  private int maxFetchSize;
   private final OperationFactory operationFactory;
   private final Function<Result, Page<T>> decoder;
-  private final ArrayDeque<Cursor> unreadCursors = new ArrayDeque<>();
+  private ArrayDeque<Cursor> unreadCursors = new ArrayDeque<>();
   private final PriorityQueue<Cursor> readyCursors;
   private final Comparator<byte[]> keyOrder;
   private byte[] lastKey;
@@ -142,8 +143,12 @@ public final class MergedScan<T> {
         unreadCursors.add(new Cursor(partition));
       }
     }
-    this.cursorCount = unreadCursors.size();
-    this.maxFetchSize =
+    computeFetchLimits();
+  }
+
+  private void computeFetchLimits() {
+    cursorCount = Math.max(1, unreadCursors.size());
+    maxFetchSize =
         (int)
             Math.min(
                 pageSize,
@@ -157,7 +162,17 @@ public final class MergedScan<T> {
 
   /** Leaves out the partitions that {@code filter} rejects. Call it before the first read. */
   public void retainPartitions(IntPredicate filter) {
-    unreadCursors.removeIf(cursor -> !filter.test(cursor.partition));
+    unreadCursors =
+        new ArrayDeque<>(
+            unreadCursors.stream().filter(cursor -> filter.test(cursor.partition)).toList());
+    computeFetchLimits();
+  }
+
+  /** Returns the partitions of the scan. Call it before the first read. */
+  public BitSet listPartitions() {
+    BitSet partitions = new BitSet();
+    unreadCursors.forEach(cursor -> partitions.set(cursor.partition));
+    return partitions;
   }
 
   /** Completes {@code future} with the next rows, or with none at the end. */

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,10 +125,18 @@ public final class Results {
   }
 
   public static MergedScan.Page<KeyValue> toKeyPage(Result result) {
+    return toPage(result, Results::toEntry);
+  }
+
+  public static MergedScan.Page<ScanRow> toRowPage(Result result) {
+    return toPage(result, row -> row);
+  }
+
+  private static <T> MergedScan.Page<T> toPage(Result result, Function<ScanRow, T> decoder) {
     Result.KeyPage page = Errors.requireResult(result, Result.KeyPage.class);
     return new MergedScan.Page<>(
         page.rows().stream()
-            .map(row -> new MergedScan.Row<>(row.key(), row.value().length, toEntry(row)))
+            .map(row -> new MergedScan.Row<>(row.key(), row.value().length, decoder.apply(row)))
             .toList(),
         page.hasMore(),
         page.largeRowKey());

@@ -60,6 +60,11 @@ final class WriteChains {
     call.successor = null;
   }
 
+  /** Returns whether an ordered write to {@code partition} may still take effect. */
+  boolean hasUndecidedWrites(int partition) {
+    return lastWrites.containsKey(partition) || hasUnknownOutcome(partition);
+  }
+
   /** Returns the order of the next attempt of {@code call}. */
   WriteOrder selectOrder(Call call) {
     if (!call.ordered) {

@@ -43,7 +43,7 @@ import io.tenure.client.internal.hold.LossCallbacks;
 import io.tenure.client.internal.hold.ReleasingCalls;
 import io.tenure.client.internal.keys.Batch;
 import io.tenure.client.internal.keys.KeyScan;
-import io.tenure.client.internal.keys.PrefixDeletion;
+import io.tenure.client.internal.keys.OrderedPrefixDeletion;
 import io.tenure.client.internal.keys.TransactionBuilder;
 import io.tenure.client.internal.keys.Writes;
 import io.tenure.client.internal.link.Call;
@@ -154,12 +154,14 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public long deletePrefix(String prefix) {
-    return await(deletePrefixAsync(prefix));
+    return await(new OrderedPrefixDeletion(engine, invoker, prefix, BLOCKING).submit());
   }
 
   @Override
   public CompletableFuture<Long> deletePrefixAsync(String prefix) {
-    return new PrefixDeletion(this, prefix, ScanOptions.defaults()).start();
+    return engine.publish(
+        new OrderedPrefixDeletion(engine, invoker, prefix, ASYNC).submit(),
+        deletedCount -> CompletableFuture.completedFuture(null));
   }
 
   @Override

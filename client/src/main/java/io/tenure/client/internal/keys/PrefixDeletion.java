@@ -1,77 +1,132 @@
 package io.tenure.client.internal.keys;
 
-import io.tenure.client.DeleteResult;
-import io.tenure.client.KeyOperations;
-import io.tenure.client.KeyValue;
 import io.tenure.client.OutcomeUnknownException;
-import io.tenure.client.Scan;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureException;
+import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.MergedScan;
+import io.tenure.client.internal.call.Results;
+import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Deletes the keys of a scan, page by page. */
-public final class PrefixDeletion {
-  private final KeyOperations client;
-  private final Scan scan;
-  private final CompletableFuture<Long> future = new CompletableFuture<>();
+/**
+ * The steps and the result of a delete by prefix, whose subclasses decide when each step runs. Runs
+ * on the event loop.
+ */
+public abstract class PrefixDeletion {
+  final ClientEngine engine;
+  final String prefix;
+
+  /** Completing it, from any thread, stops the deletion. */
+  final CompletableFuture<Long> future = new CompletableFuture<>();
+
   private long deletedCount;
-  private long scannedCount;
-  private String lastKey = "";
+  private int incompleteDeleteCount;
+  private boolean outcomeUnknown;
+  private @Nullable TenureException firstFailure;
 
-  /** Validates the arguments. */
-  public PrefixDeletion(KeyOperations client, String prefix, ScanOptions options) {
+  PrefixDeletion(ClientEngine engine, String prefix) {
     if (Operations.encodeWrittenKey(prefix).length == 0) {
       throw new IllegalArgumentException("prefix is empty, which would delete every key");
     }
-    this.client = client;
-    this.scan = client.scan(prefix, options);
+    this.engine = engine;
+    this.prefix = prefix;
   }
 
-  /** Returns the number of deleted keys. Completing the future stops the deletion. */
-  public CompletableFuture<Long> start() {
-    Futures.addCallbacks(scan.nextPageAsync(), this::deletePage, this::reportFailure);
-    return future;
+  final MergedScan<ScanRow> createScan(ScanOptions options) {
+    return new MergedScan<>(
+        engine,
+        engine.getRoutes().getPartitionCount(),
+        prefix,
+        options,
+        (prefixBytes, startAfter, limit) ->
+            new Operation.Scan(prefixBytes, startAfter, limit, new byte[0], false, List.of()),
+        Results::toRowPage);
+  }
+
+  /** Returns whether the deletion starts no further call. */
+  final boolean isStopped() {
+    return firstFailure != null || future.isDone();
+  }
+
+  /** Passes the next page to {@code callback}, unless the deletion stops first. */
+  final void readPage(MergedScan<ScanRow> scan, Consumer<List<ScanRow>> callback) {
+    if (isStopped()) {
+      return;
+    }
+    CompletableFuture<List<ScanRow>> page = new CompletableFuture<>();
+    Futures.addCallbacks(
+        page,
+        rows -> {
+          if (!isStopped()) {
+            callback.accept(rows);
+          }
+        },
+        failure -> stopDeletion((TenureException) failure));
+    scan.readPage(page);
   }
 
   /**
-   * Returns the last scanned key if the scan reached {@code limit}, once the deletion has ended.
+   * Returns a call that the caller must start. {@code callback} gets a {@link Result.Written} or a
+   * {@link Result.Conflict}, unless the deletion has stopped.
    */
-  public Optional<String> findContinuation(long limit) {
-    return scannedCount == limit ? Optional.of(lastKey) : Optional.empty();
+  final Call createDeleteCall(int partition, Operation operation, Consumer<Result> callback) {
+    incompleteDeleteCount++;
+    return new Call(
+        partition,
+        operation,
+        Call.Priority.WINDOWED,
+        engine.getCallTimeoutNanos(),
+        (result, firstSendNanos) -> handleDeleteResult(result, callback));
   }
 
-  private void deletePage(List<KeyValue> page) {
-    if (page.isEmpty() || future.isDone()) {
-      future.complete(deletedCount);
+  private void handleDeleteResult(Result result, Consumer<Result> callback) {
+    incompleteDeleteCount--;
+    if (result instanceof Result.Written written) {
+      deletedCount += written.deletedCount();
+    } else if (!(result instanceof Result.Conflict)) {
+      outcomeUnknown |= result.hasCode(ErrorCode.OUTCOME_UNKNOWN);
+      stopDeletion(Errors.toException(result));
+    }
+    if (isStopped()) {
+      reportFailure();
+    } else {
+      callback.accept(result);
+    }
+  }
+
+  final void completeDeletion() {
+    future.complete(deletedCount);
+  }
+
+  /** Starts no further call, and fails once the started deletes are complete. */
+  final void stopDeletion(TenureException failure) {
+    if (firstFailure == null) {
+      firstFailure = failure;
+    }
+    reportFailure();
+  }
+
+  /** A refusal states that no key was deleted. */
+  private void reportFailure() {
+    if (firstFailure == null || incompleteDeleteCount > 0) {
       return;
     }
-    scannedCount += page.size();
-    lastKey = page.get(page.size() - 1).key();
-    Futures.addCallbacks(
-        client.deleteAllAsync(page.stream().map(KeyValue::key).toList()),
-        results -> {
-          deletedCount += results.values().stream().filter(DeleteResult::existed).count();
-          var unused = start();
-        },
-        this::reportFailure);
-  }
-
-  /** A refusal would state that no key was deleted. */
-  private void reportFailure(Throwable failure) {
-    if (scannedCount == 0
-        || (deletedCount == 0
-            && failure instanceof TenureException error
-            && error.getCode() == TenureException.Code.NOT_AUTHORIZED)) {
-      future.completeExceptionally(failure);
-    } else {
-      future.completeExceptionally(
-          new OutcomeUnknownException(
-              "the deletion stopped after at least %d keys: %s"
-                  .formatted(deletedCount, failure.getMessage())));
-    }
+    future.completeExceptionally(
+        deletedCount == 0 && !outcomeUnknown
+            ? firstFailure
+            : new OutcomeUnknownException(
+                "the deletion stopped after at least %d keys: %s"
+                    .formatted(deletedCount, firstFailure.getMessage())));
   }
 }
