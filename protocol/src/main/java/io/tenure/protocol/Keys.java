@@ -79,9 +79,13 @@ public final class Keys {
         && Arrays.equals(array, keyOffset, keyOffset + prefix.length, prefix, 0, prefix.length);
   }
 
-  /** Quotes {@code key} for an error message, with control characters escaped. */
+  /**
+   * Quotes {@code key} for an error message, with control characters escaped. Omits the bytes
+   * beyond {@link Limits#MAX_KEY_BYTES}.
+   */
   public static String formatKey(byte[] key) {
-    String text = new String(key, StandardCharsets.UTF_8);
+    int length = Math.min(key.length, Limits.MAX_KEY_BYTES);
+    String text = new String(key, 0, length, StandardCharsets.UTF_8);
     StringBuilder quoted = new StringBuilder("'");
     for (int i = 0; i < text.length(); i++) {
       char next = text.charAt(i);
@@ -91,6 +95,6 @@ public final class Keys {
         quoted.append(next);
       }
     }
-    return quoted.append('\'').toString();
+    return quoted.append(length < key.length ? "'..." : "'").toString();
   }
 }

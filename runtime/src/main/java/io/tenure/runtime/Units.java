@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses the durations and sizes that users write. Units ignore letter case. */
+/**
+ * Parses the durations and sizes that users write. Units ignore letter case, except {@code m} for
+ * minutes.
+ */
 public final class Units {
   private static final Pattern QUANTITY =
       Pattern.compile("([0-9]{1,30}(?:\\.[0-9]{1,30})?) ?([a-z]*)");
@@ -28,6 +31,11 @@ public final class Units {
 
   /** Parses a duration such as {@code 250ms} or {@code 1.5h}. Only {@code 0} needs no unit. */
   public static Duration parseDuration(String text) {
+    if (text.strip().endsWith("M")) {
+      throw new IllegalArgumentException(
+          "duration '%s' is ambiguous, because M can mean months; write m for minutes, or days such as 30d"
+              .formatted(text));
+    }
     return text.strip().equals("0")
         ? Duration.ZERO
         : Duration.ofNanos(

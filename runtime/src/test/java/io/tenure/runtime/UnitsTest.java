@@ -16,7 +16,7 @@ class UnitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "30", "-1s", "1x", "s", "1e9s", "999999999d"})
+  @ValueSource(strings = {"", "30", "-1s", "1x", "s", "1e9s", "999999999d", "1M", "1.5 M "})
   void quotesInvalidDuration(String text) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Units.parseDuration(text))

@@ -97,6 +97,10 @@ final class ClientGateway implements Acceptor.Service {
     return watches;
   }
 
+  int getPartitionCount() {
+    return map.getPartitionCount();
+  }
+
   long getRequestCount(int partition) {
     return requestCounts[partition];
   }

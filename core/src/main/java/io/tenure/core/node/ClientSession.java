@@ -17,6 +17,7 @@ import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
@@ -137,6 +138,14 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private void handleRequest(Request request, int frameBytes, boolean relayed) {
+    try {
+      // Authorization, routing and relaying quote, index and encode the operation's fields.
+      OperationValidator.validateOperation(request.operation(), gateway.getPartitionCount());
+    } catch (IllegalArgumentException e) {
+      queue.sendResponse(
+          request, new Result.Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      return;
+    }
     String denial = authorizer.findDenial(request.operation());
     if (denial != null) {
       queue.sendResponse(request, new Result.Failure(ErrorCode.NOT_AUTHORIZED, denial));

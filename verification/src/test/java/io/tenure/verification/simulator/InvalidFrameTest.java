@@ -10,6 +10,7 @@ import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.replication.message.Append;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.log.LogPosition;
@@ -19,9 +20,15 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.Response;
+import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.Message;
 import io.tenure.server.raft.RaftProto;
 import io.tenure.verification.simulator.RawConnection.Frame;
 import java.util.Collections;
@@ -173,5 +180,57 @@ class InvalidFrameTest {
     envelope.getRpcBuilder().getAppendBuilder().addEntriesBuilder().setOperation(operation);
     return connectToLeader(Role.MANAGER)
         .expectRefusal(Frame.ofBytes(FrameTypes.MANAGER_ENVELOPE, envelope.build().toByteArray()));
+  }
+
+  @Test
+  void refusesScanThatListsAnUnknownPartition() {
+    Operation.Scan scan = new Operation.Scan(new byte[0], new byte[0], 1);
+    var start = new Operation.Scan.PartitionStart(cluster.getSpec().partitionCount, new byte[0]);
+    RawConnection connection =
+        new RawConnection(cluster, cluster.getPrimary(0).getAddress(), Role.CLIENT, Member.NONE);
+
+    assertInvalidArgument(
+        connection, createRequest(scan.withStarts(new byte[0], List.of(start))), "partition is");
+  }
+
+  @Test
+  void refusesRelayedGetThatFillsAFrame() {
+    ByteWriter sampleRequest = new ByteWriter();
+    createRequest(new Operation.Get(new byte[1 << 22])).encode(sampleRequest);
+    int overheadBytes = sampleRequest.getSize() - (1 << 22) + 1;
+    Operation get = new Operation.Get(new byte[Connection.MAX_FRAME_BYTES - overheadBytes]);
+
+    assertInvalidArgument(
+        connectToSecondary(Role.CLIENT, Member.NONE),
+        new RelayedGet(createRequest(get)),
+        "key size in bytes");
+  }
+
+  /** Authorization and routing follow validation, so neither sees a key beyond the limit. */
+  @Test
+  void refusesLongKeyAtANodeThatIsNotThePrimary() {
+    assertInvalidArgument(
+        connectToSecondary(Role.CLIENT, Member.NONE),
+        createRequest(new Operation.Get(new byte[5 << 20])),
+        "key size in bytes");
+  }
+
+  private Request createRequest(Operation operation) {
+    return new Request(1, 1, 1, 1, 0, cluster.getConfig(0).primaryEpoch(), 0, operation);
+  }
+
+  private void assertInvalidArgument(RawConnection connection, Message frame, String expectedText) {
+    connection.sendFrames(List.of(frame));
+    cluster.runUntil(() -> !connection.getBodies(FrameTypes.RESPONSE).isEmpty());
+    Result result =
+        Response.decode(new ByteReader(connection.getBodies(FrameTypes.RESPONSE).getFirst()))
+            .result();
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            Result.Failure.class,
+            failure -> {
+              assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+              assertThat(failure.message()).contains(expectedText);
+            });
   }
 }

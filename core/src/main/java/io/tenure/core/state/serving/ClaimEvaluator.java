@@ -7,6 +7,7 @@ import io.tenure.core.state.leases.Lease;
 import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
@@ -95,6 +96,16 @@ final class ClaimEvaluator {
     Lease lease = state.leases.findLease(grant.leaseId());
     for (Claim claim : lease == null ? List.<Claim>of() : lease.listClaims()) {
       if (claim.granted && claim.index == grant.token()) {
+        byte[] prefix = ((Operation.ClaimNext) call.getRequest().operation()).prefix();
+        if (!Keys.hasPrefix(claim.name, 0, claim.name.length, prefix)) {
+          // The caller was authorized to read only the keys under the prefix.
+          call.sendResult(
+              new Result.Failure(
+                  ErrorCode.INVALID_ARGUMENT,
+                  "the request id belongs to a grant outside the prefix "
+                      + Keys.formatKey(prefix)));
+          return;
+        }
         Key key = new Key(claim.name);
         state.committed.loads.addTask(
             new KeyAccess(List.of(key), List.of()),

@@ -410,4 +410,19 @@ final class HoldStateTest {
   private static void assertFailure(Result result, ErrorCode expectedCode) {
     assertThat(((Result.Failure) result).code()).isEqualTo(expectedCode);
   }
+
+  @Test
+  void refusesAClaimThatReusesTheRequestIdOfAGrantOutsideItsPrefix() {
+    node.runOperation(new Mutation.Put(LOCK, toBytes("forbidden"), 0, 0));
+    FakeCall acquisition = node.createCall(createAcquire(0));
+    assertThat(node.runCall(acquisition)).isInstanceOf(Result.LockGranted.class);
+
+    Operation claim =
+        new Operation.ClaimNext(toBytes("job/{lock}"), PERIOD_MILLIS, "worker", 0, SECRET);
+    Request request = acquisition.getRequest();
+
+    assertFailure(
+        node.runCall(new FakeCall(request.clientId(), request.sequence(), 0, 2, claim)),
+        ErrorCode.INVALID_ARGUMENT);
+  }
 }
