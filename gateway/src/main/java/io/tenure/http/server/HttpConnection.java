@@ -324,6 +324,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void checkBodyHeaders(HttpRequest request) {
     long contentLength = HttpUtil.getContentLength(request, 0L);
     checkBodySize(contentLength);
+    String transferCodings = String.join(", ", request.headers().getAll("Transfer-Encoding"));
+    if (!transferCodings.isEmpty() && !transferCodings.equalsIgnoreCase("chunked")) {
+      throw new ApiException(
+          ApiError.UNSUPPORTED_MEDIA_TYPE,
+          "Transfer-Encoding is '%.100s'; only chunked is supported".formatted(transferCodings));
+    }
     if (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD)) {
       if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
         throw new IllegalArgumentException(
@@ -333,9 +339,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         server.checkBufferedBytes();
       }
     } else if (request.headers().contains("If-Match")
-        || request.headers().contains("If-None-Match")) {
+        || request.headers().contains("If-None-Match")
+        || request.headers().contains("If-Unmodified-Since")) {
       throw new IllegalArgumentException(
-          "If-Match and If-None-Match are not supported; use the parameter if_version");
+          "If-Match, If-None-Match and If-Unmodified-Since are not supported; use the parameter"
+              + " if_version");
+    } else if (request.headers().contains("Content-Range")) {
+      throw new IllegalArgumentException("Content-Range is not supported; send the whole body");
     } else if (request.headers().contains("Content-Encoding")) {
       throw new ApiException(ApiError.UNSUPPORTED_MEDIA_TYPE, "Content-Encoding is not supported");
     }

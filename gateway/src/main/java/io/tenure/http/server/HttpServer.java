@@ -9,6 +9,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
@@ -298,7 +299,11 @@ public final class HttpServer {
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(headerBytes)
-                    .setMaxHeaderSize(headerBytes)),
+                    .setMaxHeaderSize(headerBytes)
+                    .setHeadersFactory(
+                        new LimitedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
+                    .setTrailersFactory(
+                        new LimitedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()))),
             connection);
     serverChannel = channel.parent();
     used = true;

@@ -9,6 +9,9 @@ import java.util.Arrays;
 
 /** A request's decoded path and query. The path is not normalized, because it may end in a key. */
 record RequestTarget(String path, ObjectNode query) {
+  /** A parsed parameter takes over 100 bytes of heap, however short it is. */
+  private static final int MAX_PARAMETER_COUNT = 100;
+
   static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');
     ObjectNode query = Json.createObject();
@@ -23,6 +26,10 @@ record RequestTarget(String path, ObjectNode query) {
         String name = decodeComponent(parts[0]);
         if (query.has(name)) {
           throw new IllegalArgumentException("parameter '%.100s' appears twice".formatted(name));
+        }
+        if (query.size() == MAX_PARAMETER_COUNT) {
+          throw new IllegalArgumentException(
+              "the query has over %d parameters".formatted(MAX_PARAMETER_COUNT));
         }
         query.put(name, parts.length == 1 ? "" : decodeComponent(parts[1]));
       }

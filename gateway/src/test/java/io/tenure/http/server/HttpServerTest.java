@@ -12,15 +12,20 @@ import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The life cycle of connections: the limit on their number, and a graceful stop. */
+/** The life cycle of connections: their limits, refused headers, and a graceful stop. */
 @Timeout(60)
 class HttpServerTest {
   private static final int MAX_CONNECTIONS = 8;
+  private static final String PUT_HEAD = "PUT /fast HTTP/1.1\r\nHost: 127.0.0.1\r\n";
 
   private final CompletableFuture<Boolean> requestStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> answerAllowed = new CompletableFuture<>();
@@ -34,6 +39,7 @@ class HttpServerTest {
     List<Route> routes =
         List.of(
             Route.create("GET", "/fast", exchange -> exchange.sendJson(Json.createObject())),
+            Route.create("PUT", "/fast", exchange -> exchange.sendJson(Json.createObject())),
             Route.create(
                 "GET",
                 "/slow",
@@ -91,6 +97,35 @@ class HttpServerTest {
     assertThat(drain.get()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Transfer-Encoding: Chunked | 200",
+        "Transfer-Encoding: gzip, chunked | 415",
+        "Content-Range: bytes 990-999/1000 | 400",
+        "If-Unmodified-Since: Sun, 01 Mar 2026 08:00:00 GMT | 400"
+      })
+  void refusesAHeaderThatWouldChangeTheMeaningOfAWrite(String header, int expectedStatus)
+      throws IOException {
+    assertThat(readResponse(sendText(PUT_HEAD + header + "\r\n\r\n0\r\n\r\n")))
+        .startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @Test
+  void limitsTheNumberOfHeadersTrailersAndParameters() throws IOException {
+    String headers = "a:\r\n".repeat(LimitedHeadersFactory.MAX_HEADER_COUNT - 1);
+    assertThat(readResponse(sendText(PUT_HEAD + headers + "\r\n"))).startsWith("HTTP/1.1 200");
+    assertThat(readResponse(sendText(PUT_HEAD + headers + "a:\r\n\r\n")))
+        .startsWith("HTTP/1.1 431");
+    String lastChunk = "Transfer-Encoding: chunked\r\n\r\n0\r\n";
+    assertThat(readResponse(sendText(PUT_HEAD + lastChunk + headers + headers + "\r\n")))
+        .startsWith("HTTP/1.1 431");
+    String query =
+        IntStream.range(0, 200).mapToObj(Integer::toString).collect(Collectors.joining("&"));
+    assertThat(readResponse(sendRequest("/fast?" + query))).contains("over 100 parameters");
+  }
+
   private boolean isRefusingConnections() {
     try {
       openSocket().close();
@@ -106,13 +141,12 @@ class HttpServerTest {
   }
 
   private Socket sendRequest(String path) throws IOException {
+    return sendText("GET %s HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".formatted(path));
+  }
+
+  private Socket sendText(String text) throws IOException {
     Socket socket = openSocket();
-    socket
-        .getOutputStream()
-        .write(
-            "GET %s HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
-                .formatted(path)
-                .getBytes(StandardCharsets.UTF_8));
+    socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     return socket;
   }
 
