@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -16,17 +15,6 @@ var simulatedSuspend atomic.Int64
 
 func init() {
 	readClock = func() time.Duration { return readBootClock() + time.Duration(simulatedSuspend.Load()) }
-}
-
-func connectToHandler(t *testing.T, handler http.HandlerFunc) *Client {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	client, err := NewClient(Config{Endpoints: []string{server.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(client.Close)
-	return client
 }
 
 func TestBootClockMatchesUptime(t *testing.T) {

@@ -1,18 +1,12 @@
 package tenure
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
-	"io"
 	"iter"
-	"maps"
 	"strings"
 	"time"
 )
-
-const streamIdleTimeout = 15 * time.Second
 
 // Change is a committed change, or a row of the current state if Snapshot is true.
 type Change struct {
@@ -62,28 +56,32 @@ type WatchOptions struct {
 	Key, Lock, Prefix, Cursor string
 }
 
-// Watch yields the current state, and then each change. It ends after an error.
+// Watch blocks until the watch has started. Its result yields the current state, and then each change.
+// It ends after an error, and a second loop continues after the last batch of the first.
 func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[Batch, error] {
 	parameters := fields{}
 	parameters.setIfNotEmpty("key", options.Key)
 	parameters.setIfNotEmpty("lock", options.Lock)
 	parameters.setIfNotEmpty("prefix", options.Prefix)
 	parameters.setIfNotEmpty("cursor", options.Cursor)
-	return c.streamBatches(ctx, "GET", "/v1/watch", parameters)
+	return openStream(ctx, streamRequest{client: c, method: "GET", path: "/v1/watch", parameters: parameters})
 }
 
-// ReadFeed yields each change once, resuming from its cursor after a failure. It ends after an error.
+// ReadFeed blocks until its start is fixed. Its result yields each change once, resuming from its cursor after
+// a failure. It ends after an error, and a second loop continues after the last batch of the first.
 func (c *Client) ReadFeed(ctx context.Context, options FeedOptions) iter.Seq2[Batch, error] {
-	return c.streamBatches(ctx, "POST", "/v1/feed", options.encodeFields())
+	return openStream(ctx, streamRequest{client: c, method: "POST", path: "/v1/feed", parameters: options.encodeFields()})
 }
 
-// ConsumeFeed runs an instance of the consumer name. Continuing the loop acknowledges a batch; leaving it does not.
+// ConsumeFeed blocks until an instance of the consumer name runs. Continuing the loop acknowledges a batch;
+// leaving it does not, and ends the instance.
 func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptions) iter.Seq2[Batch, error] {
 	path := buildPath("consumers", name)
+	batches := openStream(ctx, streamRequest{client: c, method: "POST", path: path + "/feed", parameters: options.encodeFields(), isConsumer: true})
 	return func(yield func(Batch, error) bool) {
 		for {
 			var err error
-			for batch, streamErr := range c.streamBatches(ctx, "POST", path+"/feed", options.encodeFields()) {
+			for batch, streamErr := range batches {
 				if !yield(batch, streamErr) || streamErr != nil {
 					return
 				}
@@ -98,113 +96,6 @@ func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptio
 				}
 				return
 			}
-		}
-	}
-}
-
-// stream is the state that outlasts a connection.
-type stream struct {
-	client       *Client
-	method, path string
-	parameters   fields
-	failureCount int
-}
-
-func (c *Client) streamBatches(ctx context.Context, method, path string, parameters fields) iter.Seq2[Batch, error] {
-	return func(yield func(Batch, error) bool) {
-		s := stream{client: c, method: method, path: path, parameters: maps.Clone(parameters)}
-		var deadline time.Time
-		for {
-			index := c.endpointIndex.Load()
-			err := s.readConnection(ctx, index, yield)
-			if err == nil {
-				return
-			}
-			if !errors.As(err, new(*Error)) {
-				err = wrapError("unavailable", err)
-			}
-			if s.failureCount++; s.failureCount == 1 {
-				deadline = time.Now().Add(c.timeout)
-			}
-			// These two codes end one instance of a named consumer. The next request starts another.
-			resumable := isRetryable(err) || HasCode(err, "stale_token", "lease_not_found")
-			if !resumable || time.Now().After(deadline) || !c.failOver(ctx, index, s.failureCount) {
-				if ctx.Err() != nil {
-					err = ctx.Err()
-				}
-				yield(Batch{}, err)
-				return
-			}
-		}
-	}
-}
-
-// idleTimeoutReader runs its timer only during a read, so that the caller's processing time does not count.
-type idleTimeoutReader struct {
-	reader io.Reader
-	timer  *time.Timer
-}
-
-func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(streamIdleTimeout)
-	defer r.timer.Stop()
-	return r.reader.Read(buffer)
-}
-
-// readConnection returns nil when the stream has caught up or yield returns false.
-func (s *stream) readConnection(ctx context.Context, index int64, yield func(Batch, error) bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	unregister := context.AfterFunc(s.client.lifetime, func() { cancel(context.Cause(s.client.lifetime)) })
-	defer unregister()
-	timer := time.AfterFunc(streamIdleTimeout, func() { cancel(errors.New("the stream's idle timeout expired")) })
-	defer timer.Stop()
-	r := request{method: s.method, target: s.path}
-	if s.method == "GET" {
-		r.target += s.parameters.encodeQuery()
-	} else {
-		r.body = s.parameters.encodeJSON()
-	}
-	body, err := s.client.sendRequest(ctx, index, r)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	reader := bufio.NewReader(idleTimeoutReader{body, timer})
-	for {
-		event, err := readEvent(reader)
-		if err != nil {
-			return err
-		}
-		switch event["event"] {
-		case "end":
-			return nil
-		case "failure":
-			return decodeError([]byte(event["data"]))
-		case "changes":
-			batch, err := decodeBatch(event)
-			if err != nil || !yield(batch, nil) {
-				return err
-			}
-			s.parameters.setIfNotEmpty("cursor", batch.Cursor)
-		}
-		s.failureCount = 0
-	}
-}
-
-// readEvent returns the fields of the next complete server-sent event, or none for a comment between events.
-func readEvent(reader *bufio.Reader) (map[string]string, error) {
-	event := map[string]string{}
-	for {
-		line, err := reader.ReadString('\n')
-		if err != nil {
-			return nil, err
-		}
-		name, value, hasSeparator := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
-		if name != "" {
-			event[name] = strings.TrimPrefix(value, " ")
-		} else if !hasSeparator || len(event) == 0 {
-			return event, nil
 		}
 	}
 }

@@ -129,6 +129,9 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) (deletedCount 
 		target := "/v1/keys" + query.encodeQuery()
 		err = c.call(ctx, request{method: "DELETE", target: target, sendOnce: true, attemptTimeout: retryWindow}, &page)
 		deletedCount += page.Deleted
+		if err != nil && deletedCount > 0 {
+			return deletedCount, wrapError("outcome_unknown", err)
+		}
 		if err != nil || page.NextStartAfter == "" {
 			return deletedCount, err
 		}

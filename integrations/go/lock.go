@@ -85,6 +85,7 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 	body["ttl_ms"] = ttl.Milliseconds()
 	body.setIfNotEmpty("holder", options.Holder)
 	waitDeadline := readClock() + min(options.Wait, math.MaxInt64/2)
+	possiblyGranted := false
 	for {
 		firstSendTime := readClock()
 		remainingWait := max(0, waitDeadline-firstSendTime)
@@ -97,6 +98,7 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 		var response grant
 		err := c.call(ctx, request{method: "POST", target: path, body: body.encodeJSON(), wait: wait}, &response)
 		if err == nil {
+			possiblyGranted = true
 			lock := &Lock{Name: response.Lock, Token: response.Token, Lease: response.Lease, client: c, ttl: ttl}
 			if err = lock.startRenewal(ctx, response, firstSendTime); err == nil {
 				return &Job{response.decodeEntry(), lock}, nil
@@ -107,10 +109,15 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 			body["wait_id"] = failure.WaitID
 			continue
 		}
+		stillQueued := body["wait_id"] != nil && !HasCode(err, "lock_held", "lease_not_found")
+		possiblyGranted = possiblyGranted || stillQueued || HasCode(err, "outcome_unknown", "stale_token")
 		delete(body, "wait_id")
 		// A grant that was never returned has no holder, and expires with its lease.
 		retryable := HasCode(err, "lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown")
 		if !retryable || ctx.Err() != nil || readClock() >= waitDeadline {
+			if possiblyGranted && !HasCode(err, "outcome_unknown") {
+				err = wrapError("outcome_unknown", err)
+			}
 			return nil, err
 		}
 	}

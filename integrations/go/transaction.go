@@ -79,12 +79,15 @@ func (t *Transaction) Release(lock *Lock) *Transaction {
 
 // Commit sends the transaction. If it releases a lock, then once it has started only the deadline of ctx applies.
 func (t *Transaction) Commit(ctx context.Context) (Commit, error) {
-	err := cmp.Or(t.err, context.Cause(ctx))
+	err := t.err
 	for _, lock := range slices.Concat(t.fences, t.releasedLocks) {
 		err = cmp.Or(err, lock.checkHeld())
 	}
 	if err != nil {
 		return Commit{}, err
+	}
+	if ctx.Err() != nil {
+		return Commit{}, wrapTransportError(fmt.Errorf("%w: %w", ctx.Err(), context.Cause(ctx)))
 	}
 	if len(t.releasedLocks) > 0 {
 		var cancel context.CancelFunc

@@ -32,6 +32,7 @@ type Error struct {
 	CurrentVersion int64  `json:"current_version"`
 	WaitID         string `json:"wait_id"`
 	cause          error
+	unanswered     bool // No server sent it.
 }
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
@@ -48,15 +49,42 @@ func wrapError(code string, cause error) error {
 	return &Error{Code: code, Message: cause.Error(), cause: cause}
 }
 
+// wrapTransportError hides the code of any [Error] in cause: net/http returns the cause of a canceled context,
+// which can be the failure of another call or the loss of a lock.
+func wrapTransportError(cause error) error {
+	return &Error{Code: "unavailable", Message: cause.Error(), cause: cause, unanswered: true}
+}
+
 func isRetryable(err error) bool {
 	return HasCode(err, "unavailable", "overloaded", "outcome_unknown", "internal")
 }
 
-// decodeError treats any other content, such as a proxy's error page, as an ambiguous failure.
-func decodeError(content []byte) error {
+var codesByStatus = map[int][]string{
+	400: {"invalid_argument", "wrong_cluster"},
+	401: {"not_authenticated"},
+	403: {"not_authorized", "cross_origin"},
+	404: {"not_found", "lease_not_found", "unknown_path"},
+	405: {"method_not_allowed"},
+	409: {"condition_failed", "lock_held", "stale_token"},
+	410: {"cursor_expired"},
+	413: {"body_too_large"},
+	415: {"unsupported_media_type"},
+	422: {"idempotency_key_reused"},
+	429: {"overloaded"},
+	431: {"headers_too_large"},
+	500: {"internal"},
+	503: {"unavailable"},
+	504: {"outcome_unknown"},
+	507: {"disk_full"},
+}
+
+// decodeError returns the error of a response, or of a stream's event if status is 200. Any other content or
+// combination of status and code is ambiguous: it comes from a proxy, which may have forwarded the request.
+func decodeError(status int, content []byte) error {
 	failure := new(Error)
-	if json.Unmarshal(content, failure) != nil || failure.Code == "" {
-		return wrapError("internal", fmt.Errorf("unexpected error response %.200q", content))
+	if json.Unmarshal(content, failure) != nil || failure.Code == "" || failure.Message == "" ||
+		(status != http.StatusOK && !slices.Contains(codesByStatus[status], failure.Code)) {
+		return wrapError("internal", fmt.Errorf("unexpected response with status %d: %.200q", status, content))
 	}
 	return failure
 }
@@ -121,10 +149,8 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		}
 		// net/http itself repeats a request on another connection if a reused one fails.
 		unansweredCount := connectionCount.Load()
-		if errors.As(err, new(*Error)) {
+		if failure := new(Error); errors.As(err, &failure) && !failure.unanswered {
 			unansweredCount--
-		} else {
-			err = wrapError("unavailable", err)
 		}
 		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
 		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
@@ -155,10 +181,13 @@ func (c *Client) attemptCall(ctx context.Context, index int64, r request, result
 	}
 	defer body.Close()
 	content, err := io.ReadAll(body)
-	if err != nil {
-		return err
+	if err == nil {
+		err = json.Unmarshal(content, result)
 	}
-	return json.Unmarshal(content, result)
+	if err != nil {
+		return wrapTransportError(err)
+	}
+	return nil
 }
 
 // sendRequest returns the body of a response with status 200, and the error of any other.
@@ -176,7 +205,7 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 	}
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", c.endpoints[index], err)
+		return nil, wrapTransportError(fmt.Errorf("%s: %w", c.endpoints[index], err))
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
@@ -184,9 +213,9 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	if err != nil {
-		return nil, err
+		return nil, wrapTransportError(err)
 	}
-	return nil, decodeError(content)
+	return nil, decodeError(response.StatusCode, content)
 }
 
 // failOver selects the next endpoint, backs off each time that all have failed, and reports whether ctx is still active.

@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
-from typing import Self
+from typing import Self, cast
 
 from ._clock import read_clock
 from ._lock import Lock
@@ -17,12 +17,14 @@ from ._model import (
     Entry,
     Json,
     TenureError,
+    create_unknown_outcome,
     decode_batch,
     decode_entry,
     decode_value,
     encode_value,
     to_milliseconds,
 )
+from ._process import ProcessLocal
 from ._transaction import Transaction
 from ._transport import RETRY_WINDOW, Transport, add_query, build_path
 
@@ -39,8 +41,24 @@ class Job(Entry):
     lock: Lock
 
 
+class LockSet:
+    """The locks that one client has acquired in one process."""
+
+    def __init__(self) -> None:
+        self._mutex = threading.Lock()
+        self._locks: weakref.WeakSet[Lock] = weakref.WeakSet()
+
+    def add_lock(self, lock: Lock) -> None:
+        with self._mutex:
+            self._locks.add(lock)
+
+    def list_locks(self) -> list[Lock]:
+        with self._mutex:
+            return list(self._locks)
+
+
 class Client:
-    """A thread-safe client. It uses the first of `endpoints` until that fails, and then the next.
+    """A thread-safe and fork-safe client. It uses the first of `endpoints` until that fails, and then the next.
 
     `endpoints` are URLs, as a sequence or separated by commas. A call is retried for `timeout` seconds.
     """
@@ -55,8 +73,8 @@ class Client:
     ) -> None:
         urls = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._transport = Transport(urls, access_token, ssl_context, timeout)
-        self._mutex = threading.Lock()
-        self._locks: weakref.WeakSet[Lock] = weakref.WeakSet()
+        self._timeout = timeout
+        self._locks = ProcessLocal(LockSet(), LockSet)
 
     def __enter__(self) -> Self:
         return self
@@ -65,11 +83,17 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Closes the connections. Locks that are still held are lost, and expire with their leases."""
+        """Closes the connections. Locks that are still held are lost, and expire with their leases.
+
+        It waits up to the client's `timeout` for the `on_lost` callbacks, unless one of them calls it.
+        """
         self._transport.close()
-        with self._mutex:
-            for lock in self._locks:
-                lock._stop_renewal(lost=True)
+        locks = self._locks.get().list_locks()
+        for lock in locks:
+            lock._stop_renewal(lost=True)
+        deadline = read_clock() + self._timeout
+        for lock in locks:
+            lock._wait_for_callback(deadline - read_clock())
 
     def get(self, key: str) -> Entry | None:
         """Returns None if `key` is absent."""
@@ -133,7 +157,10 @@ class Client:
         query: Json = {"prefix": prefix}
         deleted_count = 0
         while True:
-            page = self._transport.call("DELETE", add_query("/v1/keys", query), send_once=True)
+            try:
+                page = self._transport.call("DELETE", add_query("/v1/keys", query), send_once=True)
+            except TenureError as error:
+                raise (create_unknown_outcome(error) if deleted_count else error) from None
             deleted_count += int(page["deleted"])
             if "next_start_after" not in page:
                 return deleted_count
@@ -177,7 +204,8 @@ class Client:
         self, *, key: str | None = None, lock: str | None = None, prefix: str | None = None, cursor: str | None = None
     ) -> Generator[Batch, None, None]:
         """Yields the state of one `key`, `lock` or hash-tagged `prefix`, and then each change."""
-        return self._read_batches("GET", "/v1/watch", {"key": key, "lock": lock, "prefix": prefix, "cursor": cursor})
+        parameters = {"key": key, "lock": lock, "prefix": prefix, "cursor": cursor}
+        return open_stream(self._read_batches("GET", "/v1/watch", parameters))
 
     def read_feed(
         self,
@@ -189,9 +217,8 @@ class Client:
         until_caught_up: bool = False,
     ) -> Generator[Batch, None, None]:
         """Yields each change after `cursor`, or else from `start`: latest, earliest, snapshot or an ISO 8601 time."""
-        return self._read_batches(
-            "POST", "/v1/feed", encode_feed_options(start, prefix, kinds, until_caught_up) | {"cursor": cursor}
-        )
+        parameters = encode_feed_options(start, prefix, kinds, until_caught_up) | {"cursor": cursor}
+        return open_stream(self._read_batches("POST", "/v1/feed", parameters))
 
     def consume_feed(
         self,
@@ -203,11 +230,18 @@ class Client:
         until_caught_up: bool = False,
     ) -> Generator[Batch, None, None]:
         """Runs an instance of the consumer `name`. Requesting the next batch acknowledges the previous one."""
-        path = build_path("consumers", name)
         parameters = encode_feed_options(start, prefix, kinds, until_caught_up)
+        return open_stream(self._consume_batches(build_path("consumers", name), parameters))
+
+    def _consume_batches(self, path: str, parameters: Json) -> Generator[Batch | None, None, None]:
         while True:
             with closing(self._transport.stream("POST", f"{path}/feed", parameters)) as events:
-                for fields, cursor in events:
+                for event in events:
+                    if event is None:
+                        # The server has stored a new consumer's start before its first heartbeat.
+                        yield None
+                        continue
+                    fields, cursor = event
                     yield decode_batch(fields, cursor)
                     try:
                         body = {"receipt": fields["receipt"]}
@@ -219,10 +253,13 @@ class Client:
                 else:
                     return
 
-    def _read_batches(self, method: str, path: str, parameters: Json) -> Generator[Batch, None, None]:
+    def _read_batches(self, method: str, path: str, parameters: Json) -> Generator[Batch | None, None, None]:
         with closing(self._transport.stream(method, path, parameters)) as events:
-            for fields, cursor in events:
-                yield decode_batch(fields, cursor)
+            for event in events:
+                if event:
+                    yield decode_batch(*event)
+                elif parameters["cursor"]:
+                    yield None
 
     def _request_grant(
         self, path: str, parameters: Json, ttl: float, wait: float, on_lost: Callable[[], object] | None
@@ -231,6 +268,7 @@ class Client:
             raise ValueError(f"wait must be at least 0, but is {wait}")
         wait_deadline = read_clock() + wait
         wait_id = None
+        possibly_granted = False
         while True:
             first_send_time = read_clock()
             remaining_wait = max(0, wait_deadline - first_send_time)
@@ -241,16 +279,34 @@ class Client:
                 body |= {"keep_queued": request_wait < remaining_wait, "wait_id": wait_id}
             try:
                 grant = self._transport.call("POST", path, body, wait=request_wait)
+                possibly_granted = True
                 lock = Lock(self._transport, grant, first_send_time, ttl, on_lost)
             except TenureError as error:
+                still_queued = bool(wait_id) and error.code not in ("lock_held", "lease_not_found")
+                possibly_granted |= still_queued or error.code in ("outcome_unknown", "stale_token")
                 # After the deadline, a request with wait_id leaves the queue.
                 wait_id = error.wait_id
                 if not wait_id and (error.code not in REPEATED_WAIT_CODES or read_clock() >= wait_deadline):
-                    raise
+                    raise (create_unknown_outcome(error) if possibly_granted else error) from None
             else:
-                with self._mutex:
-                    self._locks.add(lock)
+                self._locks.get().add_lock(lock)
                 return lock, grant
+
+
+def open_stream(events: Generator[Batch | None, None, None]) -> Generator[Batch, None, None]:
+    """Blocks until the first of `events`, which shows that the stream's start is fixed, and returns the batches."""
+
+    def generate_batches() -> Generator[Batch | None, None, None]:
+        with closing(events):
+            first_batch = next(events, None)
+            yield None
+            if first_batch:
+                yield first_batch
+            yield from filter(None, events)
+
+    batches = generate_batches()
+    next(batches)
+    return cast(Generator[Batch, None, None], batches)
 
 
 def encode_fence(lock: Lock | None) -> Json:

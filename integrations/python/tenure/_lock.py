@@ -6,7 +6,10 @@ from typing import Self
 
 from ._clock import MAX_WAIT_SECONDS, read_clock
 from ._model import Json, TenureError
+from ._process import ProcessLocal
 from ._transport import ATTEMPT_TIMEOUT, Transport, add_query, build_path
+
+CALLBACK_THREAD_NAME = "tenure-on-lost"
 
 
 def compute_deadline(first_send_time: float, response: Json) -> float:
@@ -14,11 +17,23 @@ def compute_deadline(first_send_time: float, response: Json) -> float:
     return first_send_time + float(response["valid_for_ms"]) / 1000
 
 
+class HoldState:
+    """A hold as one process sees it."""
+
+    def __init__(self, *, lost: bool) -> None:
+        self.mutex = threading.Lock()
+        self.stopped = threading.Event()
+        self.lost = threading.Event()
+        self.callback_thread: threading.Thread | None = None
+        if lost:
+            self.stopped.set()
+            self.lost.set()
+
+
 class Lock:
     """A grant that is renewed in the background. Leaving its `with` block releases it.
 
-    The event `lost` is set at the holder's deadline, which precedes any other grant, or earlier if
-    a renewal is refused or the client is closed. A release does not set it.
+    It belongs to the process that acquired it. In a forked child it is lost, and `on_lost` does not run.
     """
 
     def __init__(
@@ -32,18 +47,16 @@ class Lock:
         self.name: str = grant["lock"]
         self.token: int = grant["token"]
         self.lease: str = grant["lease"]
-        self.lost = threading.Event()
         self._transport = transport
         self._ttl = ttl
         self._on_lost = on_lost
-        self._mutex = threading.Lock()
-        self._stopped = threading.Event()
+        self._state = ProcessLocal(HoldState(lost=False), lambda: HoldState(lost=True))
         self._released = False
         self._deadline = compute_deadline(first_send_time, grant)
         if grant["valid_for_ms"] == 0:
             raise TenureError("stale_token", f"the grant of lock {self.name!r} ended before its response")
         # A wait or a retry can consume the period before the holder has started.
-        while self.get_time_left() < ttl / 2:
+        while self._deadline - read_clock() < ttl / 2:
             self._deadline = self._renew_lease(None)
         threading.Thread(target=self._renew_until_stopped, name="tenure-renewal", daemon=True).start()
         # This has its own thread, so that a blocked renewal cannot delay the notification.
@@ -55,10 +68,24 @@ class Lock:
     def __exit__(self, *exception: object) -> None:
         self.release()
 
+    @property
+    def lost(self) -> threading.Event:
+        """Is set at the holder's deadline, which precedes any other grant.
+
+        It is set earlier if a renewal is refused or the client is closed. A release does not set it.
+        """
+        return self._state.get().lost
+
     def get_time_left(self) -> float:
         """Returns the seconds until the holder's deadline, or 0 after a loss or release."""
-        with self._mutex:
-            return 0 if self._stopped.is_set() else max(0, self._deadline - read_clock())
+        state = self._state.get()
+        with state.mutex:
+            time_left = 0 if state.stopped.is_set() else self._deadline - read_clock()
+        if time_left > 0:
+            return time_left
+        # The caller may end the program before the deadline thread runs.
+        self._stop_renewal(lost=True)
+        return 0
 
     def is_held(self) -> bool:
         """Reads the clock, so it is correct immediately after a pause. Once false, it stays false."""
@@ -82,10 +109,38 @@ class Lock:
         return {"lock": self.name, "token": self.token}
 
     def _stop_renewal(self, *, lost: bool) -> None:
-        with self._mutex:
-            if not self._stopped.is_set() and (lost or read_clock() >= self._deadline):
-                self.lost.set()
-            self._stopped.set()
+        state = self._state.get()
+        with state.mutex:
+            if state.stopped.is_set():
+                return
+            state.stopped.set()
+            if not lost and read_clock() < self._deadline:
+                return
+            # The interpreter waits for this thread at exit. It starts first, because `lost` may end the program.
+            callback_pending = self._on_lost is not None and not self._start_callback_thread(state)
+            state.lost.set()
+        if callback_pending:
+            self._run_callback()
+
+    def _start_callback_thread(self, state: HoldState) -> bool:
+        """Returns False if the interpreter is exiting or has reached its limit of threads."""
+        thread = threading.Thread(target=self._run_callback, name=CALLBACK_THREAD_NAME, daemon=False)
+        try:
+            thread.start()
+        except RuntimeError:
+            return False
+        state.callback_thread = thread
+        return True
+
+    def _run_callback(self) -> None:
+        self.lost.wait()
+        if self._on_lost:
+            self._on_lost()
+
+    def _wait_for_callback(self, timeout: float) -> None:
+        thread = self._state.get().callback_thread
+        if thread and threading.current_thread().name != CALLBACK_THREAD_NAME:
+            thread.join(timeout)
 
     def _renew_lease(self, timeout: float | None) -> float:
         first_send_time = read_clock()
@@ -100,8 +155,9 @@ class Lock:
         return compute_deadline(first_send_time, response)
 
     def _renew_until_stopped(self) -> None:
+        state = self._state.get()
         # A deadline is 0.88 periods after its request, so this renews about every quarter period.
-        while not self._stopped.wait(max(self.get_time_left() - self._ttl * 0.63, self._ttl / 50)):
+        while not state.stopped.wait(max(self.get_time_left() - self._ttl * 0.63, self._ttl / 50)):
             if (time_left := self.get_time_left()) == 0:
                 return
             try:
@@ -110,13 +166,10 @@ class Lock:
                 if error.code == "lease_not_found":
                     self._stop_renewal(lost=True)
                 continue
-            with self._mutex:
+            with state.mutex:
                 if read_clock() < self._deadline:
                     self._deadline = max(self._deadline, deadline)
 
     def _enforce_deadline(self) -> None:
         while (time_left := self.get_time_left()) > 0:
-            self._stopped.wait(min(time_left, MAX_WAIT_SECONDS))
-        self._stop_renewal(lost=True)
-        if self.lost.is_set() and self._on_lost:
-            self._on_lost()
+            self._state.get().stopped.wait(min(time_left, MAX_WAIT_SECONDS))

@@ -22,6 +22,13 @@ class TenureError(Exception):
         return f"{self.code}: {self.message}"
 
 
+def create_unknown_outcome(last_error: TenureError) -> TenureError:
+    """Returns the failure of a call of which an earlier attempt or step may have taken effect."""
+    if last_error.code == "outcome_unknown":
+        return last_error
+    return TenureError("outcome_unknown", f"the call may have taken effect; last error: {last_error}")
+
+
 @dataclass(frozen=True)
 class Entry:
     """A key with its value and version."""

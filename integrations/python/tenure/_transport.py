@@ -1,6 +1,7 @@
 """Connection pooling, idempotent retries, endpoint failover and event streams."""
 
 import json
+import os
 import random
 import secrets
 import ssl
@@ -11,7 +12,8 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._clock import read_clock
-from ._model import Json, TenureError, decode_error, omit_none
+from ._model import Json, TenureError, create_unknown_outcome, decode_error, omit_none
+from ._process import ProcessLocal
 
 # Servers deduplicate the attempts that are sent within this time of the first.
 RETRY_WINDOW = 60.0
@@ -22,6 +24,25 @@ AMBIGUOUS_CODES = {"outcome_unknown", "internal"}
 RETRYABLE_CODES = AMBIGUOUS_CODES | {"unavailable", "overloaded"}
 # A server records these results, so they also describe a call's earlier attempts.
 RECORDED_CODES = {"not_found", "lease_not_found", "condition_failed", "lock_held", "stale_token"}
+# Any other combination of status and code comes from a proxy, which may have forwarded the request.
+CODES_BY_STATUS = {
+    400: {"invalid_argument", "wrong_cluster"},
+    401: {"not_authenticated"},
+    403: {"not_authorized", "cross_origin"},
+    404: {"not_found", "lease_not_found", "unknown_path"},
+    405: {"method_not_allowed"},
+    409: {"condition_failed", "lock_held", "stale_token"},
+    410: {"cursor_expired"},
+    413: {"body_too_large"},
+    415: {"unsupported_media_type"},
+    422: {"idempotency_key_reused"},
+    429: {"overloaded"},
+    431: {"headers_too_large"},
+    500: {"internal"},
+    503: {"unavailable"},
+    504: {"outcome_unknown"},
+    507: {"disk_full"},
+}
 
 
 def build_path(collection: str, name: str) -> str:
@@ -38,11 +59,13 @@ def read_json(response: HTTPResponse) -> Json:
     content = response.read()
     try:
         fields: Json = json.loads(content)
-        if response.status != 200:
+        if response.status == 200:
+            return fields
+        if fields["error"] in CODES_BY_STATUS[response.status]:
             raise decode_error(fields)
     except (ValueError, KeyError, TypeError):
-        raise HTTPException(f"unexpected response with status {response.status}: {content[:200]!r}") from None
-    return fields
+        pass
+    raise HTTPException(f"unexpected response with status {response.status}: {content[:200]!r}")
 
 
 def read_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
@@ -60,6 +83,20 @@ def read_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
     raise HTTPException("the server closed the stream")
 
 
+class Session:
+    """The connections and the release secret of one client in one process."""
+
+    def __init__(self) -> None:
+        self.mutex = threading.Lock()
+        self.idle_connections: list[HTTPConnection] = []
+        self.release_secret = secrets.token_hex(16)
+        self.backoff_canceled = threading.Event()
+
+    def close_idle_connections(self) -> None:
+        while self.idle_connections:
+            self.idle_connections.pop().close()
+
+
 class Transport:
     def __init__(
         self, endpoints: Sequence[str], access_token: str | None, ssl_context: ssl.SSLContext | None, timeout: float
@@ -74,20 +111,21 @@ class Transport:
                 raise ValueError(f"endpoint {url.geturl()!r} must have the form http[s]://HOST:PORT")
             if url.scheme == "http" and (access_token or ssl_context):
                 raise ValueError(f"endpoint {url.geturl()!r} must use https with access_token or ssl_context")
-        self._headers = {"Content-Type": "application/json", "Tenure-Release-Secret": secrets.token_hex(16)}
+        self._headers = {"Content-Type": "application/json"}
         if access_token:
             self._headers["Authorization"] = f"Bearer {access_token.strip()}"
         self._ssl_context = ssl_context
         self._timeout = timeout
-        self._mutex = threading.Lock()
+        self._session = ProcessLocal(Session(), Session)
         self._endpoint_index = 0
-        self._idle_connections: list[HTTPConnection] = []
-        self._closed = threading.Event()
+        self._closed = False
 
     def close(self) -> None:
-        with self._mutex:
-            self._closed.set()
-            self._close_idle_connections()
+        session = self._session.get()
+        with session.mutex:
+            self._closed = True
+            session.backoff_canceled.set()
+            session.close_idle_connections()
 
     def call(
         self,
@@ -105,7 +143,9 @@ class Transport:
 
         With `send_once`, servers cannot deduplicate it, so an attempt that may still take effect is the last.
         """
-        headers = self._headers | ({} if repeatable or send_once else {"Idempotency-Key": secrets.token_hex(16)})
+        headers = self._headers | {"Tenure-Release-Secret": self._session.get().release_secret}
+        if not repeatable and not send_once:
+            headers["Idempotency-Key"] = secrets.token_hex(16)
         deadline = read_clock() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
         ambiguous = False
         failure_count = 0
@@ -146,14 +186,15 @@ class Transport:
             failure_count += 1
             self._fail_over(index, failure_count)
         if ambiguous and not repeatable:
-            raise TenureError("outcome_unknown", f"the request may have taken effect; last error: {error}")
+            raise create_unknown_outcome(error)
         raise error
 
-    def stream(self, method: str, path: str, parameters: Json) -> Generator[tuple[Json, str], None, None]:
-        """Yields each batch with its cursor, and resumes from that cursor after a failure."""
+    def stream(self, method: str, path: str, parameters: Json) -> Generator[tuple[Json, str] | None, None, None]:
+        """Yields each batch with its cursor, and None for a heartbeat. After a failure or a fork, it resumes there."""
         failure_count = 0
         deadline = 0.0
         while True:
+            process_id = os.getpid()
             index, connection = self._take_connection()
             target, body = (add_query(path, parameters), None) if method == "GET" else (path, parameters)
             try:
@@ -174,7 +215,12 @@ class Transport:
                                     if cursor := event.get("id", ""):
                                         parameters = parameters | {"cursor": cursor}
                                     yield json.loads(event["data"]), cursor
+                                case _:
+                                    yield None
                             failure_count = 0
+                            if os.getpid() != process_id:
+                                break
+                continue
             except (OSError, HTTPException) as cause:
                 error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}")
             except TenureError as cause:
@@ -189,14 +235,15 @@ class Transport:
             self._fail_over(index, failure_count)
 
     def _check_open(self) -> None:
-        if self._closed.is_set():
+        if self._closed:
             raise TenureError("closed", "the client is closed")
 
     def _take_connection(self, *, reuse: bool = True) -> tuple[int, HTTPConnection]:
-        with self._mutex:
+        session = self._session.get()
+        with session.mutex:
             index = self._endpoint_index
-            if reuse and self._idle_connections:
-                return index, self._idle_connections.pop()
+            if reuse and session.idle_connections:
+                return index, session.idle_connections.pop()
         url = self._urls[index]
         if url.scheme == "https":
             return index, HTTPSConnection(url.netloc, context=self._ssl_context)
@@ -217,22 +264,20 @@ class Transport:
         return connection.getresponse()
 
     def _return_connection(self, index: int, connection: HTTPConnection) -> None:
-        with self._mutex:
-            reusable = index == self._endpoint_index and not self._closed.is_set()
-            if reusable and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
-                self._idle_connections.append(connection)
+        session = self._session.get()
+        with session.mutex:
+            reusable = index == self._endpoint_index and not self._closed
+            if reusable and len(session.idle_connections) < MAX_IDLE_CONNECTIONS:
+                session.idle_connections.append(connection)
             else:
                 connection.close()
 
     def _fail_over(self, failed_index: int, failure_count: int) -> None:
         """Selects the next endpoint, and backs off each time that all have failed."""
-        with self._mutex:
+        session = self._session.get()
+        with session.mutex:
             if self._endpoint_index == failed_index:
                 self._endpoint_index = (failed_index + 1) % len(self._urls)
-                self._close_idle_connections()
+                session.close_idle_connections()
         if failure_count % len(self._urls) == 0:
-            self._closed.wait(random.uniform(0.5, 1) * min(0.05 * failure_count, 0.5))
-
-    def _close_idle_connections(self) -> None:
-        while self._idle_connections:
-            self._idle_connections.pop().close()
+            session.backoff_canceled.wait(random.uniform(0.5, 1) * min(0.05 * failure_count, 0.5))

@@ -1,0 +1,175 @@
+"""Tests of the Python client against a server with scripted responses."""
+
+import http.server
+import json
+import multiprocessing
+import subprocess
+import sys
+import threading
+from collections import deque
+from dataclasses import dataclass
+from email.message import Message
+
+import pytest
+import tenure
+
+GRANT = {"lock": "name", "token": 1, "lease": "1", "valid_for_ms": 3_168_000}
+START_EVENT = 'event: changes\ndata: {"changes": []}\nid: start\n\n'
+END_EVENT = "event: end\ndata: {}\n\n"
+
+
+@dataclass
+class Request:
+    target: str
+    headers: Message
+    body: bytes
+    client_port: int
+
+
+class ScriptedHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def send_next_response(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.requests.append(Request(self.path, self.headers, body, self.client_address[1]))
+        responses = self.server.responses
+        status, fields = responses.popleft() if len(responses) > 1 else responses[0]
+        content = (fields if isinstance(fields, str) else json.dumps(fields)).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(content)))
+        self.end_headers()
+        self.wfile.write(content)
+
+    do_GET = do_PUT = do_POST = do_DELETE = send_next_response
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture
+def server():
+    """Sends its `responses` in order, and repeats the last."""
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
+        server.requests, server.responses = [], deque()
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def client(server):
+    with tenure.Client(server.url) as client:
+        yield client
+
+
+def create_error(status, code, **fields):
+    return status, {"error": code, "message": "scripted"} | fields
+
+
+def expect_error(code):
+    return pytest.raises(tenure.TenureError, match=f"^{code}:")
+
+
+def run_in_forked_child(function):
+    process = multiprocessing.get_context("fork").Process(target=function)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+
+
+def test_forked_child_has_own_connection_and_secret(server, client):
+    server.responses.append((200, {"version": 1}))
+    client.put("parent", "")
+    run_in_forked_child(lambda: client.put("child", ""))
+    client.put("parent", "")
+    before, child, after = server.requests
+    assert before.client_port == after.client_port != child.client_port
+    assert after.headers["Tenure-Release-Secret"] != child.headers["Tenure-Release-Secret"]
+
+
+def test_forked_child_neither_holds_nor_releases_lock(server, client):
+    server.responses.append((200, GRANT))
+    callback_called = multiprocessing.get_context("fork").Event()
+    lock = client.acquire_lock("name", ttl=3600, on_lost=callback_called.set)
+
+    def use_inherited_lock():
+        assert not lock.is_held() and lock.lost.is_set()
+        lock.release()
+        client.close()
+
+    run_in_forked_child(use_inherited_lock)
+    assert lock.is_held() and not callback_called.is_set()
+    assert len(server.requests) == 1
+
+
+def test_forked_child_resumes_stream_on_own_connection(server, client):
+    server.responses.append((200, START_EVENT + END_EVENT))
+    batches = client.read_feed()
+    run_in_forked_child(lambda: list(batches))
+    assert [json.loads(request.body).get("cursor") for request in server.requests] == [None, "start"]
+    assert [batch.cursor for batch in batches] == ["start"]
+
+
+@pytest.mark.parametrize("open_stream", [tenure.Client.read_feed, lambda client: client.watch(key="key")])
+def test_stream_start_is_fixed_by_call(server, client, open_stream):
+    server.responses.extend([(200, ":\n\n"), (200, START_EVENT), (200, END_EVENT)])
+    batches = open_stream(client)
+    assert len(server.requests) == 2
+    assert [batch.cursor for batch in batches] == ["start"]
+    assert "start" in server.requests[2].target + server.requests[2].body.decode()
+
+
+def test_consumer_is_created_by_call(server, client):
+    server.responses.append((200, ":\n\n" + END_EVENT))
+    batches = client.consume_feed("billing")
+    assert len(server.requests) == 1
+    assert list(batches) == []
+
+
+@pytest.mark.parametrize("ending", ["client.close()", "tenure._lock.read_clock = lambda: 1e18; lock.is_held()"])
+def test_on_lost_completes_before_exit(server, ending):
+    server.responses.append((200, GRANT))
+    source = f"""
+import time, tenure
+client = tenure.Client("{server.url}")
+lock = client.acquire_lock("name", ttl=3600, on_lost=lambda: (time.sleep(0.5), print("stopped")))
+{ending}
+"""
+    assert subprocess.check_output([sys.executable, "-c", source], text=True) == "stopped\n"
+
+
+@pytest.mark.parametrize(("status", "code"), [(502, "Bad Gateway"), (504, "not_found"), (400, "Bad Request")])
+def test_proxy_error_is_ambiguous(server, client, status, code):
+    server.responses.extend([create_error(status, code), create_error(403, "not_authorized")])
+    with expect_error("outcome_unknown"):
+        client.increment("counter")
+    first, second = server.requests
+    assert first.headers["Idempotency-Key"] == second.headers["Idempotency-Key"]
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [
+        [(200, GRANT | {"valid_for_ms": 1}), create_error(403, "not_authorized")],
+        [(200, GRANT | {"valid_for_ms": 0})],
+        [create_error(409, "lock_held", wait_id="1-1"), create_error(403, "not_authorized")],
+    ],
+)
+def test_failure_after_possible_grant_has_unknown_outcome(server, client, responses):
+    server.responses.extend(responses)
+    with expect_error("outcome_unknown"):
+        client.acquire_lock("name")
+
+
+def test_wait_keeps_unknown_outcome_of_earlier_request(server, client):
+    refusal = create_error(403, "not_authorized")
+    server.responses.extend([create_error(504, "outcome_unknown"), refusal, create_error(409, "lock_held"), refusal])
+    with expect_error("outcome_unknown"):
+        client.acquire_lock("name", wait=3600)
+
+
+def test_prefix_deletion_has_unknown_outcome_after_first_page(server, client):
+    server.responses.extend([(200, {"deleted": 1, "next_start_after": "a"}), create_error(403, "not_authorized")])
+    with expect_error("outcome_unknown"):
+        client.delete_prefix("prefix/")
