@@ -33,7 +33,7 @@ Now `bash -p` ignores functions and `BASH_ENV`, and the other variables pass the
 
 ## Limits
 
-Two limits remain. A descendant of another user cannot be signalled, and SIGKILL of both the client and the watchdog leaves the command running.
+Two limits remain. A descendant of another user cannot be signalled, and SIGKILL of both the client and the watchdog leaves the command running. [The kernel now ends it](lock_run_command_survives_two_kills.md).
 
 ## An ignored signal
 

@@ -12,6 +12,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,11 +29,15 @@ public final class Libc {
   public static final int SIGCONT = 18;
   public static final int SIGSTOP = 19;
 
+  private static final int SIGKILL = 9;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final int O_NONBLOCK = 0x800;
+  private static final int O_ASYNC = 0x2000;
   private static final int O_CLOEXEC = 0x80000;
   private static final int F_SETFD = 2;
   private static final int F_SETFL = 4;
+  private static final int F_SETOWN = 8;
+  private static final int F_SETSIG = 10;
   private static final int FD_CLOEXEC = 1;
   private static final int SIG_SETMASK = 2;
   private static final int SIG_DFL = 0;
@@ -53,9 +58,34 @@ public final class Libc {
     checkResult("setsid", call("setsid"));
   }
 
-  /** Reaps one child, waiting for its exit. Returns false if there is none. */
-  public static boolean waitForChild() {
-    return call("waitpid", -1, 0, 0) > 0;
+  /** Waits for the exit of the child {@code pid}, and returns whether its exit code was 0. */
+  public static boolean reapChild(long pid) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(JAVA_INT);
+      return call("waitpid", pid, status.address(), 0) == pid && status.get(JAVA_INT, 0) == 0;
+    }
+  }
+
+  /** Returns the session of the process {@code pid}, or -1 if it does not exist. */
+  public static int getSessionId(long pid) {
+    return call("getsid", pid);
+  }
+
+  /**
+   * Has the kernel send SIGKILL to {@code target}, a pid or a negated process group, when the last
+   * process that shares {@code pipe} exits. Closing either end signals the owner of the other. Does
+   * nothing if the target has exited.
+   */
+  public static void killOnLastClose(Pipe pipe, int target) {
+    for (int descriptor : List.of(pipe.readDescriptor(), pipe.writeDescriptor())) {
+      call("fcntl", descriptor, F_SETSIG, SIGKILL);
+      call("fcntl", descriptor, F_SETOWN, target);
+      call("fcntl", descriptor, F_SETFL, O_ASYNC);
+    }
+  }
+
+  public static Path getDescriptorPath(int descriptor) {
+    return Path.of("/proc/self/fd/" + descriptor);
   }
 
   public static boolean isTerminal(int descriptor) {

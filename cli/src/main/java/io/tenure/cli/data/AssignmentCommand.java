@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -25,7 +26,9 @@ record AssignmentCommand(String command) implements ShardListener {
   @Override
   public Optional<FeedCursor> onAssigned(AssignedShard shard) {
     ProcessBuilder builder =
-        CommandSink.createBuilder(command).redirectOutput(ProcessBuilder.Redirect.PIPE);
+        new ProcessBuilder("setsid", "sh", "-c", command)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    restoreLocale(builder.environment());
     builder.environment().put("TENURE_SHARD", Integer.toString(shard.index()));
     builder.environment().put("TENURE_FENCING_TOKEN", Long.toString(shard.fencingToken()));
     String output;
@@ -53,6 +56,14 @@ record AssignmentCommand(String command) implements ShardListener {
           "the command of --on-assign must print only the cursor of shard %d, or nothing: %s"
               .formatted(shard.index(), exception.getMessage()),
           exception);
+    }
+  }
+
+  /** Undoes the launcher's replacement of an ASCII locale. */
+  private static void restoreLocale(Map<String, String> environment) {
+    String locale = environment.remove("tenure_saved_LC_ALL");
+    if (locale != null) {
+      environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
     }
   }
 }

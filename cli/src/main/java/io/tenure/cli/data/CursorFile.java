@@ -6,6 +6,7 @@ import io.tenure.storage.disk.FileOperations;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -22,10 +23,16 @@ final class CursorFile {
   private final Path path;
   private @Nullable FeedCursor savedCursor;
 
-  /** Reads {@code file} if it exists. Its directory must exist. */
+  /** Reads {@code file} if it exists. Its directory must exist, and so must a link's target. */
   CursorFile(Path file) throws IOException {
-    path = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-    if (Files.exists(path)) {
+    if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+      path = file.toAbsolutePath();
+    } else if (Files.notExists(file)) {
+      throw new IllegalArgumentException(
+          "--cursor-file %s is a link to %s, which does not exist. Mount its volume, or name the target to start at --from"
+              .formatted(file, Files.readSymbolicLink(file)));
+    } else {
+      path = file.toRealPath();
       savedCursor = readCursor(file);
     }
     Path parent = Objects.requireNonNull(path.getParent());

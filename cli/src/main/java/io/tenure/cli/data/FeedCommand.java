@@ -126,13 +126,23 @@ public final class FeedCommand extends ClientCommand {
         return ExitCodes.SUCCESS;
       }
       CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
-      try (FeedReader reader =
-          client.openFeed(createOptions(cursorFile == null ? null : cursorFile.getSavedCursor()))) {
+      FeedCursor savedCursor = cursorFile == null ? null : cursorFile.getSavedCursor();
+      try (FeedReader reader = client.openFeed(createOptions(savedCursor))) {
+        checkPartitions(reader.cursor(), client.getPartitionCount());
         runReader(reader, cursorFile, sink);
       }
       return ExitCodes.SUCCESS;
     } finally {
       finished.countDown();
+    }
+  }
+
+  /** A reader without a list of partitions reads those of its cursor, which may be a few. */
+  private void checkPartitions(FeedCursor cursor, int partitionCount) {
+    if (partitions.isEmpty() && cursor.partitions().size() < partitionCount) {
+      throw new IllegalArgumentException(
+          "--cursor-file %s covers %d of %d partitions; name them with --partition, or use another file"
+              .formatted(cursorPath, cursor.partitions().size(), partitionCount));
     }
   }
 
@@ -147,7 +157,7 @@ public final class FeedCommand extends ClientCommand {
           "--on-assign needs --consumer and --exec, and excludes --limit");
     }
     return command != null
-        ? new CommandSink(command)
+        ? new CommandSink(command, arguments.getTimeout())
         : new OutputSink(this, cursorPath != null || consumerName != null);
   }
 

@@ -4,6 +4,7 @@ import io.tenure.cli.common.Libc;
 import io.tenure.client.Change;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ final class OutputSink implements ChangeSink {
 
   private final ClientCommand command;
   private final boolean regularFile = Files.isRegularFile(Path.of("/proc/self/fd/1"));
+  private boolean syncFailed;
 
   /** Refuses to save a cursor for a pipe or socket, whose reader can fail with unread changes. */
   OutputSink(ClientCommand command, boolean savesCursor) {
@@ -44,8 +46,14 @@ final class OutputSink implements ChangeSink {
 
   @Override
   public void syncChanges() throws IOException {
+    if (syncFailed) {
+      throw new SyncFailedException(
+          "standard output could not be synced, so the cursor was not saved");
+    }
     if (regularFile) {
+      syncFailed = true; // Linux reports lost writes once, so a later success proves nothing.
       FileDescriptor.out.sync();
+      syncFailed = false;
     }
   }
 }

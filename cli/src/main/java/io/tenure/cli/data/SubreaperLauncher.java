@@ -15,46 +15,50 @@ public final class SubreaperLauncher {
   private SubreaperLauncher() {}
 
   /**
-   * Takes the control descriptor, the status descriptor, the grace period in centiseconds, the
-   * client's pid, the length of the command, and then the descriptors that the command inherits.
+   * Takes the runner's script and its last two arguments, the grace period in centiseconds, and
+   * then descriptors: the control pipe, the status pipe, both ends of the kill pipe, and those that
+   * the runner inherits.
    */
   public static void main(String[] arguments) throws IOException {
-    String controlDescriptor = arguments[0];
-    String statusDescriptor = arguments[1];
+    List<Integer> descriptors = Arrays.stream(arguments).skip(4).map(Integer::valueOf).toList();
+    int controlDescriptor = descriptors.get(0);
+    int statusDescriptor = descriptors.get(1);
     Libc.becomeSubreaper();
     Libc.unblockSignals();
     Libc.Pipe startPipe = Libc.createPipe();
 
     List<Integer> runnerDescriptors =
-        new ArrayList<>(List.of(startPipe.readDescriptor(), Integer.valueOf(statusDescriptor)));
-    Arrays.stream(arguments).skip(5).map(Integer::valueOf).forEach(runnerDescriptors::add);
+        new ArrayList<>(List.of(startPipe.readDescriptor(), statusDescriptor));
+    runnerDescriptors.addAll(descriptors.subList(4, descriptors.size()));
     Libc.setInheritedDescriptors(runnerDescriptors);
     Libc.spawnProcess(
         createShellCommand(
-            "runner.bash",
+            Scripts.readScript("environment.bash") + Scripts.readScript(arguments[0]),
             Integer.toString(startPipe.readDescriptor()),
-            statusDescriptor,
-            arguments[3],
-            arguments[4]),
+            Integer.toString(statusDescriptor),
+            arguments[1],
+            arguments[2]),
         ByteStrings.readEnvironment());
 
     Libc.createSession();
     Libc.setInheritedDescriptors(
-        List.of(startPipe.writeDescriptor(), Integer.valueOf(controlDescriptor)));
+        List.of(
+            startPipe.writeDescriptor(),
+            controlDescriptor,
+            descriptors.get(2),
+            descriptors.get(3)));
     Libc.execute(
         createShellCommand(
-            "watchdog.bash",
-            controlDescriptor,
+            Scripts.readScript("watchdog.bash"),
+            Integer.toString(controlDescriptor),
             Integer.toString(startPipe.writeDescriptor()),
-            arguments[2]),
+            arguments[3]),
         ByteStrings.readEnvironment().stream().filter(entry -> entry.startsWith("PATH=")).toList());
   }
 
-  private static List<String> createShellCommand(String scriptName, String... arguments)
-      throws IOException {
+  private static List<String> createShellCommand(String script, String... arguments) {
     // With -p, bash ignores BASH_ENV and exported functions.
-    List<String> command =
-        new ArrayList<>(List.of("bash", "-p", "-c", Scripts.readScript(scriptName), "tenure"));
+    List<String> command = new ArrayList<>(List.of("bash", "-p", "-c", script, "tenure"));
     command.addAll(List.of(arguments));
     return command;
   }

@@ -1,14 +1,10 @@
 package io.tenure.cli.data;
 
-import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.Libc;
-import io.tenure.cli.local.JavaCommand;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,34 +12,17 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A command that ends, with all its descendants, by a deadline that the caller keeps extending.
  *
- * <p>Its parent is a runner, which reports its pid and exit code. The runner's parent is a
- * watchdog, which enforces the deadline also when this JVM is killed or paused. If the watchdog is
- * killed or paused instead, this JVM ends every descendant that it has, so it must have no other
- * children.
+ * <p>Its parent is a runner, which reports its pid and exit code. The runner's parent is a {@link
+ * Watchdog}, which enforces the deadline also when this JVM is killed or paused.
  */
 final class SupervisedProcess implements AutoCloseable {
-  /** Variables that only the command gets, because they configure the launcher's JVM or bash. */
-  private static final List<String> SAVED_VARIABLES =
-      List.of(
-          "JAVA_TOOL_OPTIONS",
-          "_JAVA_OPTIONS",
-          "JDK_JAVA_OPTIONS",
-          "FUNCNEST",
-          "POSIXLY_CORRECT",
-          "TMOUT");
-
-  /** Each bash on the way overwrites these with its own options. */
-  private static final List<String> REMOVED_VARIABLES = List.of("SHELLOPTS", "BASHOPTS");
-
   private final Duration gracePeriod;
-  private final Libc.Pipe controlPipe;
-  private final ProcessHandle watchdog;
+  private final Watchdog watchdog;
   private final CompletableFuture<Integer> commandPid = new CompletableFuture<>();
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
   private @Nullable SignalForwarder signalForwarder;
@@ -62,73 +41,24 @@ final class SupervisedProcess implements AutoCloseable {
       List<Integer> descriptors,
       Duration gracePeriod)
       throws IOException {
-    if (!Files.exists(Path.of("/proc/thread-self/children"))) {
-      throw new IOException(
-          "/proc/thread-self/children does not exist; lock run needs a kernel with"
-              + " CONFIG_PROC_CHILDREN");
-    }
     this.gracePeriod = gracePeriod;
-    Libc.becomeSubreaper();
-    controlPipe = Libc.createPipe();
-    Libc.setNonBlocking(controlPipe.writeDescriptor());
-    Libc.Pipe statusPipe = Libc.createPipe();
-    BufferedReader status =
-        Files.newBufferedReader(Path.of("/proc/self/fd/" + statusPipe.readDescriptor()));
-
-    List<Integer> pipeEnds = List.of(controlPipe.readDescriptor(), statusPipe.writeDescriptor());
-    List<String> launcherCommand =
-        JavaCommand.createCommand(
-            List.of(
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-MaxFDLimit",
-                "-Xmx32m",
-                "-cp",
-                System.getProperty("java.class.path")),
-            SubreaperLauncher.class.getName(),
-            Stream.of(
-                    pipeEnds,
-                    List.of(gracePeriod.toMillis() / 10, ProcessHandle.current().pid()),
-                    List.of(commandLength),
-                    descriptors)
-                .flatMap(List::stream)
-                .map(String::valueOf)
-                .toList());
-    Libc.setInheritedDescriptors(Stream.concat(pipeEnds.stream(), descriptors.stream()).toList());
-    long watchdogPid =
-        Libc.spawnProcess(
-            launcherCommand.stream().map(ByteStrings::encodeText).toList(),
-            createEnvironment(variables));
-    watchdog = ProcessHandle.of(watchdogPid).orElseThrow();
-    pipeEnds.forEach(Libc::closeDescriptor);
-    var _ = watchdog.onExit().thenRun(this::reportLostSupervision);
-    Thread.ofPlatform().name("command-status").daemon().start(() -> readStatus(status));
+    watchdog = new Watchdog("runner.bash", commandLength, variables, descriptors, gracePeriod);
+    watchdog.runAtExit(this::reportLostSupervision);
+    Thread.ofPlatform().name("command-status").daemon().start(this::readStatus);
   }
 
-  private static List<String> createEnvironment(Map<String, String> variables) throws IOException {
-    List<String> environment = new ArrayList<>();
-    for (String entry : ByteStrings.readEnvironment()) {
-      String name = entry.split("=", 2)[0];
-      if (!REMOVED_VARIABLES.contains(name) && !variables.containsKey(name)) {
-        environment.add(SAVED_VARIABLES.contains(name) ? "tenure_saved_" + entry : entry);
-      }
-    }
-    variables.forEach((name, value) -> environment.add(ByteStrings.encodeText(name + "=" + value)));
-    return environment;
-  }
-
-  private void readStatus(BufferedReader status) {
-    try (status) {
-      commandPid.complete(Integer.parseInt(status.readLine()));
-      exitCode.complete(Integer.parseInt(status.readLine()));
-    } catch (IOException | NumberFormatException _) {
+  private void readStatus() {
+    try {
+      commandPid.complete(watchdog.readStatus());
+      exitCode.complete(watchdog.readStatus());
+    } catch (IOException _) {
       reportLostSupervision();
     }
   }
 
   private void reportLostSupervision() {
-    exitCode.completeExceptionally(
-        new IOException("a process that supervises the command has exited; the command was ended"));
+    commandPid.completeExceptionally(Watchdog.createSupervisionException());
+    exitCode.completeExceptionally(Watchdog.createSupervisionException());
   }
 
   /**
@@ -139,8 +69,9 @@ final class SupervisedProcess implements AutoCloseable {
     if (closed) {
       throw new IOException("the process is exiting");
     }
+    watchdog.setKillTarget(commandPid.join());
     signalForwarder = new SignalForwarder(this::sendSignal);
-    sendLine(
+    watchdog.sendLine(
         variables.entrySet().stream()
             .map(variable -> variable.getKey() + "=" + variable.getValue())
             .collect(Collectors.joining(" ")));
@@ -152,7 +83,7 @@ final class SupervisedProcess implements AutoCloseable {
    */
   synchronized void setDeadline(long deadlineNanos) throws IOException {
     this.deadlineNanos = deadlineNanos;
-    sendLine(Long.toString(toUptimeCentiseconds(deadlineNanos)));
+    watchdog.sendLine(Long.toString(toUptimeCentiseconds(deadlineNanos)));
   }
 
   /** Returns whether the command has exited, or is no longer supervised. */
@@ -181,33 +112,16 @@ final class SupervisedProcess implements AutoCloseable {
       return;
     }
     closed = true;
-    Libc.closeDescriptor(controlPipe.writeDescriptor());
     if (signalForwarder != null) {
       signalForwarder.close();
     }
     long overdueNanos = Math.max(0, System.nanoTime() - deadlineNanos);
-    watchdog
-        .onExit()
-        .completeOnTimeout(watchdog, gracePeriod.toNanos() - overdueNanos, TimeUnit.NANOSECONDS)
-        .join();
-    do {
-      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
-    } while (Libc.waitForChild());
+    watchdog.endProcesses(gracePeriod.minusNanos(overdueNanos));
   }
 
   private void sendSignal(int signal) {
-    var _ =
-        commandPid.thenAccept(
-            pid -> {
-              if (!exitCode.isDone()) {
-                Libc.sendSignal(pid, signal);
-              }
-            });
-  }
-
-  private void sendLine(String line) {
-    if (!closed) {
-      Libc.writeLine(controlPipe.writeDescriptor(), line);
+    if (!exitCode.isDone()) {
+      Libc.sendSignal(commandPid.join(), signal);
     }
   }
 

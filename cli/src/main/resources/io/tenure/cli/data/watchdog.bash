@@ -4,7 +4,7 @@
 #
 # Arguments: the control descriptor, the runner's start descriptor, and the grace period in
 # centiseconds. The first control line has the command's variables. Each further line is a deadline
-# in centiseconds of /proc/uptime.
+# in centiseconds of /proc/uptime. `tenure feed` sends no line. Exit code 0 means that no descendant is left.
 
 read_uptime() {
   read -r tenure_uptime _ </proc/uptime
@@ -22,7 +22,7 @@ compute_timeout() {
 # Sets tenure_deadline from the next control line, or fails and keeps it. Takes options of `read`.
 read_deadline() {
   local line
-  read -r -u "$tenure_control" "$@" line && tenure_deadline=$line
+  read -r "$@" line && tenure_deadline=$line
 }
 
 # Appends the descendants of process $1 to tenure_pids.
@@ -50,7 +50,7 @@ signal_descendants() {
 # Starts the command once there is a future deadline, and returns when the last one has passed.
 supervise_command() {
   tenure_deadline=0
-  read -r -u "$tenure_control" tenure_variables || return
+  read -r tenure_variables || return
   until compute_timeout; do
     read_deadline || return
   done
@@ -60,7 +60,8 @@ supervise_command() {
 
 trap '' HUP INT QUIT TERM USR1 USR2 PIPE # This process must not end before its descendants.
 exec 2>/dev/null
-tenure_control=$1 tenure_start=$2 tenure_grace=$3
+exec <&"$1" # `read -t` fails on a descriptor above 1,023.
+tenure_start=$2 tenure_grace=$3
 supervise_command
 
 # The grace period starts no later than the deadline, even if this process was paused past it.
@@ -69,3 +70,4 @@ tenure_deadline=$(((tenure_uptime < tenure_deadline ? tenure_uptime : tenure_dea
 compute_timeout && signal_descendants TERM
 while compute_timeout && signal_descendants 0; do sleep 0.01; done
 while signal_descendants KILL; do sleep 0.01; done
+exit 0

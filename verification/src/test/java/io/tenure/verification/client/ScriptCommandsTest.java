@@ -107,6 +107,63 @@ class ScriptCommandsTest {
     assertDescendantEndsBeforeNextGrant("ignored");
   }
 
+  @Test
+  void endsDescendantWhileWatchdogIsPaused() throws Exception {
+    startDetachedDescendant("paused", Map.of());
+    sendSignal("STOP", readPid("watchdog"));
+    sendSignal("KILL", readPid("command"));
+    assertDescendantEndsBeforeNextGrant("paused");
+  }
+
+  @Test
+  void endsCommandWhenEverySupervisorIsKilled() throws Exception {
+    Process run = startDetachedDescendant("unsupervised", Map.of());
+    List<ProcessHandle> descendants = run.descendants().toList();
+    List<Long> supervisorPids = List.of(run.pid(), readPid("watchdog"), readPid("runner"));
+    try {
+      for (String signal : List.of("STOP", "KILL")) {
+        for (long pid : supervisorPids) {
+          sendSignal(signal, pid);
+        }
+      }
+      client.acquireLock("unsupervised", LockOptions.defaults().waitUpTo(Duration.ofSeconds(30)));
+      assertThat(Path.of("/proc/%d/cwd".formatted(readPid("command"))).toFile()).doesNotExist();
+    } finally {
+      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /** The sidecar is a child of the process that becomes {@code tenure}. */
+  @ParameterizedTest
+  @CsvSource({"true,0", "kill -KILL $(cut -d' ' -f4 /proc/$PPID/stat); sleep 100,3"})
+  void leavesCallersProcessesRunning(String command, int expectedExitCode) throws Exception {
+    ProcessBuilder builder = commands.createCommand("lock run sidecar -- sh -c", command);
+    builder.command().addAll(0, List.of("sh", "-c", "sleep 100 & echo $! >pid; exec \"$@\"", "sh"));
+
+    assertThat(commands.startProcess(builder.directory(directory.toFile())).waitFor())
+        .isEqualTo(expectedExitCode);
+    assertThat(Path.of("/proc/%d/cwd".formatted(readPid("pid"))).toFile()).exists();
+    sendSignal("KILL", readPid("pid"));
+  }
+
+  @Test
+  void runsCommandBesideManyInheritedDescriptors() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand("lock run descriptors -- sh -c", "sleep 1; exit 7");
+    builder
+        .command()
+        .addAll(
+            0,
+            List.of(
+                "bash",
+                "-c",
+                "ulimit -Sn 2048; for _ in {1..1100}; do exec {descriptor}</dev/null; done; exec"
+                    + " \"$@\"",
+                "bash"));
+
+    assertThat(commands.startProcess(builder).waitFor()).isEqualTo(7);
+  }
+
   private Process startDetachedDescendant(String lockName, Map<String, String> environment)
       throws Exception {
     ProcessBuilder builder = createDetachedDescendant(lockName);
@@ -288,10 +345,16 @@ class ScriptCommandsTest {
 
   /** The first run's command would write its older value as soon as the second run has ended. */
   @ParameterizedTest
-  @CsvSource({"--cursor-file,TERM", "--cursor-file,KILL", "--consumer,TERM"})
-  void endsFeedCommandBeforeNextRunDeliversNewerChanges(String option, String signal)
-      throws Exception {
-    String key = "mirror" + option + signal;
+  @CsvSource({
+    "--cursor-file,TERM,timeout 100",
+    "--cursor-file,KILL,timeout 100",
+    "--consumer,TERM,timeout 100",
+    "--cursor-file,TERM,setsid -w",
+    "--cursor-file,KILL,setsid -w"
+  })
+  void endsFeedCommandBeforeNextRunDeliversNewerChanges(
+      String option, String signal, String launcher) throws Exception {
+    String key = "mirror" + option + signal + launcher.charAt(0);
     client.put(key, "older");
     String feed =
         "feed --from earliest --until-caught-up --prefix %s %s %s --exec"
@@ -302,10 +365,10 @@ class ScriptCommandsTest {
             feed,
             """
             cd %s; cat >batch
-            timeout 100 sh -c 'echo $$ >new; mv new pid; until [ -e resume ]; do sleep 0.01; done
+            %s sh -c 'echo $$ >new; mv new pid; until [ -e resume ]; do sleep 0.01; done
               tail -n 1 batch >mirror'
             """
-                .formatted(directory));
+                .formatted(directory, launcher));
     waitUntil(() -> Files.exists(directory.resolve("pid")));
     sendSignal(signal, firstRun.pid());
     firstRun.waitFor();
@@ -317,6 +380,94 @@ class ScriptCommandsTest {
     waitUntil(() -> !Files.exists(workingDirectory));
 
     assertThat(directory.resolve("mirror")).content().contains("newer");
+  }
+
+  @Test
+  void acknowledgesBatchOnlyAfterItsBackgroundProcesses() throws Exception {
+    client.put("background", "value");
+    String feed = createFeedArguments("background") + " --timeout 5s --exec";
+    Path output = directory.resolve("output");
+
+    assertThat(commands.runCommand(1, feed, "sleep 100 & echo $! >" + directory.resolve("pid")))
+        .contains("background process");
+    assertThat(Path.of("/proc/" + readPid("pid"))).doesNotExist();
+    commands.runCommand(
+        0,
+        feed,
+        "batch=$(cat); (sleep 1; echo \"$batch\" >%s) >/dev/null 2>&1 &".formatted(output));
+    assertThat(output).content().contains("background");
+  }
+
+  @Test
+  void endsDaemonOfFeedCommandWhenFeedEnds() throws Exception {
+    client.put("daemon", "value");
+    commands.runCommand(
+        0,
+        createFeedArguments("daemon") + " --exec",
+        "setsid sleep 100 >/dev/null 2>&1 & echo $! >" + directory.resolve("pid"));
+    assertThat(Path.of("/proc/" + readPid("pid"))).doesNotExist();
+  }
+
+  /** As after a write-back error, only the first sync of the printed change fails. */
+  @Test
+  void savesNoCursorAfterFailedSyncOfOutput() throws Exception {
+    Path source =
+        Files.writeString(
+            directory.resolve("shim.c"),
+            """
+            #include <errno.h>
+            #include <sys/syscall.h>
+            #include <unistd.h>
+            int fsync(int descriptor) {
+              static int failure_count;
+              if (descriptor == 1 && lseek(1, 0, SEEK_CUR) > 0 && failure_count++ == 0) {
+                errno = EIO;
+                return -1;
+              }
+              return syscall(SYS_fsync, descriptor);
+            }
+            """);
+    String library = directory.resolve("shim.so").toString();
+    assertThat(
+            new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library, source.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    client.put("unsynced", "value");
+    String feed = createFeedArguments("unsynced");
+    ProcessBuilder builder = commands.createCommand(feed.replace(" --until-caught-up", ""));
+    builder.environment().put("LD_PRELOAD", library);
+
+    assertThat(
+            commands
+                .startProcess(builder.redirectOutput(directory.resolve("output").toFile()))
+                .waitFor())
+        .isEqualTo(3);
+    assertThat(commands.runCommand(0, feed + " --exec cat")).contains("unsynced");
+  }
+
+  @Test
+  void refusesCursorLinkWithoutTarget() throws Exception {
+    Path link =
+        Files.createSymbolicLink(directory.resolve("cursor"), directory.resolve("unmounted"));
+
+    assertThat(commands.runCommand(2, createFeedArguments("link") + " --exec cat"))
+        .contains("unmounted, which does not exist");
+    assertThat(link).isSymbolicLink();
+  }
+
+  @Test
+  void refusesCursorFileOfSomePartitionsUnlessTheyAreNamed() throws Exception {
+    String feed = createFeedArguments("partial") + " --exec cat";
+    commands.runCommand(0, feed + " --partition 0");
+
+    assertThat(commands.runCommand(2, feed)).contains("covers 1 of 4 partitions");
+    commands.runCommand(0, feed + " --partition 0");
+  }
+
+  private String createFeedArguments(String prefix) {
+    return "feed --from earliest --until-caught-up --prefix %s --cursor-file %s"
+        .formatted(prefix, directory.resolve("cursor"));
   }
 
   private long readPid(String fileName) throws IOException {

@@ -1,0 +1,222 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.common.ByteStrings;
+import io.tenure.cli.common.Libc;
+import io.tenure.cli.local.JavaCommand;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A process that ends all its descendants when this JVM closes it or dies. Its only child is a
+ * runner, which starts the user's commands and reports on them in status lines.
+ *
+ * <p>If the watchdog is killed or paused, this JVM ends the descendants. If both are killed, the
+ * kernel ends the {@linkplain #setKillTarget kill target}.
+ */
+final class Watchdog {
+  /** Variables that only the command gets, because they configure the launcher's JVM or bash. */
+  private static final List<String> SAVED_VARIABLES =
+      List.of(
+          "JAVA_TOOL_OPTIONS",
+          "_JAVA_OPTIONS",
+          "JDK_JAVA_OPTIONS",
+          "FUNCNEST",
+          "POSIXLY_CORRECT",
+          "TMOUT");
+
+  /** Each bash on the way overwrites these with its own options. */
+  private static final List<String> REMOVED_VARIABLES = List.of("SHELLOPTS", "BASHOPTS");
+
+  private static final Duration KILL_INTERVAL = Duration.ofMillis(10);
+
+  /** The caller's own processes, which this one inherited when it was executed. */
+  private final Set<ProcessHandle> inheritedProcesses =
+      ProcessHandle.current().descendants().collect(Collectors.toSet());
+
+  private final Libc.Pipe controlPipe;
+
+  /** Both ends are open in this JVM and the watchdog, and in no other process. */
+  private final Libc.Pipe killPipe;
+
+  private final BufferedReader status;
+  private final ProcessHandle process;
+
+  /** Requested once: after an exit, {@link ProcessHandle#onExit} may see a reused pid. */
+  private final CompletableFuture<ProcessHandle> exit;
+
+  private boolean closed;
+
+  /**
+   * @param runnerScript takes the start and status descriptors, this process's pid and {@code
+   *     runnerArgument}
+   * @param descriptors what the runner inherits beside the standard three
+   * @param gracePeriod the time from SIGTERM to SIGKILL
+   */
+  Watchdog(
+      String runnerScript,
+      int runnerArgument,
+      Map<String, String> variables,
+      List<Integer> descriptors,
+      Duration gracePeriod)
+      throws IOException {
+    if (!Files.exists(Path.of("/proc/thread-self/children"))) {
+      throw new IOException(
+          "/proc/thread-self/children does not exist; running a command needs a kernel with"
+              + " CONFIG_PROC_CHILDREN");
+    }
+    Libc.becomeSubreaper();
+    controlPipe = Libc.createPipe();
+    Libc.setNonBlocking(controlPipe.writeDescriptor());
+    killPipe = Libc.createPipe();
+    Libc.Pipe statusPipe = Libc.createPipe();
+    status = Files.newBufferedReader(Libc.getDescriptorPath(statusPipe.readDescriptor()));
+
+    List<Integer> pipeEnds = List.of(controlPipe.readDescriptor(), statusPipe.writeDescriptor());
+    List<Integer> inheritedDescriptors =
+        Stream.of(
+                pipeEnds,
+                List.of(killPipe.readDescriptor(), killPipe.writeDescriptor()),
+                descriptors)
+            .flatMap(List::stream)
+            .toList();
+    List<String> launcherCommand =
+        JavaCommand.createCommand(
+            List.of(
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-MaxFDLimit",
+                "-Xmx32m",
+                "-cp",
+                System.getProperty("java.class.path")),
+            SubreaperLauncher.class.getName(),
+            Stream.concat(
+                    Stream.of(
+                        runnerScript,
+                        ProcessHandle.current().pid(),
+                        runnerArgument,
+                        gracePeriod.toMillis() / 10),
+                    inheritedDescriptors.stream())
+                .map(String::valueOf)
+                .toList());
+    Libc.setInheritedDescriptors(inheritedDescriptors);
+    long pid =
+        Libc.spawnProcess(
+            launcherCommand.stream().map(ByteStrings::encodeText).toList(),
+            createEnvironment(variables));
+    process = ProcessHandle.of(pid).orElseThrow();
+    exit = process.onExit();
+    pipeEnds.forEach(Libc::closeDescriptor);
+  }
+
+  private static List<String> createEnvironment(Map<String, String> variables) throws IOException {
+    List<String> environment = new ArrayList<>();
+    for (String entry : ByteStrings.readEnvironment()) {
+      String name = entry.split("=", 2)[0];
+      if (!REMOVED_VARIABLES.contains(name) && !variables.containsKey(name)) {
+        environment.add(SAVED_VARIABLES.contains(name) ? "tenure_saved_" + entry : entry);
+      }
+    }
+    variables.forEach((name, value) -> environment.add(ByteStrings.encodeText(name + "=" + value)));
+    return environment;
+  }
+
+  static IOException createSupervisionException() {
+    return new IOException(
+        "a process that supervises the command has exited; the command was ended");
+  }
+
+  void runAtExit(Runnable action) {
+    var _ = exit.thenRun(action);
+  }
+
+  /** Waits for the runner's next status line, and throws if the runner has failed. */
+  int readStatus() throws IOException {
+    try {
+      return Integer.parseInt(status.readLine());
+    } catch (NumberFormatException _) {
+      throw createSupervisionException();
+    }
+  }
+
+  /** Sends a control line of {@code watchdog.bash}. */
+  synchronized void sendLine(String line) {
+    if (!closed) {
+      Libc.writeLine(controlPipe.writeDescriptor(), line);
+    }
+  }
+
+  /**
+   * Selects what the kernel kills once no supervisor is left: a pid, or a negated process group.
+   */
+  void setKillTarget(int target) {
+    Libc.killOnLastClose(killPipe, target);
+  }
+
+  /**
+   * Returns the pids of the runner and the commands' orphans, or throws if they are being ended.
+   */
+  synchronized List<Long> listChildren() throws IOException {
+    String pids =
+        closed
+            ? ""
+            : Files.readString(Path.of("/proc/%1$d/task/%1$d/children".formatted(process.pid())));
+    if (pids.isBlank()) {
+      throw createSupervisionException();
+    }
+    return Stream.of(pids.strip().split(" ", -1)).map(Long::valueOf).toList();
+  }
+
+  /**
+   * Ends every descendant, and waits for that, also for a process that it may not signal. The
+   * watchdog gets {@code timeout} to do so by itself.
+   */
+  synchronized void endProcesses(Duration timeout) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    Libc.closeDescriptor(controlPipe.writeDescriptor());
+    for (Duration remaining = timeout; !waitForExit(remaining); remaining = KILL_INTERVAL) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      Libc.sendSignal(process.pid(), Libc.SIGCONT);
+    }
+    if (!Libc.reapChild(process.pid())) {
+      killOrphans();
+    }
+  }
+
+  private boolean waitForExit(Duration timeout) {
+    return exit.thenApply(_ -> true)
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  /** The descendants of a watchdog that has failed have moved to this process. */
+  private void killOrphans() {
+    List<ProcessHandle> orphans;
+    do {
+      orphans =
+          ProcessHandle.current()
+              .children()
+              .filter(Predicate.not(inheritedProcesses::contains))
+              .toList();
+      orphans.stream()
+          .flatMap(orphan -> Stream.concat(Stream.of(orphan), orphan.descendants()))
+          .toList()
+          .forEach(ProcessHandle::destroyForcibly);
+      orphans.forEach(orphan -> Libc.reapChild(orphan.pid()));
+    } while (!orphans.isEmpty());
+  }
+}
