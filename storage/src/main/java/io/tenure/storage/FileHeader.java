@@ -33,10 +33,11 @@ public final class FileHeader {
    * Returns the body of the header at the start of {@code content}, or null if the header is torn
    * or damaged.
    *
+   * @param clusterId null accepts any cluster
    * @throws IOException if an intact header has an unknown format version or another cluster id
    */
   public static @Nullable ByteReader decode(
-      String fileName, int magic, UUID clusterId, byte[] content) throws IOException {
+      String fileName, int magic, @Nullable UUID clusterId, byte[] content) throws IOException {
     if (content.length < FIXED_BYTES) {
       return null;
     }
@@ -56,7 +57,7 @@ public final class FileHeader {
               .formatted(fileName, version, FORMAT_VERSION));
     }
     UUID fileClusterId = reader.readUuid();
-    if (!fileClusterId.equals(clusterId)) {
+    if (clusterId != null && !fileClusterId.equals(clusterId)) {
       throw new IOException(
           "file %s belongs to cluster %s, not to cluster %s; check the data directory"
               .formatted(fileName, fileClusterId, clusterId));
@@ -67,6 +68,11 @@ public final class FileHeader {
   /** Returns the format version of a header that {@link #decode} has accepted. */
   public static int getVersion(byte[] content) {
     return new ByteReader(content, VERSION_OFFSET, Integer.BYTES).readInt();
+  }
+
+  /** Returns the cluster id of a header that {@link #decode} has accepted. */
+  public static UUID getClusterId(byte[] content) {
+    return new ByteReader(content, VERSION_OFFSET + Integer.BYTES, 2 * Long.BYTES).readUuid();
   }
 
   private static int computeChecksum(byte[] header, int length) {

@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.Appender;
 import io.tenure.protocol.access.AuditLog;
+import io.tenure.storage.ProcessHalt;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class LogQueue extends AsyncAppender {
   static void installQueues() {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     installQueues(context);
+    ProcessHalt.setLogFlusher(LogQueue::flushQueues);
     var _ = AuditLimiter.installLimiter(context);
   }
 

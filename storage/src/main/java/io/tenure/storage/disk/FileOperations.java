@@ -2,19 +2,26 @@ package io.tenure.storage.disk;
 
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 
+import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.DiskFile;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -100,13 +107,60 @@ public final class FileOperations {
         file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
   }
 
+  /**
+   * Returns the content of {@code file}.
+   *
+   * @throws DataDamagedException if the disk cannot read it
+   */
+  public static byte[] readFile(Path file) throws IOException {
+    try (DiskFile input = FileSystemFile.openForReading(file)) {
+      byte[] content = new byte[Math.toIntExact(input.getSize())];
+      input.read(0, ByteBuffer.wrap(content));
+      return content;
+    }
+  }
+
+  /** Returns the absolute path as the kernel sees it. Its string depends on the locale. */
+  public static byte[] getPathBytes(Path path) {
+    String encoded = path.toUri().getRawPath().replaceFirst("(?<=.)/$", "").replace("+", "%2B");
+    return URLDecoder.decode(encoded, StandardCharsets.ISO_8859_1)
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  /** Returns the size of the files below {@code root}. */
+  public static long measureTree(Path root) throws IOException {
+    long byteCount = 0;
+    for (Path path : listTree(root)) {
+      byteCount += Files.size(path);
+    }
+    return byteCount;
+  }
+
+  /** Copies {@code source} and everything below it, and syncs each file and directory. */
+  public static void copyTree(Path source, Path target) throws IOException {
+    List<Path> copies = new ArrayList<>();
+    for (Path path : listTree(source)) {
+      Path copy = target.resolve(source.relativize(path));
+      copies.add(Files.copy(path, copy, StandardCopyOption.COPY_ATTRIBUTES));
+    }
+    for (Path copy : copies) {
+      try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.READ)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  private static List<Path> listTree(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.toList();
+    }
+  }
+
   /** Deletes {@code root} and everything below it, if it exists. */
   public static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
+      for (Path path : listTree(root).reversed()) {
+        Files.delete(path);
       }
     }
   }

@@ -1,6 +1,8 @@
 package io.tenure.storage.disk;
 
+import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.DiskFile;
+import io.tenure.storage.DiskErrors;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,10 +19,19 @@ final class FileSystemFile implements DiskFile {
   private final FileChannel channel;
 
   FileSystemFile(Path path) throws IOException {
-    this.path = path;
-    this.channel =
+    this(
+        path,
         FileChannel.open(
-            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  private FileSystemFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
+  }
+
+  static FileSystemFile openForReading(Path path) throws IOException {
+    return new FileSystemFile(path, FileChannel.open(path, StandardOpenOption.READ));
   }
 
   @Override
@@ -32,10 +43,29 @@ final class FileSystemFile implements DiskFile {
   public void read(long offset, ByteBuffer target) throws IOException {
     long endOffset = offset + target.remaining();
     while (target.hasRemaining()) {
-      if (channel.read(target, endOffset - target.remaining()) < 0) {
+      if (readWithRetry(target, endOffset - target.remaining()) < 0) {
         throw new EOFException(
             "%s has %d bytes; cannot read offsets %d to %d"
                 .formatted(path, channel.size(), offset, endOffset));
+      }
+    }
+  }
+
+  /** A sector that the disk fails to read twice is damaged, like one that fails its checksum. */
+  private int readWithRetry(ByteBuffer target, long offset) throws IOException {
+    for (boolean firstAttempt = true; ; firstAttempt = false) {
+      try {
+        return channel.read(target, offset);
+      } catch (IOException failure) {
+        if (!DiskErrors.reportsUnreadableData(failure)) {
+          throw failure;
+        }
+        if (!firstAttempt) {
+          throw new DataDamagedException(
+              "file %s is unreadable between offsets %d and %d: %s"
+                  .formatted(path, offset, offset + target.remaining(), failure.getMessage()),
+              failure);
+        }
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.tenure.storage.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -11,6 +12,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /** The functions of Linux's C library that storage needs and the JDK does not offer. */
 @SuppressWarnings("restricted")
@@ -23,6 +25,7 @@ public final class NativeCalls {
   private static final MethodHandle FREE = linkHandle("free", FunctionDescriptor.ofVoid(ADDRESS));
   private static final MethodHandle OPEN = linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
+  private static final MethodHandle ON_EXIT = linkFunction("on_exit", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle SETLOCALE =
       linkFunction("setlocale", JAVA_LONG, JAVA_INT, ADDRESS);
   private static final MethodHandle FADVISE =
@@ -38,6 +41,23 @@ public final class NativeCalls {
       long _ = (long) SETLOCALE.invokeExact(LC_MESSAGES, arena.allocateFrom("C"));
     } catch (Throwable failure) {
       throw new LinkageError("cannot call setlocale", failure);
+    }
+  }
+
+  /**
+   * Makes C's {@code exit}, which also ends {@link Runtime#halt}, skip the exit handlers that have
+   * been registered so far. Handlers run last first, and the new one is {@code _exit}.
+   */
+  public static void skipExitHandlers() {
+    MemorySegment exitFunction = Linker.nativeLinker().defaultLookup().findOrThrow("_exit");
+    int result;
+    try {
+      result = (int) ON_EXIT.invokeExact(exitFunction, MemorySegment.NULL);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call on_exit", failure);
+    }
+    if (result != 0) {
+      throw new OutOfMemoryError("on_exit cannot register a handler");
     }
   }
 
@@ -66,7 +86,10 @@ public final class NativeCalls {
   /** Returns a read-only descriptor, or -1. */
   static int openFile(Path path) {
     try (Arena arena = Arena.ofConfined()) {
-      return (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+      byte[] name = FileOperations.getPathBytes(path);
+      MemorySegment terminatedName =
+          arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(name, name.length + 1));
+      return (int) OPEN.invokeExact(terminatedName, O_RDONLY_CLOEXEC);
     } catch (Throwable failure) {
       throw new LinkageError("cannot call open", failure);
     }

@@ -1,5 +1,6 @@
 package io.tenure.storage.state;
 
+import io.tenure.storage.ProcessHalt;
 import java.io.IOException;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.FlushJobInfo;
@@ -28,7 +29,7 @@ final class FlushBarrier extends AbstractEventListener {
       action.run();
     } catch (IOException | RuntimeException | Error failure) {
       LOGGER.error("The process ends, because the state store cannot sync its values", failure);
-      Runtime.getRuntime().halt(1);
+      ProcessHalt.haltProcess();
     }
   }
 }

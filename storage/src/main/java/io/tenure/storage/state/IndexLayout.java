@@ -14,6 +14,7 @@ import org.rocksdb.RocksDBException;
  * journal/state-reads.md.
  */
 final class IndexLayout {
+  private static final String TOTALS_PROPERTY = "rocksdb.aggregated-table-properties";
   private static final String WHOLE_OPTIONS = "{index_type=kBinarySearch;partition_filters=false}";
   private static final String PARTITIONED_OPTIONS =
       "{index_type=kTwoLevelIndexSearch;partition_filters=true}";
@@ -41,13 +42,23 @@ final class IndexLayout {
 
   /** Adapts to the current table files. */
   synchronized void updateLayout() throws RocksDBException {
-    Map<String, String> totals = database.getMapProperty("rocksdb.aggregated-table-properties");
+    Map<String, String> totals = readTotals();
     boolean overBudget =
         getTotal(totals, "index_size") + getTotal(totals, "filter_size") > budgetBytes;
     blockCacheNeeded = overBudget || getTotal(totals, "index_partitions") > 0;
     if (overBudget != partitioned) {
       database.setOptions(createTableOptions(overBudget ? PARTITIONED_OPTIONS : WHOLE_OPTIONS));
       partitioned = overBudget;
+    }
+  }
+
+  private Map<String, String> readTotals() throws RocksDBException {
+    try {
+      return database.getMapProperty(TOTALS_PROPERTY);
+    } catch (RocksDBException _) {
+      // That call reports every failure as NotFound. This one throws the table's own error.
+      var _ = database.getPropertiesOfAllTables();
+      return database.getMapProperty(TOTALS_PROPERTY);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tenure.storage.state;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.storage.DiskErrors;
+import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -47,7 +49,8 @@ final class RocksCalls {
     }
   }
 
-  static boolean isDiskFull(RocksDBException failure) {
+  /** RocksDB resumes only after ENOSPC. An exceeded quota makes it refuse all further writes. */
+  private static boolean isDiskFull(RocksDBException failure) {
     return failure.getStatus() != null
         && failure.getStatus().getSubCode() == Status.SubCode.NoSpace;
   }
@@ -56,8 +59,15 @@ final class RocksCalls {
     String message = "state store: " + failure.getMessage();
     boolean corrupt =
         failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
-    return corrupt || message.contains("No such file or directory")
-        ? new DataDamagedException(message, failure)
-        : new IOException(message, failure);
+    // These are RocksDB's descriptions of its two kinds of read. A failed write or sync is no
+    // damage.
+    boolean unreadable =
+        (message.contains("While pread") || message.contains("While reading file"))
+            && DiskErrors.reportsUnreadableData(failure);
+    if (corrupt || unreadable || message.contains("No such file or directory")) {
+      return new DataDamagedException(message, failure);
+    }
+    IOException translated = new IOException(message, failure);
+    return DiskErrors.reportsFullDisk(failure) ? new DiskFullException(translated) : translated;
   }
 }

@@ -5,8 +5,12 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.StateStore;
+import io.tenure.storage.DiskErrors;
 import io.tenure.storage.FileHeader;
+import io.tenure.storage.disk.AsciiPath;
+import io.tenure.storage.disk.FileOperations;
 import io.tenure.storage.disk.FileSystemDirectory;
+import io.tenure.storage.disk.NativeCalls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,6 +27,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
@@ -61,6 +66,9 @@ final class RocksStateStore implements StateStore {
   /** A compaction of level 0 rewrites the whole next level, so it waits for this many files. */
   private static final int LEVEL_0_FILE_COUNT = 6;
 
+  private static boolean nativeLibraryLoaded;
+
+  private final AsciiPath databasePath;
   private final RateLimiter rateLimiter;
   private final Options options;
   private final RocksDB database;
@@ -77,11 +85,13 @@ final class RocksStateStore implements StateStore {
   private @Nullable SharedSnapshot lastSnapshot;
 
   private RocksStateStore(
+      AsciiPath databasePath,
       RateLimiter rateLimiter,
       FlushBarrier flushBarrier,
       Options options,
       RocksDB database,
       long indexBudgetBytes) {
+    this.databasePath = databasePath;
     this.rateLimiter = rateLimiter;
     this.flushBarrier = flushBarrier;
     this.options = options;
@@ -105,7 +115,7 @@ final class RocksStateStore implements StateStore {
     boolean exists =
         names.contains(HEADER_FILE_NAME)
             && FileHeader.decode(
-                    headerPath.toString(), MAGIC, clusterId, Files.readAllBytes(headerPath))
+                    headerPath.toString(), MAGIC, clusterId, FileOperations.readFile(headerPath))
                 != null;
     // Without CURRENT, RocksDB would create an empty database and delete the tables.
     if (exists
@@ -116,6 +126,7 @@ final class RocksStateStore implements StateStore {
               .formatted(path, exists ? "CURRENT" : HEADER_FILE_NAME));
     }
     loadNativeLibrary(path);
+    AsciiPath databasePath = AsciiPath.open(path);
     RateLimiter rateLimiter = new RateLimiter(UNLIMITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
     FlushBarrier flushBarrier = new FlushBarrier();
     Options options =
@@ -127,15 +138,17 @@ final class RocksStateStore implements StateStore {
     try {
       store =
           new RocksStateStore(
+              databasePath,
               rateLimiter,
               flushBarrier,
               options,
-              RocksDB.open(options, path.toString()),
+              RocksDB.open(options, databasePath.getName()),
               computeIndexBudgetBytes(memoryBytes));
     } catch (RocksDBException failure) {
       options.close();
       rateLimiter.close();
       flushBarrier.close();
+      databasePath.close();
       throw RocksCalls.translateFailure(failure);
     }
     try (DiskFile file = directory.openFile(HEADER_FILE_NAME)) {
@@ -157,8 +170,17 @@ final class RocksStateStore implements StateStore {
    * every killed process would leave a copy.
    */
   private static synchronized void loadNativeLibrary(Path directory) throws IOException {
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
-    RocksDB.loadLibrary();
+    if (!nativeLibraryLoaded) {
+      try (AsciiPath path = AsciiPath.open(directory)) {
+        NativeLibraryLoader.getInstance().loadLibrary(path.getName());
+      }
+      RocksDB.loadLibrary();
+      // The default environment registers an exit handler that joins RocksDB's threads. It would
+      // wait for ever for one that is inside FlushBarrier when the JVM stops.
+      var _ = Env.getDefault();
+      NativeCalls.skipExitHandlers();
+      nativeLibraryLoaded = true;
+    }
     Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }
 
@@ -274,7 +296,7 @@ final class RocksStateStore implements StateStore {
       indexLayout.updateLayout();
     } catch (RocksDBException failure) {
       // A change of options writes a file. On a full disk the next update repeats it.
-      if (!RocksCalls.isDiskFull(failure)) {
+      if (!DiskErrors.reportsFullDisk(failure)) {
         throw RocksCalls.translateFailure(failure);
       }
     }
@@ -330,5 +352,6 @@ final class RocksStateStore implements StateStore {
     options.close();
     rateLimiter.close();
     flushBarrier.close();
+    databasePath.close();
   }
 }

@@ -1,9 +1,11 @@
 package io.tenure.storage.valuelog;
 
+import io.tenure.core.store.DataDamagedException;
 import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reclaims the space of replaced records. A pass selects the emptiest segments, finds their live
@@ -18,6 +22,8 @@ import java.util.stream.Collectors;
  * together. A segment is deleted once a flush has made the index without it durable.
  */
 final class GarbageCollector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
+
   /** One read covers records that are at most this far apart. */
   private static final int MAX_READ_GAP_BYTES = 32 << 10;
 
@@ -231,7 +237,11 @@ final class GarbageCollector {
         readBuffer = new byte[length + length / 4];
       }
       Segment segment = log.getSegment(first);
-      segment.readRange(offset, readBuffer, length);
+      try {
+        segment.readRange(offset, readBuffer, length);
+      } catch (DataDamagedException _) {
+        readRecordsSeparately(segment, offset, moves.subList(start, end));
+      }
       if (evictsPages) {
         segment.cache.evictRange(offset, length);
       }
@@ -241,6 +251,22 @@ final class GarbageCollector {
       }
     }
     return targets;
+  }
+
+  /** An unreadable record becomes zeros, so that its row fails its checksum at the next read. */
+  private void readRecordsSeparately(Segment segment, int bufferOffset, List<Move> moves)
+      throws IOException {
+    for (Move move : moves) {
+      int offset = Location.getOffset(move.source());
+      byte[] record = new byte[Location.getRecordBytes(move.source())];
+      try {
+        segment.readRange(offset, record, record.length);
+      } catch (DataDamagedException damage) {
+        LOGGER.error("A row of the state store is damaged: {}", damage.getMessage());
+        Arrays.fill(record, (byte) 0);
+      }
+      System.arraycopy(record, 0, readBuffer, offset - bufferOffset, record.length);
+    }
   }
 
   private boolean canExtendRead(long first, long last, long next) {

@@ -1,6 +1,7 @@
 package io.tenure.storage.valuelog;
 
 import io.tenure.core.state.format.DamagedRowException;
+import io.tenure.core.store.DataDamagedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,8 +71,12 @@ final class RowReads implements AutoCloseable {
     byte[] record = read.record;
     if (record == null) {
       record = new byte[Location.getRecordBytes(read.location)];
-      log.getSegment(read.location)
-          .readRange(Location.getOffset(read.location), record, record.length);
+      try {
+        log.getSegment(read.location)
+            .readRange(Location.getOffset(read.location), record, record.length);
+      } catch (DataDamagedException damage) {
+        throw new DamagedRowException(read.key, damage);
+      }
     }
     byte[] value = RecordBuffer.decodeValue(read.key, record);
     if (value == null) {

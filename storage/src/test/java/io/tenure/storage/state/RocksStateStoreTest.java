@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.disk.FileSystemDirectory;
+import io.tenure.storage.log.DiskFullException;
 import io.tenure.testing.JavaProcesses;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,15 +28,19 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 final class RocksStateStoreTest {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
@@ -315,6 +321,99 @@ final class RocksStateStoreTest {
       assertThat(rows.size() % KEYS_PER_BATCH).isZero();
       assertThat(rows.lastKey()).isEqualTo(toHex(createKey(rows.size() - 1)));
     }
+  }
+
+  /** Lets RocksDB's flush thread fail in the barrier, or exits while it is inside. */
+  static final class ExitingProcess {
+    private ExitingProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      RocksStateStore store = openStore(Path.of(arguments[0]));
+      CompletableFuture<Boolean> barrierEntered = new CompletableFuture<>();
+      store.setFlushBarrier(
+          () -> {
+            if (arguments[1].equals("failure")) {
+              throw new IOException("sync failed");
+            }
+            barrierEntered.complete(true);
+            while (true) {
+              LockSupport.park();
+            }
+          });
+      var _ =
+          barrierEntered.thenRunAsync(
+              arguments[1].equals("exit")
+                  ? () -> System.exit(5)
+                  : () -> Runtime.getRuntime().halt(6));
+      writeNumberedBatch(store, 0);
+      store.flush();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"failure, 3", "exit, 5", "halt, 6"})
+  void processEndsWhileFlushThreadIsInBarrier(String cause, int exitCode) throws Exception {
+    Process process =
+        JavaProcesses.createBuilder(ExitingProcess.class, path.toString(), cause).start();
+    try {
+      assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(process.exitValue()).isEqualTo(exitCode);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** The names are a character above U+FFFF in UTF-8, and an umlaut in ISO 8859-1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%F0%A0%AE%B7", "gr%FCn+a"})
+  void reopensBelowPathThatIsNotAscii(String encodedName) throws IOException {
+    Path storePath = Path.of(URI.create(path.toUri() + encodedName + "/state"));
+    try (RocksStateStore store = openStore(storePath)) {
+      writeNumberedBatch(store, 0);
+      store.flush();
+    }
+    assertThat(storePath.resolve("CURRENT")).exists();
+    try (RocksStateStore store = openStore(storePath)) {
+      assertThat(store.getValues(List.of(createKey(0))).getFirst()).hasSize(500);
+    }
+  }
+
+  @Test
+  void reportsDamagedPropertiesOfTableThatOpeningDoesNotLoad() throws Exception {
+    openStore(path).close();
+    try (Options options = new Options().setDisableAutoCompactions(true);
+        RocksDB database = RocksDB.open(options, path.toString());
+        FlushOptions flushOptions = new FlushOptions()) {
+      for (int number = 0; number < 60; number++) {
+        database.put(createKey(number), new byte[1]);
+        database.flush(flushOptions);
+        database.compactRange(createKey(number), createKey(number));
+      }
+    }
+    List<String> tables =
+        FileSystemDirectory.open(path).listFiles().stream()
+            .filter(name -> name.endsWith(".sst"))
+            .toList();
+    assertThat(tables).hasSize(60);
+    Path table = path.resolve(tables.get(30));
+    flipBit(table, Files.size(table) - 300);
+    assertThatThrownBy(() -> openStore(path)).isInstanceOf(DataDamagedException.class);
+  }
+
+  @Test
+  void classifiesErrorsOfOperatingSystem() {
+    assertThat(translateError("While appending to file: 17.sst: Disk quota exceeded"))
+        .isInstanceOf(DiskFullException.class);
+    assertThat(translateError("While pread offset 0 len 53: 17.sst: Input/output error"))
+        .isInstanceOf(DataDamagedException.class);
+    assertThat(translateError("While fdatasync: 17.sst: Input/output error"))
+        .isExactlyInstanceOf(IOException.class);
+  }
+
+  private static IOException translateError(String message) {
+    return RocksCalls.translateFailure(
+        new RocksDBException(
+            message, new Status(Status.Code.IOError, Status.SubCode.None, message)));
   }
 
   private Path createStoreAndFindFile(String nameFragment) throws IOException {

@@ -307,6 +307,25 @@ final class ValueLogStoreTest {
     assertOnlyFirstRowIsDamaged(1);
   }
 
+  @Test
+  void confinesUnreadableRecordToItsRowAlsoWhenItIsRelocated() throws IOException {
+    ValueLogStore store = node.openStore();
+    putRows(0, 1, 2, 300);
+    long intactBytes = node.getUsedBytes();
+    putRows(0, 0, 1, 300);
+    putRows(0, 2, 1000, 300);
+    store.flush();
+    node.directory.openFile(Segment.formatName(1)).truncate(intactBytes);
+    node.cacheHitProbability = 0;
+    assertThatThrownBy(() -> store.getValues(List.of(createKey(0, 0))))
+        .isInstanceOf(DamagedRowException.class);
+    node.holdFreeBytes(10_000);
+    store.writeBatch(batch -> batch.deleteRange(createKey(0, 2), MAX_KEY));
+    node.collectAllGarbage();
+    assertThat(node.directory.listFiles()).doesNotContain(Segment.formatName(1));
+    assertOnlyFirstRowIsDamaged(1);
+  }
+
   private void assertOnlyFirstRowIsDamaged(int intactCount) throws IOException {
     assertThat(node.store.tryGetValue(createKey(0, 0))).isSameAs(StateStore.WOULD_BLOCK);
     assertThatThrownBy(() -> node.getValue(createKey(0, 0)))

@@ -15,4 +15,13 @@ public final class DamagedRowException extends DataDamagedException {
             .formatted(HexFormat.of().formatHex(storeKey)));
     this.storeKey = storeKey;
   }
+
+  /** Describes a row that cannot be read at all. */
+  public DamagedRowException(byte[] storeKey, DataDamagedException cause) {
+    super(
+        "the state row with key %s is lost: %s"
+            .formatted(HexFormat.of().formatHex(storeKey), cause.getMessage()),
+        cause);
+    this.storeKey = storeKey;
+  }
 }
