@@ -5,30 +5,26 @@ import io.tenure.storage.disk.FileOperations;
 import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A directory that one process has locked, with that process's id in the file {@code pid}. */
 public final class DataDirectory implements Closeable {
   public static final String PID_FILE = "pid";
-  static final String LOCK_FILE = "tenure.lock";
 
-  /** Closing any descriptor of a file drops this JVM's lock on it, so none is opened twice. */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private final Directory directory;
-  private final FileChannel lockChannel;
+  private final LockFile lock;
 
-  private DataDirectory(Path path, Directory directory, FileChannel lockChannel) {
+  private DataDirectory(Path path, Directory directory, LockFile lock) {
     this.path = path;
     this.directory = directory;
-    this.lockChannel = lockChannel;
+    this.lock = lock;
   }
 
   /**
@@ -43,21 +39,16 @@ public final class DataDirectory implements Closeable {
     }
     Directory directory = FileSystemDirectory.open(path);
     Path realPath = path.toRealPath();
-    if (LOCKED_PATHS.contains(realPath)) {
+    LockFile lock = LockFile.tryLock(path);
+    if (lock == null) {
       throw createLockedError(path);
     }
-    FileChannel lockChannel =
-        FileChannel.open(
-            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    DataDirectory dataDirectory = new DataDirectory(realPath, directory, lockChannel);
+    DataDirectory dataDirectory = new DataDirectory(realPath, directory, lock);
     try {
-      if (lockChannel.tryLock() == null) {
-        throw createLockedError(path);
-      }
       String pid = ProcessHandle.current().pid() + "\n";
       dataDirectory.replaceFile(PID_FILE, pid.getBytes(StandardCharsets.UTF_8));
     } catch (IOException | RuntimeException exception) {
-      lockChannel.close();
+      lock.close();
       throw exception;
     }
     LOCKED_PATHS.add(realPath);
@@ -84,13 +75,12 @@ public final class DataDirectory implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (!lockChannel.isOpen()) {
+    if (!lock.isLocked()) {
       return;
     }
-    try (lockChannel) {
-      directory.deleteFile(PID_FILE);
-    } finally {
+    try (lock) {
       LOCKED_PATHS.remove(path);
+      directory.deleteFile(PID_FILE);
     }
   }
 

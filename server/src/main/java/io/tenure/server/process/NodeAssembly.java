@@ -34,6 +34,7 @@ public record NodeAssembly(
     if (storeId == null) {
       storeId = storage.assignStoreId(context.clusterId());
     }
+    storage.markStoresComplete();
     NetworkManagerLink managerLink =
         new NetworkManagerLink(
             context, logStore, config.managers(), config.createDescriptor(storeId));

@@ -6,7 +6,6 @@ import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
-import io.tenure.runtime.Directory;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.storage.disk.FileSystemDirectory;
@@ -14,14 +13,11 @@ import io.tenure.storage.log.DiskLogStore;
 import io.tenure.storage.state.StateStores;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,23 +27,28 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The stores count only while the identity holds a store id. The id is written after they are
  * created and erased before they are moved, so a crash at any point never leaves incomplete stores
- * under an id that the manager regards as intact (R7, R16).
+ * under an id that the manager regards as intact (R7, R16). Each store names its node and store id,
+ * and a directory with another's store is refused unchanged.
  */
-final class NodeDirectory implements NodeStorage {
+final class NodeDirectory implements NodeStorage, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
   static final String IDENTITY_FILE = "identity";
   private static final String JOURNAL_DIRECTORY = "journal";
   private static final String STATE_DIRECTORY = "state";
-  private static final String DAMAGED_DIRECTORY = "damaged";
   private static final List<String> STORE_DIRECTORIES = List.of(JOURNAL_DIRECTORY, STATE_DIRECTORY);
 
   private final DataDirectory dataDirectory;
   private final String nodeName;
+  private final List<StoreVolume> volumes;
+  private final DamagedCopies damagedCopies;
   private @Nullable NodeIdentity identity;
 
   private NodeDirectory(DataDirectory dataDirectory, String nodeName) {
     this.dataDirectory = dataDirectory;
     this.nodeName = nodeName;
+    this.volumes =
+        STORE_DIRECTORIES.stream().map(name -> new StoreVolume(dataDirectory, name)).toList();
+    this.damagedCopies = new DamagedCopies(dataDirectory.getPath(), volumes);
   }
 
   /** Locks {@code path} and reads its identity. */
@@ -57,14 +58,20 @@ final class NodeDirectory implements NodeStorage {
     try {
       directory.loadIdentity();
     } catch (IOException | RuntimeException exception) {
-      directory.dataDirectory.close();
+      directory.close();
       throw exception;
     }
     return directory;
   }
 
-  DataDirectory getDataDirectory() {
-    return dataDirectory;
+  /** Releases the locks. */
+  @Override
+  public void close() throws IOException {
+    try (dataDirectory) {
+      for (StoreVolume volume : volumes) {
+        volume.close();
+      }
+    }
   }
 
   Path getJournalPath() {
@@ -77,7 +84,6 @@ final class NodeDirectory implements NodeStorage {
 
   @Override
   public LogStore openLogStore(NodeContext context, List<Closeable> resources) throws IOException {
-
     DiskLogStore store =
         DiskLogStore.open(
             context, FileSystemDirectory.open(getJournalPath()), BootClock.readBootId());
@@ -116,61 +122,19 @@ final class NodeDirectory implements NodeStorage {
    */
   @Override
   public void resetStores() throws IOException {
-    List<String> movedNames = new ArrayList<>();
-    for (String name : STORE_DIRECTORIES) {
-      if (StoreVolume.hasEntries(resolvePath(name))) {
-        movedNames.add(name);
-      }
+    for (StoreVolume volume : volumes) {
+      volume.lockDirectory();
+      volume.deleteIncompleteStore();
     }
-    if (!movedNames.isEmpty()) {
-      Path copy = selectCopyPath(movedNames);
-      FileSystemDirectory.open(resolvePath(DAMAGED_DIRECTORY)).sync();
-      Directory copyDirectory = FileSystemDirectory.open(copy);
-      for (String name : movedNames) {
-        getVolume(name).moveStore(copy.resolve(name));
-      }
-      copyDirectory.sync();
-      LOG.warn("Moved the old stores to {}", copy);
+    damagedCopies.moveStores();
+    for (StoreVolume volume : volumes) {
+      volume.markIncomplete();
     }
-    for (String name : STORE_DIRECTORIES) {
-      FileSystemDirectory.open(resolvePath(name)).sync();
-    }
-  }
-
-  /**
-   * Returns the path of the next copy, or of the last one if a crash left it without {@code names}.
-   */
-  private Path selectCopyPath(List<String> names) throws IOException {
-    int lastNumber = listCopyNumbers().stream().max(Integer::compare).orElse(1);
-    Path last = getCopyPath(lastNumber);
-    boolean used =
-        Files.exists(last.resolve(IDENTITY_FILE))
-            || names.stream().anyMatch(name -> Files.exists(last.resolve(name)));
-    return used ? getCopyPath(lastNumber + 1) : last;
-  }
-
-  private Path getCopyPath(int number) {
-    return resolvePath(DAMAGED_DIRECTORY).resolve(Integer.toString(number));
   }
 
   /** Returns the absolute paths of the damaged copies. Thread-safe. */
   List<String> listDamagedCopies() throws IOException {
-    return listCopyNumbers().stream()
-        .sorted()
-        .map(number -> getCopyPath(number).toAbsolutePath().toString())
-        .toList();
-  }
-
-  private List<Integer> listCopyNumbers() throws IOException {
-    try (Stream<Path> entries = Files.list(resolvePath(DAMAGED_DIRECTORY))) {
-      return entries
-          .map(entry -> String.valueOf(entry.getFileName()))
-          .filter(name -> name.matches("[1-9][0-9]{0,8}"))
-          .map(Integer::valueOf)
-          .toList();
-    } catch (NoSuchFileException _) {
-      return List.of(); // An operator may delete the directory at any time.
-    }
+    return damagedCopies.listPaths().stream().map(Path::toString).toList();
   }
 
   /**
@@ -178,42 +142,36 @@ final class NodeDirectory implements NodeStorage {
    * which starts at two reserves. Thread-safe.
    */
   boolean needsSpaceOfDamagedCopies(NodeSettings settings) throws IOException {
-    if (listCopyNumbers().isEmpty()) {
-      return false;
-    }
-    FileStore disk = Files.getFileStore(dataDirectory.getPath());
-    return disk.getUsableSpace() / 3 < settings.computeDiskReserveBytes(disk.getTotalSpace());
+    return damagedCopies.isSpaceNeeded(settings);
   }
 
   /** Deletes the damaged copies unless, by {@code map}, a partition may need them. Thread-safe. */
   void reclaimDamagedCopies(ClusterMap map) throws IOException {
     if (map.isEveryPartitionReplicated()) {
-      for (int number : listCopyNumbers()) {
-        LOG.warn(
-            "Deleting {}, because disk space is low and no partition needs it",
-            getCopyPath(number));
-        FileOperations.deleteTree(getCopyPath(number));
+      for (Path copy : damagedCopies.listPaths()) {
+        LOG.warn("Deleting {}, because disk space is low and no partition needs it", copy);
+        FileOperations.deleteTree(copy);
       }
     }
   }
 
   @Override
   public UUID assignStoreId(UUID clusterId) throws IOException {
-    for (int number : listCopyNumbers()) {
-      // This makes the copy a data directory. Under a new store id, R7 never counts it as intact.
-      if (!Files.exists(getCopyPath(number).resolve(IDENTITY_FILE))) {
-        try (DataDirectory copy = DataDirectory.lockDirectory(getCopyPath(number))) {
-          copy.replaceFile(
-              IDENTITY_FILE, new NodeIdentity(clusterId, nodeName, UUID.randomUUID()).encode());
-        }
-      }
-    }
-    for (String name : STORE_DIRECTORIES) {
-      getVolume(name).updateMarker();
-    }
+    damagedCopies.assignIdentities(clusterId, nodeName);
     UUID storeId = UUID.randomUUID();
-    writeIdentity(new NodeIdentity(clusterId, nodeName, storeId));
+    for (StoreVolume volume : volumes) {
+      volume.updateMarker();
+      new StoreOwner(clusterId, nodeName, volume.name, storeId).writeFile(volume.path);
+    }
+    writeIdentity(new NodeIdentity(clusterId, nodeName, storeId, /* hasOwnerFiles= */ true));
     return storeId;
+  }
+
+  @Override
+  public void markStoresComplete() throws IOException {
+    for (StoreVolume volume : volumes) {
+      volume.markComplete();
+    }
   }
 
   /** Refuses a directory in which {@link #resetStores} would move another program's files. */
@@ -221,8 +179,7 @@ final class NodeDirectory implements NodeStorage {
     if (Files.exists(path.resolve(ManagerConfig.RAFT_DIRECTORY))) {
       throw new ConfigurationException("data directory %s belongs to a manager".formatted(path));
     }
-    if (Files.exists(path.resolve(DataDirectory.LOCK_FILE))
-        || Files.exists(path.resolve(IDENTITY_FILE))) {
+    if (Files.exists(path.resolve(LockFile.NAME)) || Files.exists(path.resolve(IDENTITY_FILE))) {
       return;
     }
     for (String name : STORE_DIRECTORIES) {
@@ -234,40 +191,99 @@ final class NodeDirectory implements NodeStorage {
     }
   }
 
+  /** Every reason to refuse the directory is checked before anything counts as damage. */
   private void loadIdentity() throws IOException {
-    if (!Files.exists(resolvePath(IDENTITY_FILE))) {
-      return;
-    }
+    boolean hasIdentityFile = Files.exists(resolvePath(IDENTITY_FILE));
+    List<DataDamagedException> damages = new ArrayList<>();
     try {
-      identity = NodeIdentity.readFile(resolvePath(IDENTITY_FILE));
-      if (!identity.nodeName().equals(nodeName)) {
-        throw new ConfigurationException(
-            "data directory %s belongs to node '%s', not '%s'"
-                .formatted(dataDirectory.getPath(), identity.nodeName(), nodeName));
-      }
-      if (identity.storeId() != null) {
-        checkStores();
-      }
+      identity = hasIdentityFile ? NodeIdentity.readFile(resolvePath(IDENTITY_FILE)) : null;
     } catch (DataDamagedException damage) {
-      recordDamage(damage);
+      damages.add(damage);
+    }
+    if (identity != null && !identity.nodeName().equals(nodeName)) {
+      throw new ConfigurationException(
+          "data directory %s belongs to node '%s', not '%s'"
+              .formatted(dataDirectory.getPath(), identity.nodeName(), nodeName));
+    }
+    for (StoreVolume volume : volumes) {
+      if (hasIdentityFile) {
+        checkMounted(volume);
+      }
+      try {
+        checkStore(volume);
+      } catch (DataDamagedException damage) {
+        damages.add(damage);
+      }
+    }
+    for (StoreVolume volume : volumes) {
+      volume.lockDirectory();
+    }
+    if (!damages.isEmpty()) {
+      recordDamage(damages.getFirst());
+    } else if (identity != null && identity.storeId() != null) {
+      adoptStores(identity, identity.storeId());
     }
   }
 
   /** A volume that is mounted late is no damage: the other store must stay as it is. */
-  private void checkStores() throws IOException {
-    for (String name : STORE_DIRECTORIES) {
-      if (getVolume(name).isUnmounted()) {
+  private void checkMounted(StoreVolume volume) throws IOException {
+    boolean present;
+    if (identity == null || identity.storeId() == null) {
+      present =
+          StoreVolume.hasEntries(volume.path) || Files.exists(volume.path.resolve(LockFile.NAME));
+    } else {
+      present =
+          StoreVolume.hasEntries(volume.path)
+              && (!identity.hasOwnerFiles()
+                  || Files.exists(volume.path.resolve(StoreOwner.FILE_NAME)));
+    }
+    if (!present && volume.needsVolume()) {
+      throw new IOException(
+          ("%s is missing, empty or without its owner file, but belongs on a volume of its own;"
+                  + " mount that volume or, if its data is lost, delete %s so that the node starts"
+                  + " empty")
+              .formatted(volume.path, resolvePath(IDENTITY_FILE)));
+    }
+  }
+
+  /** Another store is no error of the configuration, so a supervisor tries again. */
+  private void checkStore(StoreVolume volume) throws IOException {
+    UUID storeId = getStoreId();
+    StoreOwner owner = StoreOwner.readFile(volume.path);
+    if (owner != null) {
+      if (!owner.nodeName().equals(nodeName)
+          || !owner.storeName().equals(volume.name)
+          || (identity != null && !owner.clusterId().equals(identity.clusterId()))) {
         throw new IOException(
-            ("%s is missing or empty, but belongs on a volume of its own; mount that volume or, if"
-                    + " its data is lost, delete %s so that the node starts empty")
-                .formatted(resolvePath(name), resolvePath(IDENTITY_FILE)));
+            "%s holds %s; mount the volume with the %s of node '%s' there"
+                .formatted(volume.path, owner, volume.name, nodeName));
+      }
+      if (storeId != null && !owner.storeId().equals(storeId)) {
+        throw new IOException(
+            ("%s holds %s, but %s has store id %s; mount the matching volume or, if its data is"
+                    + " lost, delete that file so that the node starts empty")
+                .formatted(volume.path, owner, resolvePath(IDENTITY_FILE), storeId));
       }
     }
-    for (String name : STORE_DIRECTORIES) {
-      if (!StoreVolume.hasEntries(resolvePath(name))) {
-        throw new DataDamagedException(resolvePath(name) + " is missing or empty");
+    if (storeId != null && !StoreVolume.hasEntries(volume.path)) {
+      throw new DataDamagedException(volume.path + " is missing or empty");
+    }
+    if (owner == null && identity != null && identity.hasOwnerFiles()) {
+      throw new DataDamagedException(volume.path.resolve(StoreOwner.FILE_NAME) + " is missing");
+    }
+  }
+
+  /** The stores of an earlier release, and those of a damaged copy, have no owner files yet. */
+  private void adoptStores(NodeIdentity loaded, UUID storeId) throws IOException {
+    for (StoreVolume volume : volumes) {
+      volume.updateMarker();
+      if (!loaded.hasOwnerFiles()) {
+        new StoreOwner(loaded.clusterId(), nodeName, volume.name, storeId).writeFile(volume.path);
       }
-      getVolume(name).updateMarker();
+    }
+    if (!loaded.hasOwnerFiles()) {
+      writeIdentity(
+          new NodeIdentity(loaded.clusterId(), nodeName, storeId, /* hasOwnerFiles= */ true));
     }
   }
 
@@ -278,9 +294,5 @@ final class NodeDirectory implements NodeStorage {
 
   private Path resolvePath(String name) {
     return dataDirectory.getPath().resolve(name);
-  }
-
-  private StoreVolume getVolume(String name) {
-    return new StoreVolume(dataDirectory, name);
   }
 }

@@ -10,6 +10,7 @@ import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.DiskErrors;
+import io.tenure.storage.log.DiskFullException;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -72,7 +73,7 @@ public final class NodeProcess extends ServerProcess {
     Ports.checkAvailable(config.listenAddress());
     NodeDirectory directory = openDirectory(config);
     NodeProcess process = new NodeProcess(config, security, directory, startListener);
-    process.startThread(config.name(), directory.getDataDirectory());
+    process.startThread(config.name(), directory);
     return process;
   }
 
@@ -173,7 +174,13 @@ public final class NodeProcess extends ServerProcess {
     boolean wasStarting = parts == null;
     parts = null;
     return NodeAssembly.recordDamage(directory, failure)
-        || (wasStarting && awaitDiskSpace(failure));
+        || ((wasStarting || needsReopening(failure)) && awaitDiskSpace(failure));
+  }
+
+  /** Returns whether a store has stopped for lack of space, as RocksDB does at a quota. */
+  private static boolean needsReopening(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof DiskFullException || needsReopening(failure.getCause()));
   }
 
   private static NodeDirectory openDirectory(NodeConfig config) throws IOException {

@@ -22,6 +22,9 @@ public interface NodeStorage {
   /** Durably assigns a new id to stores that were just created. */
   UUID assignStoreId(UUID clusterId) throws IOException;
 
+  /** Durably records that the stores may hold data. Until then, a reset deletes new ones. */
+  default void markStoresComplete() throws IOException {}
+
   /** Durably records that the stores must not be used again. */
   void recordDamage(DataDamagedException damage) throws IOException;
 

@@ -11,9 +11,13 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.Checksums;
+import io.tenure.storage.disk.FileOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeDirectoryTest {
@@ -39,7 +44,7 @@ class NodeDirectoryTest {
 
   @AfterEach
   void closeDirectory() throws IOException {
-    directory.getDataDirectory().close();
+    directory.close();
   }
 
   @Test
@@ -75,7 +80,8 @@ class NodeDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"identity", "journal", "state", "journal/first", "state/first"})
+  @ValueSource(
+      strings = {"identity", "journal", "state", "journal/first", "state/first", "state/owner"})
   void losesStoreIdWhenPartIsMissing(String name) throws IOException {
     Files.move(path.resolve(name), otherPath.resolve("removed"));
     reopenDirectory();
@@ -90,7 +96,8 @@ class NodeDirectoryTest {
     Files.createDirectories(volumePath.resolve("lost+found"));
     assertThatThrownBy(this::reopenDirectory).hasMessageContaining("mount that volume");
 
-    Files.move(otherPath.resolve("unmounted/first"), volumePath.resolve("first"));
+    FileOperations.deleteTree(volumePath);
+    Files.move(otherPath.resolve("unmounted"), volumePath);
     reopenDirectory();
     assertThat(directory.getStoreId()).isEqualTo(storeId);
   }
@@ -113,8 +120,8 @@ class NodeDirectoryTest {
     Path volumePath = moveJournalToVolume();
     directory.recordDamage(new DataDamagedException("checksum mismatch"));
     createStores("second");
-    assertThat(volumePath.toFile().list()).containsExactly("second");
-    assertThat(path.resolve("damaged/1/journal").toFile().list()).containsExactly("first");
+    assertThat(listStoreFiles(volumePath)).containsExactly("second");
+    assertThat(listStoreFiles(path.resolve("damaged/1/journal"))).containsExactly("first");
   }
 
   @Test
@@ -138,9 +145,9 @@ class NodeDirectoryTest {
       assertThat(directory.getClusterId()).isEqualTo(CLUSTER_ID);
       assertThat(createStores(fileName)).isNotEqualTo(storeId);
     }
-    assertThat(path.resolve("journal").toFile().list()).containsExactly("third");
-    assertThat(path.resolve("damaged/1/journal").toFile().list()).containsExactly("first");
-    assertThat(path.resolve("damaged/2/state").toFile().list()).containsExactly("second");
+    assertThat(listStoreFiles(path.resolve("journal"))).containsExactly("third");
+    assertThat(listStoreFiles(path.resolve("damaged/1/journal"))).containsExactly("first");
+    assertThat(listStoreFiles(path.resolve("damaged/2/state"))).containsExactly("second");
   }
 
   @Test
@@ -176,6 +183,121 @@ class NodeDirectoryTest {
     directory.reclaimDamagedCopies(createMap(1, true));
     assertThat(path.resolve("damaged/1")).doesNotExist();
     assertThat(path.resolve("journal/second")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"journal, node-1", "state, node-1", "journal, node-0", "state, node-0"})
+  void refusesStoreOfAnotherDirectoryUnchanged(String name, String owner) throws IOException {
+    Path otherStore = createOtherDirectory(owner).resolve(name);
+    closeDirectory();
+    swapDirectories(path.resolve(name), otherStore);
+    assertThatThrownBy(this::reopenDirectory)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("holds the %s of node '%s'", name, owner);
+    swapDirectories(path.resolve(name), otherStore);
+    reopenDirectory();
+    assertThat(directory.getStoreId()).isEqualTo(storeId);
+  }
+
+  @Test
+  void refusesStoreOfAnotherNodeWithoutIdentity() throws IOException {
+    swapDirectories(path.resolve("state"), createOtherDirectory("node-1").resolve("state"));
+    Files.delete(path.resolve("identity"));
+    assertThatThrownBy(this::reopenDirectory).hasMessageContaining("of node 'node-1'");
+  }
+
+  @Test
+  void refusesItsOwnStoresInEachOthersDirectories() throws IOException {
+    swapDirectories(path.resolve("journal"), path.resolve("state"));
+    assertThatThrownBy(this::reopenDirectory).hasMessageContaining("journal holds the state of");
+  }
+
+  @Test
+  void refusesVolumeOfAnotherProgramUnchanged() throws IOException {
+    Path volumePath = moveJournalToVolume();
+    swapDirectories(volumePath, Files.createDirectory(otherPath.resolve("application")));
+    Files.createFile(volumePath.resolve("table"));
+    assertThatThrownBy(this::reopenDirectory).hasMessageContaining("mount that volume");
+    assertThat(volumePath.toFile().list()).containsExactly("table");
+  }
+
+  @Test
+  void refusesLinkToJournalOfRunningNode() throws IOException {
+    Path copyPath = otherPath.resolve("copy");
+    FileOperations.copyTree(path, copyPath);
+    FileOperations.deleteTree(copyPath.resolve("journal"));
+    Files.createSymbolicLink(copyPath.resolve("journal"), path.resolve("journal"));
+    assertThatThrownBy(() -> NodeDirectory.open(copyPath, "node-0"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("journal is in use by another process");
+  }
+
+  @Test
+  void givesOwnerFilesToStoresOfEarlierRelease() throws IOException {
+    byte[] current = new NodeIdentity(CLUSTER_ID, "node-0", storeId).encode();
+    byte[] earlier = Arrays.copyOf(current, current.length - 1);
+    ByteBuffer.wrap(earlier).putInt(Checksums.computeChecksum(earlier, 4, earlier.length - 4));
+    Files.write(path.resolve("identity"), earlier);
+    Files.delete(path.resolve("journal/owner"));
+    Files.delete(path.resolve("state/owner"));
+    reopenDirectory();
+    assertThat(directory.getStoreId()).isEqualTo(storeId);
+    assertThat(StoreOwner.readFile(path.resolve("state")))
+        .isEqualTo(new StoreOwner(CLUSTER_ID, "node-0", "state", storeId));
+    assertThat(NodeIdentity.readFile(path.resolve("identity")).hasOwnerFiles()).isTrue();
+  }
+
+  @Test
+  void deletesStoresWhoseCreationDidNotEnd() throws IOException {
+    directory.recordDamage(new DataDamagedException("checksum mismatch"));
+    for (int attempt = 0; attempt < 3; attempt++) {
+      directory.resetStores();
+      Files.createFile(directory.getJournalPath().resolve("partial"));
+      reopenDirectory();
+    }
+    createStores("second");
+    assertThat(path.resolve("damaged").toFile().list()).containsExactly("1");
+    assertThat(listStoreFiles(path.resolve("damaged/1/journal"))).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesStateFromItsVolume(boolean interrupted) throws IOException {
+    Path volumePath = moveStateToVolume();
+    directory.recordDamage(new DataDamagedException("checksum mismatch"));
+    if (interrupted) {
+      Files.createDirectories(path.resolve("damaged/1/state.tmp/values"));
+      Files.move(path.resolve("journal"), path.resolve("damaged/1/journal"));
+      Path source = Files.createDirectories(volumePath.resolve("damaged/1.tmp"));
+      Files.move(volumePath.resolve("first"), source.resolve("first"));
+      reopenDirectory();
+    }
+    createStores("second");
+    assertThat(listStoreFiles(volumePath)).containsExactly("second");
+    assertThat(directory.listDamagedCopies()).hasSize(1);
+    assertThat(path.resolve("damaged/1/state/first")).exists();
+    assertThat(path.resolve("damaged/1/state/values/values-00001")).hasContent("value");
+  }
+
+  @Test
+  void keepsStateOnItsVolumeIfItCannotBeCopied() throws IOException {
+    Path volumePath = moveStateToVolume();
+    Files.createSymbolicLink(volumePath.resolve("unreadable"), Path.of("/proc/self/mem"));
+    for (String fileName : List.of("second", "third")) {
+      directory.recordDamage(new DataDamagedException("checksum mismatch"));
+      createStores(fileName);
+    }
+    assertThat(path.resolve("damaged/1/state")).isSymbolicLink();
+    assertThat(path.resolve("damaged/1/state/values/values-00001")).hasContent("value");
+    assertThat(path.resolve("damaged/2/state/second")).exists();
+
+    FileOperations.deleteTree(path.resolve("damaged"));
+    assertThat(directory.listDamagedCopies())
+        .singleElement()
+        .asString()
+        .endsWith("state/damaged/1");
+    directory.reclaimDamagedCopies(createMap(1, true));
+    assertThat(volumePath.resolve("damaged/1")).doesNotExist();
   }
 
   /** Returns a map whose only partition has the first incarnations of two nodes in sync. */
@@ -219,7 +341,43 @@ class NodeDirectoryTest {
     directory.resetStores();
     Files.createFile(directory.getJournalPath().resolve(fileName));
     Files.createFile(directory.getStatePath().resolve(fileName));
-    return directory.assignStoreId(CLUSTER_ID);
+    UUID newStoreId = directory.assignStoreId(CLUSTER_ID);
+    directory.markStoresComplete();
+    return newStoreId;
+  }
+
+  private static List<String> listStoreFiles(Path store) {
+    return Arrays.stream(store.toFile().list())
+        .filter(name -> !List.of("owner", "tenure.lock").contains(name))
+        .toList();
+  }
+
+  private void swapDirectories(Path first, Path second) throws IOException {
+    Path temporary = Files.move(first, otherPath.resolve("swapped"));
+    Files.move(second, first);
+    Files.move(temporary, second);
+  }
+
+  /** Creates the stores of another data directory, and returns its path. */
+  private Path createOtherDirectory(String nodeName) throws IOException {
+    Path otherNodePath = otherPath.resolve("node");
+    try (NodeDirectory other = NodeDirectory.open(otherNodePath, nodeName)) {
+      other.resetStores();
+      Files.createFile(other.getJournalPath().resolve("other"));
+      Files.createFile(other.getStatePath().resolve("other"));
+      other.assignStoreId(CLUSTER_ID);
+      other.markStoresComplete();
+    }
+    return otherNodePath;
+  }
+
+  private Path moveStateToVolume() throws IOException {
+    Path volumePath = Files.move(path.resolve("state"), otherPath.resolve("state-volume"));
+    Files.createSymbolicLink(path.resolve("state"), volumePath);
+    Files.createDirectory(volumePath.resolve("values"));
+    Files.writeString(volumePath.resolve("values/values-00001"), "value");
+    reopenDirectory();
+    return volumePath;
   }
 
   private Path moveJournalToVolume() throws IOException {
