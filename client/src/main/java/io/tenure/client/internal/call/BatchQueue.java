@@ -8,6 +8,7 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +69,26 @@ public final class BatchQueue {
     }
   }
 
-  /** Takes over {@code call} and returns true, if unstarted calls of its partition precede it. */
+  /**
+   * Takes over {@code call} and returns true, if unstarted calls of its partition precede it or its
+   * precondition is not met.
+   */
   boolean offerWrite(Call call) {
+    if (!isPreconditionMet(call)) {
+      addWrites(call.partition, new QueuedCall(call, getQueue(call.partition)));
+      return true;
+    }
     if (batches.isEmpty() && queuesByPartition.isEmpty()) {
       return false;
     }
     ArrayDeque<QueuedWrites> queue = getQueue(call.partition);
     advanceQueues(call.partition);
     return !queue.isEmpty() && queue.add(new QueuedCall(call, queue));
+  }
+
+  private static boolean isPreconditionMet(Call call) {
+    return call.precondition == null
+        || (call.precondition.isDone() && call.precondition.join().isEmpty());
   }
 
   /** Returns the queue of {@code partition}, with all its unstarted writes. */
@@ -99,30 +112,50 @@ public final class BatchQueue {
     }
   }
 
-  /** A single write, whose timeout runs while it waits. It never stays first in its queue. */
+  /** A single write, whose timeout runs while it waits. */
   private final class QueuedCall implements QueuedWrites {
     private final Call call;
+    private final ArrayDeque<QueuedWrites> queue;
     private final ScheduledTask timeout;
 
     QueuedCall(Call call, ArrayDeque<QueuedWrites> queue) {
       this.call = call;
+      this.queue = queue;
       call.deadlineNanos = loop.getNanos() + call.timeoutNanos;
-      timeout = loop.schedule(call.timeoutNanos, () -> reportTimeout(queue));
+      timeout = loop.schedule(call.timeoutNanos, this::reportTimeout);
+      if (call.precondition != null) {
+        var unused =
+            call.precondition.thenAccept(refusal -> loop.execute(() -> resumeCall(refusal)));
+      }
     }
 
     @Override
     public boolean fillWindow() {
+      if (!isPreconditionMet(call)) {
+        return true;
+      }
       timeout.cancel();
       starter.accept(call);
       return false;
     }
 
-    private void reportTimeout(ArrayDeque<QueuedWrites> queue) {
-      queue.remove(this);
+    private void resumeCall(Optional<Result> refusal) {
+      refusal.ifPresentOrElse(this::refuseCall, () -> advanceQueues(call.partition));
+    }
+
+    private void reportTimeout() {
       String message =
           "partition %d did not complete an earlier call of this client within the timeout of %d ms"
               .formatted(call.partition, TimeUnit.NANOSECONDS.toMillis(call.timeoutNanos));
-      call.listener.onResult(new Result.Failure(ErrorCode.UNAVAILABLE, message), 0);
+      refuseCall(new Result.Failure(ErrorCode.UNAVAILABLE, message));
+    }
+
+    private void refuseCall(Result refusal) {
+      if (queue.remove(this)) {
+        timeout.cancel();
+        advanceQueues(call.partition);
+        call.listener.onResult(refusal, 0);
+      }
     }
   }
 }

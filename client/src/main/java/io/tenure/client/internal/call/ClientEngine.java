@@ -197,16 +197,23 @@ public final class ClientEngine {
   public <T> CompletableFuture<T> publish(
       CompletableFuture<T> source, Function<T, CompletableFuture<Void>> disposer) {
     CompletableFuture<T> target = new CompletableFuture<>();
-    Futures.addCallbacks(target, unused -> source.cancel(false), unused -> source.cancel(false));
+    // This runs within the user's cancellation, so that the user's next call follows the disposal.
+    var unused =
+        target.whenComplete(
+            (delivered, failure) -> {
+              source.cancel(false);
+              Futures.addCallbacks(
+                  source,
+                  value -> {
+                    if (!value.equals(delivered)) {
+                      var unusedDisposal = disposer.apply(value);
+                    }
+                  },
+                  sourceFailure -> {});
+            });
     Futures.addCallbacks(
         source,
-        value ->
-            runCallback(
-                () -> {
-                  if (!target.complete(value)) {
-                    var unused = disposer.apply(value);
-                  }
-                }),
+        value -> runCallback(() -> target.complete(value)),
         failure -> runCallback(() -> target.completeExceptionally(failure)));
     return target;
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LockAcquisition} whose request is part of a transaction. Runs on the event loop. */
@@ -54,7 +55,7 @@ public final class AcquiringTransaction {
   }
 
   public void start() {
-    acquisition.sender = this::sendTransaction;
+    acquisition.callFactory = this::createCall;
     Futures.addCallbacks(future, unused -> {}, acquisition.getFuture()::completeExceptionally);
     Futures.addCallbacks(acquisition.getFuture(), this::deliverResult, this::reportFailure);
     acquisition.start();
@@ -66,9 +67,12 @@ public final class AcquiringTransaction {
     return new Operation.Transaction(transaction.conditions(), mutations);
   }
 
-  private void sendTransaction(Mutation.Acquire acquire, Call.Listener listener) {
+  private Call createCall(
+      Mutation.Acquire acquire,
+      Call.Listener listener,
+      @Nullable Consumer<Result> timeoutListener) {
     long startNanos = engine.getLoop().getNanos();
-    releasingCalls.startCall(
+    return releasingCalls.createCall(
         partition,
         createOperation(acquire),
         Call.Priority.NORMAL,
@@ -82,7 +86,8 @@ public final class AcquiringTransaction {
           } else {
             listener.onResult(result, startNanos);
           }
-        });
+        },
+        timeoutListener);
   }
 
   private void deliverResult(Lock lock) {

@@ -10,20 +10,11 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A lease that the user created. */
 public final class LeaseHold extends LocalHold implements Lease {
-  /**
-   * The locks that this lease is acquiring or holds. An acquisition whose outcome is unknown is
-   * cancelled by lease and name, which could release the grant of a second one.
-   */
-  final Set<String> reservedLockNames = new HashSet<>();
-
-  /** The locks whose wait is being cancelled, which cannot be acquired for the same reason. */
-  final Set<String> cancellingLockNames = new HashSet<>();
+  final LockNames lockNames = new LockNames();
 
   private LeaseHold(ClientEngine engine, LeaseRenewer renewer) {
     super(engine, renewer);
@@ -91,6 +82,7 @@ public final class LeaseHold extends LocalHold implements Lease {
   @Override
   void detachHold() {
     renewer.endLease();
+    lockNames.completeCalls();
   }
 
   @Override

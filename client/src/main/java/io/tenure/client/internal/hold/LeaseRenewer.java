@@ -207,7 +207,7 @@ final class LeaseRenewer {
   }
 
   private void startRelease(Operation operation, Consumer<Result> callback) {
-    engine.startCall(
+    Call call =
         new Call(
             LeaseIds.getPartition(leaseId),
             operation,
@@ -220,7 +220,12 @@ final class LeaseRenewer {
               if (result.isTransient() && !expired && !engine.isClosing()) {
                 loop.schedule(RETRY_DELAY_NANOS, () -> startRelease(operation, callback));
               }
-            }));
+            });
+    if (operation instanceof Operation.CancelWait) {
+      engine.startCallInTurn(call); // A queued acquisition may be waiting for it.
+    } else {
+      engine.startCall(call);
+    }
   }
 
   private void scheduleRenewal(long minDelayNanos) {

@@ -8,7 +8,6 @@ import io.tenure.client.LockHeldException;
 import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureException;
-import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Errors;
@@ -24,9 +23,10 @@ import io.tenure.protocol.request.Result;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.ScheduledTask;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +36,17 @@ import org.jspecify.annotations.Nullable;
 public final class LockAcquisition {
   private static final long POLL_MILLIS = 10_000;
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS + 2_000);
-  private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_WAIT_NANOS = Long.MAX_VALUE / 4;
+  private static final Result WITHDRAWN =
+      new Result.Failure(ErrorCode.UNAVAILABLE, "the acquisition was withdrawn");
+
+  /** Creates the call that sends an acquisition. See {@link Call#timeoutListener}. */
+  interface CallFactory {
+    Call createCall(
+        Mutation.Acquire acquire,
+        Call.Listener listener,
+        @Nullable Consumer<Result> timeoutListener);
+  }
 
   private final ClientEngine engine;
   private final EventLoop loop;
@@ -66,8 +75,10 @@ public final class LockAcquisition {
   /** The id of the candidate's claim, or 0 if no reply has told it. */
   private long claimId;
 
-  /** Replaces the call that sends the acquisition by itself. */
-  @Nullable BiConsumer<Mutation.Acquire, Call.Listener> sender;
+  /** Null without a shared lease. */
+  private @Nullable CompletableFuture<Optional<Result>> nameReservation;
+
+  CallFactory callFactory = this::createSingleCall;
 
   /** Validates the arguments, on any thread. */
   public LockAcquisition(
@@ -101,62 +112,87 @@ public final class LockAcquisition {
     startNanos = loop.getNanos();
     Futures.addCallbacks(future, unused -> {}, failure -> loop.execute(this::withdrawClaim));
     engine.abortOnClose(future, this::failAsClosed);
-    reserveName();
-  }
-
-  private void reserveName() {
     if (future.isDone()) {
       return;
     }
     if (sharedLease == null) {
       sendAcquire();
     } else if (sharedLease.renewer.isEnded()) {
-      failAcquisition(new LeaseNotFoundException(sharedLease + " has ended"));
-    } else if (sharedLease.cancellingLockNames.contains(name)) {
-      if (loop.getNanos() - startNanos < engine.getCallTimeoutNanos()) {
-        loop.schedule(CANCELLATION_CHECK_NANOS, this::reserveName);
-      } else {
-        failAcquisition(
-            new UnavailableException(
-                "partition %d has not confirmed the end of an earlier wait for %s"
-                    .formatted(partition, describeLock())));
-      }
-    } else if (sharedLease.reservedLockNames.add(name)) {
-      nameReserved = true;
-      sendAcquire();
+      failAcquisition(Errors.toException(createEndedLeaseRefusal(sharedLease)));
     } else {
-      failAcquisition(
-          new LockHeldException(
-              "%s already holds or waits for %s".formatted(sharedLease, describeLock())));
+      // The call takes its position in the write order now, and waits there for the name (R22).
+      CompletableFuture<Optional<Result>> reservation = new CompletableFuture<>();
+      nameReservation = reservation;
+      var unused =
+          sharedLease
+              .lockNames
+              .awaitEarlierCalls(name)
+              .thenRun(() -> reservation.complete(reserveName(sharedLease)));
+      sendAcquire();
     }
+  }
+
+  /** Returns a refusal unless it has reserved the name. */
+  private Optional<Result> reserveName(LeaseHold lease) {
+    if (future.isDone()) {
+      return Optional.of(WITHDRAWN);
+    }
+    if (lease.renewer.isEnded()) {
+      return Optional.of(createEndedLeaseRefusal(lease));
+    }
+    nameReserved = lease.lockNames.reserveName(name);
+    return nameReserved
+        ? Optional.empty()
+        : Optional.of(
+            new Result.Failure(
+                ErrorCode.LOCK_HELD,
+                "%s already holds or waits for %s".formatted(lease, describeLock())));
+  }
+
+  private static Result createEndedLeaseRefusal(LeaseHold lease) {
+    return new Result.Failure(ErrorCode.LEASE_NOT_FOUND, lease + " has ended");
   }
 
   private void sendAcquire() {
     acquireInFlight = true;
     claimId = 0;
+    Call call;
     if (sharedLease == null) {
       acquire =
           Operations.createAcquire(
               acquire.name(),
               options,
               LeaseRenewer.createSecret(engine, options.getLeaseOptions()));
-    }
-    if (sender != null) {
-      sender.accept(acquire, this::handleAcquireResult);
-      return;
-    }
-    Call call =
-        new Call(
-            partition,
-            acquire,
-            Call.Priority.NORMAL,
-            engine.getCallTimeoutNanos(),
-            this::handleAcquireResult);
-    if (sharedLease == null) {
       // Only the reply has the lease id with which an unclaimed grant can be released.
-      call.timeoutListener = result -> failAcquisition(Errors.toException(result));
+      call =
+          callFactory.createCall(
+              acquire,
+              this::handleAcquireResult,
+              result -> failAcquisition(Errors.toException(result)));
+    } else {
+      Runnable completion = sharedLease.lockNames.addCall(name);
+      call =
+          callFactory.createCall(
+              acquire,
+              (result, firstSendNanos) -> {
+                handleAcquireResult(result, firstSendNanos);
+                completion.run();
+              },
+              null);
+      call.precondition = nameReservation;
     }
     engine.startCall(call);
+  }
+
+  private Call createSingleCall(
+      Mutation.Acquire operation,
+      Call.Listener listener,
+      @Nullable Consumer<Result> timeoutListener) {
+    Call call =
+        new Call(
+            partition, operation, Call.Priority.NORMAL, engine.getCallTimeoutNanos(), listener);
+    call.timeoutListener = timeoutListener;
+    return call;
   }
 
   private void handleAcquireResult(Result result, long firstSendNanos) {
@@ -336,9 +372,12 @@ public final class LockAcquisition {
    */
   private void withdrawClaim() {
     cancelCandidate();
+    if (nameReservation != null) {
+      nameReservation.complete(Optional.of(WITHDRAWN));
+    }
     if (sharedLease != null && nameReserved && !acquireInFlight) {
       nameReserved = false;
-      sharedLease.reservedLockNames.remove(name);
+      sharedLease.lockNames.freeName(name);
     }
   }
 
@@ -351,9 +390,9 @@ public final class LockAcquisition {
     candidate = null;
     if (sharedLease == null) {
       renewer.endLease();
-    } else {
-      sharedLease.cancellingLockNames.add(name);
     }
+    Runnable completion =
+        sharedLease == null ? () -> {} : sharedLease.lockNames.addCancellation(name);
     renewer.sendRelease(
         new Operation.CancelWait(
             acquire.name(),
@@ -362,8 +401,8 @@ public final class LockAcquisition {
             claimId,
             renewer.getSecret()),
         result -> {
-          if (sharedLease != null && !result.isTransient()) {
-            sharedLease.cancellingLockNames.remove(name);
+          if (!result.isTransient()) {
+            completion.run();
           }
         });
   }

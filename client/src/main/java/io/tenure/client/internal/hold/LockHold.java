@@ -91,8 +91,13 @@ public final class LockHold extends LocalHold implements Lock {
       renewer.endLease();
     } else {
       renewer.removeHold(this);
-      sharedLease.reservedLockNames.remove(name());
+      sharedLease.lockNames.freeName(name());
     }
+  }
+
+  /** See {@link LockNames#addCall}. */
+  Runnable addReleasingCall() {
+    return sharedLease == null ? () -> {} : sharedLease.lockNames.addCall(name());
   }
 
   private void removeGrant() {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the calls that may release locks by name and token (R20). This client's holds on those
@@ -31,17 +32,35 @@ public final class ReleasingCalls {
   /** Starts {@code operation}, which is a transaction or a release. */
   public void startCall(
       int partition, Operation operation, Call.Priority priority, Consumer<Result> callback) {
+    engine.startCall(createCall(partition, operation, priority, callback, null));
+  }
+
+  /** Returns a call that must be started at once. See {@link Call#timeoutListener}. */
+  Call createCall(
+      int partition,
+      Operation operation,
+      Call.Priority priority,
+      Consumer<Result> callback,
+      @Nullable Consumer<Result> timeoutListener) {
     List<LockHold> holds = new ArrayList<>(0);
     Operation authorized = heldLocks.isEmpty() ? operation : addSecrets(operation, holds);
     holds.forEach(LockHold::suspendHold);
-    engine.startCall(
-        partition,
-        authorized,
-        priority,
+    List<Runnable> completions = holds.stream().map(LockHold::addReleasingCall).toList();
+    Consumer<Result> resumer =
         result -> {
           holds.forEach(hold -> endSuspension(hold, result));
-          callback.accept(result);
-        });
+          holds.clear(); // The result can follow a timeout.
+          completions.forEach(Runnable::run);
+        };
+    Call call =
+        new Call(
+            partition,
+            authorized,
+            priority,
+            engine.getCallTimeoutNanos(),
+            (result, firstSendNanos) -> resumer.andThen(callback).accept(result));
+    call.timeoutListener = timeoutListener == null ? null : resumer.andThen(timeoutListener);
+    return call;
   }
 
   private Operation addSecrets(Operation operation, List<LockHold> holds) {

@@ -7,6 +7,8 @@ import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,12 @@ public final class Call {
    * one maximum call timeout to learn the outcome.
    */
   public @Nullable Consumer<Result> timeoutListener;
+
+  /**
+   * If set, the call and the later writes to its partition wait for it, within their timeouts. It
+   * completes on the event loop, with the refusal that then ends the call, if any.
+   */
+  public @Nullable CompletableFuture<Optional<Result>> precondition;
 
   /** Replaces the client's own request id. */
   public @Nullable IdempotencyKey idempotencyKey;

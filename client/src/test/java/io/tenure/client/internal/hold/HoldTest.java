@@ -256,6 +256,79 @@ class HoldTest {
   }
 
   @Test
+  void releasesTheGrantOfATransactionThatTimedOut() {
+    assertThat(
+            cluster.awaitFailure(
+                client.transaction().acquire(name, LockOptions.defaults()).commitWithResultAsync()))
+        .isInstanceOf(OutcomeUnknownException.class);
+    results.put(
+        Operation.Transaction.class, new Result.Written(TOKEN, 0, false, List.of(), 10_000));
+    assertThat(cluster.awaitAttempt(Operation.CancelWait.class, 0).getOperation())
+        .hasFieldOrPropertyWithValue("leaseId", LEASE_ID);
+  }
+
+  @Test
+  void keepsAnAcquisitionThatAwaitsACancellationAheadOfLaterWrites() {
+    LockOptions options =
+        LockOptions.lease(cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults())));
+    results.put(Mutation.Acquire.class, QUEUED);
+    results.put(Mutation.Put.class, new Result.Written(9, 0));
+    results.put(Operation.Transaction.class, new Result.Written(8, 0, false, List.of(), 10_000));
+    results.remove(Operation.CancelWait.class);
+    cluster.await(client.tryAcquireLockAsync(name, options.waitUpTo(ofSeconds(1))));
+
+    var transaction =
+        client.transaction().acquire(name, options).put(name, "running").commitWithResultAsync();
+    CompletableFuture<Long> put = client.putAsync(name, "paused");
+    // The first cancellation times out, and the second is a new call.
+    cluster.awaitAttempt(Operation.CancelWait.class, 1).sendResult(new Result.Written(7, 0));
+    cluster.await(transaction);
+    cluster.await(put);
+    assertThat(cluster.attempts)
+        .containsSubsequence(
+            cluster.awaitAttempt(Operation.Transaction.class, 0),
+            cluster.awaitAttempt(Mutation.Put.class, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void decidesAnAcquisitionAfterAnEarlierReleasingTransaction(boolean committed) {
+    LockOptions options =
+        LockOptions.lease(cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults())));
+    Lock lock = acquireLock(options);
+    results.put(Mutation.Acquire.class, new Result.LockGranted(TOKEN + 5, LEASE_ID, 10_000));
+    results.put(
+        Operation.Transaction.class,
+        committed
+            ? new Result.Written(9, 0)
+            : new Result.Conflict(ErrorCode.CONDITION_FAILED, "exists", 0, 3, null));
+    var unused = client.transaction().ifAbsent(name).release(lock).commitAsync();
+    var acquisition = client.tryAcquireLockAsync(name, options);
+    // This release is queued behind the acquisition, which therefore must not wait for it.
+    var release = client.releaseLockAsync(name, TOKEN);
+
+    assertThat(cluster.await(acquisition).isPresent()).isEqualTo(committed);
+    cluster.await(release);
+    assertThat(cluster.findAttempts(Mutation.Acquire.class)).hasSize(committed ? 2 : 1);
+  }
+
+  @Test
+  void acquiresUnderASharedLeaseWheneverAnEarlierAcquisitionIsCancelled() {
+    LockOptions options =
+        LockOptions.lease(cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults())));
+    boolean cancelled = true;
+    for (int eventCount = 0; cancelled; eventCount++) {
+      CompletableFuture<Lock> acquisition = client.acquireLockAsync(name, options);
+      long lastEvent = simulation.getEventCount() + eventCount;
+      simulation.runUntil(() -> simulation.getEventCount() >= lastEvent, ofSeconds(10));
+      cancelled = acquisition.cancel(true);
+      if (cancelled) {
+        cluster.await(cluster.await(client.acquireLockAsync(name, options)).releaseAsync());
+      }
+    }
+  }
+
+  @Test
   void suspendsAHoldWhileATransactionMayReleaseIt() {
     Lock lock = acquireLock(LockOptions.defaults());
     CompletableFuture<Long> refused =
