@@ -27,7 +27,8 @@ public interface Hold extends AutoCloseable {
   /**
    * Runs {@code callback} once, on a thread of its own, if the hold is or has been lost, or its
    * client is closed while renewing it. It does not run if the same client released the hold before
-   * its loss. While it runs, the hold's lease and locks are not released.
+   * its loss, unless a transaction or {@code releaseLock} did that and is unanswered at the
+   * deadline or the call timeout. While it runs, the hold's lease and locks are not released.
    */
   void onLost(Runnable callback);
 

@@ -45,6 +45,7 @@ final class LeaseRenewer {
   private final ReleaseSecret secret;
   private volatile long lastSendNanos;
   private long deadlineNanos;
+  private long lossNanos;
   private long endNanos;
 
   /** Null until a loss callback starts. */
@@ -98,6 +99,18 @@ final class LeaseRenewer {
 
   long getDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  /** Returns the time by which a loss must be reported. */
+  long getLossNanos() {
+    return lossNanos;
+  }
+
+  /** After a pause, a call can start before the overdue loss timer has run. */
+  void endLeaseIfOverdue() {
+    if (loop.getNanos() >= lossNanos) {
+      endLease();
+    }
   }
 
   /**
@@ -193,12 +206,13 @@ final class LeaseRenewer {
   }
 
   /**
-   * Sends an operation that gives up the lease or one of its claims, once no loss callback runs,
-   * and passes each call's result to {@code callback}. The call is repeated until it is answered,
-   * the client is closed, or the lease must have expired.
+   * Sends an operation that gives up the lease or one of its claims, and passes each call's result
+   * to {@code callback}. If the lease has ended or the claim is {@code lost}, it waits until no
+   * loss callback runs. The call is repeated until it is answered, the client is closed, or the
+   * lease must have expired.
    */
-  void sendRelease(Operation operation, Consumer<Result> callback) {
-    LossCallbacks callbacks = lossCallbacks;
+  void sendRelease(Operation operation, boolean lost, Consumer<Result> callback) {
+    LossCallbacks callbacks = ended || lost ? lossCallbacks : null;
     if (callbacks == null) {
       startRelease(operation, callback);
     } else {
@@ -282,8 +296,11 @@ final class LeaseRenewer {
   private void scheduleLoss() {
     cancelTimer(lossTimer);
     if (!ended && !holds.isEmpty()) {
-      lossTimer =
-          loop.schedule(getDeadlineNanos() - LOSS_MARGIN_NANOS - loop.getNanos(), this::endLease);
+      // Every callback of the process may have to start first. The limit leaves time for renewals.
+      long startDelayNanos =
+          Math.min(engine.getRuntime().lossExecutor().getStartDelayNanos(), periodNanos / 4);
+      lossNanos = getDeadlineNanos() - LOSS_MARGIN_NANOS - startDelayNanos;
+      lossTimer = loop.schedule(lossNanos - loop.getNanos(), this::endLease);
     }
   }
 

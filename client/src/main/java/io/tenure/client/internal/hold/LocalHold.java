@@ -8,12 +8,15 @@ import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.ScheduledTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,9 @@ abstract class LocalHold implements Hold, TimedHold {
 
   /** The number of transactions in flight that release this hold if they commit. */
   private int suspensionCount;
+
+  /** Reports a loss in time if a suspension outlasts the deadline. */
+  private @Nullable ScheduledTask reportTimer;
 
   LocalHold(ClientEngine engine, LeaseRenewer renewer) {
     this.engine = engine;
@@ -79,7 +85,8 @@ abstract class LocalHold implements Hold, TimedHold {
     synchronized (monitor) {
       if (lossReported) {
         renewer.getLossCallbacks().startCallback(callback);
-      } else {
+      } else if (!released) {
+        engine.getRuntime().lossExecutor().addReservations(1);
         lossCallbacks.add(callback);
       }
     }
@@ -142,8 +149,41 @@ abstract class LocalHold implements Hold, TimedHold {
     synchronized (monitor) {
       lost |= !released;
       reportLoss();
+      if (!released && !lossReported && reportTimer == null) {
+        // The refused renewal may have followed the suspending call's own release.
+        EventLoop loop = engine.getLoop();
+        reportTimer =
+            loop.schedule(renewer.getLossNanos() - loop.getNanos(), this::forceLossReport);
+      }
     }
     detachHold();
+  }
+
+  /** The suspending call may have been refused, so the application may still rely on the hold. */
+  final void endAfterUnknownOutcome() {
+    forceLossReport();
+    releaseInBackground();
+  }
+
+  /** Returns whether the application may still work under this hold, although it is lost. */
+  final boolean isLostWithRunningCallback() {
+    return isLost() && renewer.isLossCallbackRunning();
+  }
+
+  private boolean isLost() {
+    synchronized (monitor) {
+      return lost;
+    }
+  }
+
+  /** Reports the loss of a hold that is not released, even if it is suspended. Thread-safe. */
+  private void forceLossReport() {
+    synchronized (monitor) {
+      if (!released) {
+        lost = true;
+        startLossCallbacks();
+      }
+    }
   }
 
   /**
@@ -153,6 +193,7 @@ abstract class LocalHold implements Hold, TimedHold {
     synchronized (monitor) {
       boolean first = !released;
       released = true;
+      clearLossCallbacks();
       return first;
     }
   }
@@ -178,7 +219,9 @@ abstract class LocalHold implements Hold, TimedHold {
 
   final void resumeHold() {
     synchronized (monitor) {
-      suspensionCount--;
+      if (--suspensionCount == 0 && reportTimer != null) {
+        reportTimer.cancel();
+      }
       reportLoss();
     }
   }
@@ -194,8 +237,9 @@ abstract class LocalHold implements Hold, TimedHold {
     CompletableFuture<Void> future = new CompletableFuture<>();
     synchronized (monitor) {
       // After a pause, the caller can see that the deadline has passed before the loss timer runs.
-      lost |= !released && engine.getLoop().getNanos() >= deadlineNanos;
-      reportLoss();
+      if (engine.getLoop().getNanos() >= deadlineNanos) {
+        forceLossReport();
+      }
     }
     // The release of a lost hold only frees it sooner, so the caller does not wait for an
     // unreachable server. A loss callback can start before the lease's other holds are marked as
@@ -214,6 +258,7 @@ abstract class LocalHold implements Hold, TimedHold {
     detachHold();
     renewer.sendRelease(
         createReleaseOperation(),
+        isLost(),
         result -> {
           if (result instanceof Result.Written
               || result.hasCode(ErrorCode.STALE_TOKEN)
@@ -236,8 +281,19 @@ abstract class LocalHold implements Hold, TimedHold {
   /** Closing releases the hold also if its transaction is refused, so it cannot wait for that. */
   private void reportLoss() {
     if (lost && !released && (suspensionCount == 0 || engine.isClosing())) {
-      lossReported = true;
-      lossCallbacks.forEach(callback -> renewer.getLossCallbacks().startCallback(callback));
+      startLossCallbacks();
+    }
+  }
+
+  private void startLossCallbacks() {
+    lossReported = true;
+    lossCallbacks.forEach(callback -> renewer.getLossCallbacks().startCallback(callback));
+    clearLossCallbacks();
+  }
+
+  private void clearLossCallbacks() {
+    if (!lossCallbacks.isEmpty()) {
+      engine.getRuntime().lossExecutor().addReservations(-lossCallbacks.size());
       lossCallbacks.clear();
     }
   }

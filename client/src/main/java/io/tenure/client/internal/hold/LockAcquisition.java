@@ -400,6 +400,7 @@ public final class LockAcquisition {
             /* keepGrant= */ false,
             claimId,
             renewer.getSecret()),
+        /* lost= */ false,
         result -> {
           if (!result.isTransient()) {
             completion.run();

@@ -3,6 +3,7 @@ package io.tenure.client.internal.hold;
 import io.tenure.client.internal.support.ClientRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The running {@code onLost} callbacks of one lease's holds. Until they return, the application may
@@ -10,6 +11,7 @@ import java.util.List;
  */
 public final class LossCallbacks {
   private static final ThreadLocal<Boolean> RUNNING = new ThreadLocal<>();
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final ClientRuntime runtime;
   private final List<Runnable> waitingTasks = new ArrayList<>();
@@ -30,18 +32,26 @@ public final class LossCallbacks {
 
   synchronized void startCallback(Runnable callback) {
     runningCount++;
-    runtime
-        .lossExecutor()
-        .execute(
-            () -> {
-              RUNNING.set(true);
-              try {
-                callback.run();
-              } finally {
-                RUNNING.remove();
-                finishCallback();
-              }
-            });
+    submitTask(
+        () -> {
+          RUNNING.set(true);
+          try {
+            callback.run();
+          } finally {
+            RUNNING.remove();
+            finishCallback();
+          }
+        });
+  }
+
+  private void submitTask(Runnable task) {
+    try {
+      runtime.lossExecutor().execute(task);
+    } catch (OutOfMemoryError error) { // No thread could start since the callback was registered.
+      runtime
+          .loop()
+          .execute(() -> runtime.loop().schedule(RETRY_DELAY_NANOS, () -> submitTask(task)));
+    }
   }
 
   /** Runs {@code task} on the event loop once no callback runs. */

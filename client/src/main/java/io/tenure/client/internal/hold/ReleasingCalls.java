@@ -77,7 +77,10 @@ public final class ReleasingCalls {
       LockHold hold =
           heldLocks.get(
               new Fence(new String(release.name(), StandardCharsets.UTF_8), release.token()));
-      if (hold != null && !hold.renewer.isLossCallbackRunning()) {
+      if (hold != null) {
+        hold.renewer.endLeaseIfOverdue();
+      }
+      if (hold != null && !hold.isLostWithRunningCallback()) {
         holds.add(hold);
         return new Mutation.Release(release.name(), release.token(), hold.renewer.getSecret());
       }
@@ -90,7 +93,7 @@ public final class ReleasingCalls {
       hold.markReleased();
       hold.detachHold();
     } else if (!(Errors.toException(result) instanceof RefusedException)) {
-      hold.releaseInBackground();
+      hold.endAfterUnknownOutcome();
     }
     hold.resumeHold();
   }

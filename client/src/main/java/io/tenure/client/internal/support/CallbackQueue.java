@@ -51,9 +51,18 @@ final class CallbackQueue implements Executor {
   private void flushEntries() {
     flushDeferred = false;
     if (threadCount.compareAndSet(0, 1)) {
-      threads.execute(this::drainEntries);
+      startThread();
     }
     scheduleCheck();
+  }
+
+  /** If the process is at its thread limit, the next check tries again. */
+  private void startThread() {
+    try {
+      threads.execute(this::drainEntries);
+    } catch (OutOfMemoryError error) {
+      threadCount.decrementAndGet();
+    }
   }
 
   private void scheduleCheck() {
@@ -73,7 +82,7 @@ final class CallbackQueue implements Executor {
         && (head.sequence() == earlierHeadSequence
             || (head.sequence() < earlierEndSequence && threadCount.get() < MAX_RUNNING_THREADS))) {
       threadCount.incrementAndGet();
-      threads.execute(this::drainEntries);
+      startThread();
     }
     scheduleCheck();
   }

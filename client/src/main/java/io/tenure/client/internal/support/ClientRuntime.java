@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * The threads, clock and network on which clients run.
  *
  * @param callbackExecutor completes users' futures; called on the event loop only
- * @param lossExecutor starts a loss callback without queueing it behind other user code;
- *     thread-safe
  * @param nanoTimeOffsets {@link System#nanoTime} less the loop's clock, which also counts suspend
  * @param unslewedClock a clock that counts suspend and that NTP does not adjust, or null (R21)
  * @param scanMemory limits the rows that scans buffer
@@ -21,7 +19,7 @@ public record ClientRuntime(
     EventLoop loop,
     Network network,
     Executor callbackExecutor,
-    Executor lossExecutor,
+    LossExecutor lossExecutor,
     LongSupplier nanoTimeOffsets,
     @Nullable LongSupplier unslewedClock,
     SharedMemoryLimit scanMemory,
@@ -39,7 +37,7 @@ public record ClientRuntime(
         loop,
         network,
         callbackExecutor,
-        lossExecutor,
+        lossExecutor::execute,
         nanoTimeOffsets,
         null,
         new SharedMemoryLimit(DEFAULT_LIMIT_BYTES),

@@ -25,6 +25,8 @@ public final class SharedRuntimes {
               "tenure.client.eventLoops",
               Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
   private static final Executor CALLBACK_THREADS = HelperThreads.getCallbackExecutor();
+  private static final LossThreads LOSS_THREADS =
+      new LossThreads(CALLBACK_THREADS, LossThreads.createVirtualExecutor());
 
   private static final SharedMemoryLimit SCAN_MEMORY =
       new SharedMemoryLimit(Runtime.getRuntime().maxMemory() / 8);
@@ -95,7 +97,7 @@ public final class SharedRuntimes {
           loop,
           loop.getNetwork(),
           inline ? loop::defer : new CallbackQueue(loop, CALLBACK_THREADS),
-          CALLBACK_THREADS,
+          LOSS_THREADS,
           CLOCK::getOriginNanos,
           createUnslewedClock(),
           SCAN_MEMORY,

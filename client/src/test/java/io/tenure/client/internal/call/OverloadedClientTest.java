@@ -69,7 +69,7 @@ class OverloadedClientTest {
             loop,
             cluster.clientProcess.getNetwork(),
             executor,
-            loop,
+            loop::execute,
             () -> 0,
             null,
             memory,

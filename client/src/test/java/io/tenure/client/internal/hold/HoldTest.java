@@ -14,6 +14,10 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.ScriptedCluster;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.LossExecutor;
+import io.tenure.client.internal.support.SharedMemoryLimit;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Credit;
@@ -28,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -346,6 +351,78 @@ class HoldTest {
     cluster.await(committed);
     simulation.runFor(ofSeconds(20));
     assertThat(lossTimes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsLossBeforeTheDeadlineWhileAReleasingTransactionHangs(boolean renewalRefused) {
+    results.put(Operation.RenewLease.class, renewalRefused ? LEASE_ENDED : null);
+    Lock lock = acquireLock(LockOptions.defaults());
+    var unused = client.transaction().release(lock).commitAsync();
+    simulation.runFor(ofSeconds(40));
+    assertThat(lossTimes).singleElement().matches(nanos -> nanos < lock.deadlineNanos());
+  }
+
+  @Test
+  void reportsLossOfOneLockWhenItsReleasingTransactionHasAnUnknownOutcome() {
+    Lease lease = cluster.await(client.grantLeaseAsync(name, LeaseOptions.defaults()));
+    Lock lock = acquireLock(LockOptions.lease(lease));
+    assertThat(
+            cluster.awaitFailure(client.transaction().ifAbsent(name).release(lock).commitAsync()))
+        .isInstanceOf(OutcomeUnknownException.class);
+    cluster.awaitAttempt(Mutation.Release.class, 0);
+    assertThat(lossTimes).hasSize(1);
+    assertThat(lease.isHeld()).isTrue();
+  }
+
+  @Test
+  void reportsALossThatPrecedesAReleasingTransaction() {
+    results.put(Operation.Transaction.class, new Result.Written(9, 0));
+    Lock lock = acquireLock(LockOptions.defaults());
+    cluster.clientProcess.pause();
+    simulation.runFor(ofSeconds(20));
+    var commit = client.transaction().release(lock).commitAsync();
+    cluster.clientProcess.resume();
+    cluster.await(commit);
+    assertThat(lossTimes).hasSize(1);
+  }
+
+  @Test
+  void startsLossCallbacksEarlyEnoughForSlowAndFailingThreadStarts() {
+    AtomicInteger failureCount = new AtomicInteger(3);
+    LossExecutor executor =
+        new LossExecutor() {
+          @Override
+          public void execute(Runnable callback) {
+            if (failureCount.getAndDecrement() > 0) {
+              throw new OutOfMemoryError("unable to create native thread");
+            }
+            loop.schedule(getStartDelayNanos(), callback);
+          }
+
+          @Override
+          public long getStartDelayNanos() {
+            return ofSeconds(2).toNanos();
+          }
+        };
+    SharedMemoryLimit memory = new SharedMemoryLimit(0);
+    ClientRuntime runtime =
+        new ClientRuntime(
+            loop,
+            cluster.clientProcess.getNetwork(),
+            loop,
+            executor,
+            () -> 0,
+            null,
+            memory,
+            memory);
+    TenureClient holder =
+        cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
+    results.remove(Operation.RenewLease.class);
+    Lock lock = cluster.await(holder.acquireLockAsync(name));
+    lock.onLost(() -> lossTimes.add(loop.getNanos()));
+    simulation.runFor(ofSeconds(20));
+    assertThat(lossTimes).singleElement().matches(nanos -> nanos < lock.deadlineNanos());
   }
 
   @Test

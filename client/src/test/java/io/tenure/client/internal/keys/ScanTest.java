@@ -133,7 +133,14 @@ class ScanTest {
     EventLoop loop = cluster.clientProcess.getEventLoop();
     ClientRuntime runtime =
         new ClientRuntime(
-            loop, cluster.clientProcess.getNetwork(), loop, loop, () -> 0, null, memory, memory);
+            loop,
+            cluster.clientProcess.getNetwork(),
+            loop,
+            loop::execute,
+            () -> 0,
+            null,
+            memory,
+            memory);
     client = cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
     List<Scan> scans =
         Stream.generate(() -> client.scan("key-", ScanOptions.defaults().pageSize(1)))

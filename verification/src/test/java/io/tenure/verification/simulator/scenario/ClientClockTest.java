@@ -80,7 +80,7 @@ class ClientClockTest {
                 loop,
                 host.getProcess().getNetwork(),
                 loop,
-                loop,
+                loop::execute,
                 () -> 0,
                 cluster::getNanos,
                 new SharedMemoryLimit(0),

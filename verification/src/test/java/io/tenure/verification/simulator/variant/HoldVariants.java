@@ -64,9 +64,7 @@ final class HoldVariants {
                 "A release by token has the secret during a loss callback",
                 "HoldRulesTest.releasesALostLockByItsTokenOnlyAfterTheLossCallback")
             .replaceSource(
-                "client.internal.hold.ReleasingCalls",
-                "&& !hold.renewer.isLossCallbackRunning()",
-                ""),
+                "client.internal.hold.ReleasingCalls", "&& !hold.isLostWithRunningCallback()", ""),
         new BrokenVariant(
                 "A transaction does not suspend the hold",
                 "HoldRulesTest.suspendsTheHoldUntilAnUnansweredTransactionIsDecided")
@@ -76,7 +74,7 @@ final class HoldVariants {
                 "A hold resumes after an unknown outcome",
                 "HoldRulesTest.suspendsTheHoldUntilAnUnansweredTransactionIsDecided")
             .replaceSource(
-                "client.internal.hold.ReleasingCalls", "hold.releaseInBackground();", ""),
+                "client.internal.hold.ReleasingCalls", "hold.endAfterUnknownOutcome();", ""),
         new BrokenVariant(
                 "Client deadline ignores clock slew",
                 "HoldRulesTest.stopsASlewedHolderBeforeTheNextGrant")
