@@ -100,7 +100,7 @@ def drill_damaged_stores(cluster: Cluster) -> None:
 
 
 def drill_lost_records(cluster: Cluster) -> None:
-    """Two nodes restart on copies of their directories that the managers cannot recognize as old."""
+    """Two nodes restart on copies of their directories that count as recent, and the third is wrongly declared lost."""
     cluster.start(partitions=1)
     cluster.control_processes("stop", MANAGER_HOSTS, "manager")
     for host in "bc":
@@ -114,6 +114,8 @@ def drill_lost_records(cluster: Cluster) -> None:
         (cluster.directory / f"copy-{host}").rename(cluster.get_data_directory(host))
     cluster.control_processes("start", MANAGER_HOSTS, "manager")
     cluster.control_processes("start", "bc")
+    cluster.wait_for_status("waiting for a-0,")
+    cluster.run("node", "declare-lost", "a-0")
     wait_until("two nodes serve", lambda: cluster.run("get", "stored", exit_codes=(0, 3)))
     cluster.control_processes("start", "a")
     cluster.wait_for_alert("TenureLostRecords")

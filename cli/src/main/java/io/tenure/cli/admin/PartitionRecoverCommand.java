@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -156,7 +157,13 @@ final class PartitionRecoverCommand extends AdminCommand {
     } else {
       plan.printText(out, holdersStopped);
     }
-    int recoveredCount = dataLossAccepted ? recoverPartitions(client, partitions) : 0;
+    List<RecoveryCandidates> waitingPartitions =
+        plan.listPartitions(RecoveryPlan.Outcome.DECLARES_STORES_LOST);
+    int recoveredCount = 0;
+    if (dataLossAccepted) {
+      declareStoresLost(client, waitingPartitions);
+      recoveredCount = waitingPartitions.size() + recoverPartitions(client, partitions);
+    }
     if (arguments.isJson()) {
       out.println(
           JsonLines.createObject()
@@ -171,11 +178,25 @@ final class PartitionRecoverCommand extends AdminCommand {
     } else {
       out.println(
           "Nothing has changed."
-              + (partitions.isEmpty() ? "" : " To recover, add --accept-data-loss."));
+              + (partitions.isEmpty() && waitingPartitions.isEmpty()
+                  ? ""
+                  : " To recover, add --accept-data-loss."));
     }
     return dataLossAccepted && recoveredCount < plan.steps().size()
         ? ExitCodes.CONDITION_FAILED
         : ExitCodes.SUCCESS;
+  }
+
+  private static void declareStoresLost(AdminClient client, List<RecoveryCandidates> partitions)
+      throws InterruptedException {
+    Set<String> nodeNames = new TreeSet<>();
+    for (RecoveryCandidates candidates : partitions) {
+      RecoveryPlan.listStorelessCandidates(candidates)
+          .forEach(candidate -> nodeNames.add(candidate.getNodeName()));
+    }
+    for (String name : nodeNames) {
+      client.sendRequest(AdminRequest.newBuilder().setDeclareStoresLost(name));
+    }
   }
 
   /** Returns the number of recovered partitions. One that the manager refuses is tried again. */
@@ -248,10 +269,11 @@ final class PartitionRecoverCommand extends AdminCommand {
     }
     PlainText.printTable(out, rows);
     if (candidates.stream().anyMatch(candidate -> candidate.getInSync() && candidate.hasReport())
-        && !candidates.stream().allMatch(Candidate::hasReport)) {
+        && candidates.stream()
+            .anyMatch(candidate -> !candidate.hasReport() || candidate.getStoreAbsent())) {
       out.printf(
           "%nAn in-sync replica has kept its data. `tenure node declare-lost NAME` for each node"
-              + " that will not return keeps cursors and locks; a forced recovery does not.%n");
+              + " whose data is gone keeps cursors and locks; a forced recovery does not.%n");
     }
     if (candidates.getFirst().hasReport()) {
       out.printf(

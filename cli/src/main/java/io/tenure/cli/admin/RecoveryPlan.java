@@ -21,6 +21,8 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
   enum Outcome {
     LOSES_ALL_KEYS,
     LOSES_RECENT_WRITES,
+    /** R7 recovers it once the absent stores of its running nodes are declared lost. */
+    DECLARES_STORES_LOST,
     /** It is left alone, because another action costs less or must come first. */
     SKIPPED
   }
@@ -71,6 +73,14 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
           "skipped: an in-sync replica runs with its data. Start %s, or run `tenure node declare-lost NAME` for each, which keeps cursors and locks"
               .formatted(absentIntactNames));
     }
+    List<Candidate> storelessCandidates = listStorelessCandidates(partition);
+    if (partition.getAwaitsOnlyStores()) {
+      return new Step(
+          partition,
+          Outcome.DECLARES_STORES_LOST,
+          "the earlier data directory of %s is declared lost, and an in-sync replica continues with its cursors and locks. Starting on that directory instead loses nothing"
+              .formatted(joinNames(storelessCandidates)));
+    }
     boolean empty = newest.getReport().getIndex() == 0;
     String description =
         empty
@@ -81,6 +91,8 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
           ". Starting %s with its data instead loses nothing".formatted(absentIntactNames);
     } else if (!absentNames.isEmpty()) {
       description += ". The data directory of %s may have more".formatted(absentNames);
+    } else if (!storelessCandidates.isEmpty()) {
+      description += ". An earlier data directory of these nodes may have more";
     }
     return new Step(
         partition, empty ? Outcome.LOSES_ALL_KEYS : Outcome.LOSES_RECENT_WRITES, description);
@@ -93,9 +105,18 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
         .collect(Collectors.joining(", "));
   }
 
+  static List<Candidate> listStorelessCandidates(RecoveryCandidates partition) {
+    return partition.getCandidatesList().stream().filter(Candidate::getStoreAbsent).toList();
+  }
+
+  /** Returns the partitions that need a forced recovery. */
   List<RecoveryCandidates> listRecoverablePartitions() {
+    return listPartitions(Outcome.LOSES_ALL_KEYS, Outcome.LOSES_RECENT_WRITES);
+  }
+
+  List<RecoveryCandidates> listPartitions(Outcome... outcomes) {
     return steps.stream()
-        .filter(step -> step.outcome != Outcome.SKIPPED)
+        .filter(step -> List.of(outcomes).contains(step.outcome))
         .map(Step::partition)
         .toList();
   }

@@ -15,6 +15,7 @@ import io.tenure.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +84,29 @@ final class AdminCommandsTest {
   }
 
   @Test
+  void waitsForEarlierDirectoriesOfRunningNodesUntilTheyAreDeclaredLost() throws Exception {
+    startCluster(3, 1);
+    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
+    runJsonCommand("put key stored-value");
+    stopNodesAndRemoveDirectories(0, 1);
+    startNodes();
+    awaitStatus(
+        "node-0 lost its data",
+        "node-1 lost its data",
+        "node-2 restarted",
+        "waiting for node-0 and node-1,",
+        "declare-lost");
+    assertOutput("node declare-lost node-0", ExitCodes.SUCCESS, "earlier data directory of node-0");
+    Polling.waitUntil(
+        () ->
+            runCommand("partition recover --all").output().contains("of node-1 is declared lost"));
+    assertOutput(
+        "partition recover --all --accept-data-loss", ExitCodes.SUCCESS, "recovered 1 of 1");
+    assertOutput("get key --json --timeout 30s", ExitCodes.SUCCESS, "stored-value");
+    assertThat(runJsonCommand("lock acquire lock").get("token").asLong()).isLessThan(1L << 39);
+  }
+
+  @Test
   void servesAgainAfterAllNodesStartedOnEmptyDirectories() throws Exception {
     startCluster(3, 1);
     runJsonCommand("put key stored-value");
@@ -111,7 +135,8 @@ final class AdminCommandsTest {
     stopNodesAndRemoveDirectories(0, 1);
     cluster.getNodes().get(1).start();
     cluster.getNodes().get(2).start();
-    awaitStatus("waiting for node-0,");
+    // Each node registers at its own time, so all of these must hold in one status.
+    awaitStatus("node-1 lost its data", "node-2 restarted", "waiting for node-0 and node-1,");
     assertOutput("status", ExitCodes.UNAVAILABLE, "lost its data");
     assertOutput("partition recover 0 --timeout 30s", ExitCodes.SUCCESS, "node-2  yes");
     assertOutput(
@@ -187,8 +212,8 @@ final class AdminCommandsTest {
     manager.start();
   }
 
-  private void awaitStatus(String expectedText) throws InterruptedException {
-    while (!runCommand("status").getAllOutput().contains(expectedText)) {
+  private void awaitStatus(String... expectedTexts) throws InterruptedException {
+    while (!Arrays.stream(expectedTexts).allMatch(runCommand("status").getAllOutput()::contains)) {
       Thread.sleep(100);
     }
   }

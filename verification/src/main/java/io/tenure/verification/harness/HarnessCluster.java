@@ -8,9 +8,15 @@ import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.cli.security.SecurityDirectory;
 import io.tenure.client.TenureException;
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.core.manager.proto.MemberId;
 import io.tenure.http.HttpConfig;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Units;
 import java.io.Closeable;
 import java.io.IOException;
@@ -147,6 +153,7 @@ final class HarnessCluster implements Closeable {
         if (problem == null) {
           return health;
         }
+        declareAwaitedStoresLost(admin, health);
       } catch (TenureException | CommandException e) {
         problem = e.getMessage();
       }
@@ -155,6 +162,29 @@ final class HarnessCluster implements Closeable {
     throw new IOException(
         "the cluster did not recover within recovery_timeout of %d s: %s"
             .formatted(schedule.recoveryTimeout.toSeconds(), problem));
+  }
+
+  /** Follows the runbook after a restart of all replicas. No fault returns a replaced store. */
+  private static void declareAwaitedStoresLost(AdminClient admin, ClusterHealth health)
+      throws InterruptedException {
+    ManagerStatus status = health.findManagerStatus();
+    if (status == null) {
+      return;
+    }
+    ClusterMap map = health.getMap();
+    for (MemberId absent : status.getAbsentStoreMembersList()) {
+      if (map.createUpdate(0).configs().stream()
+          .map(PartitionConfig::inSync)
+          .filter(members -> members.contains(ManagerMessages.toMember(absent)))
+          .anyMatch(
+              members ->
+                  members.stream()
+                      .noneMatch(
+                          member -> map.getNode(member.nodeId()).toMember().equals(member)))) {
+        admin.sendRequest(
+            AdminRequest.newBuilder().setDeclareStoresLost(map.getNode(absent.getNodeId()).name()));
+      }
+    }
   }
 
   private @Nullable String findProblem(ClusterHealth health) throws IOException {

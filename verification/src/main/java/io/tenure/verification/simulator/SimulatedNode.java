@@ -39,6 +39,7 @@ public final class SimulatedNode extends SimulatedServer {
   private final Map<String, byte[]> alteredRowsByKey = new TreeMap<>();
   private @Nullable NodeAssembly assembly;
   private @Nullable Admission admission;
+  private boolean volumeUnmounted;
 
   SimulatedNode(SimulatedCluster cluster, String name, String zone) {
     super(cluster, name);
@@ -191,6 +192,11 @@ public final class SimulatedNode extends SimulatedServer {
     return hasLostData(member) && !storage.getHistory().isDetectable(member.incarnation());
   }
 
+  /** Returns whether the volume that {@link #unmountVolume} took out has yet to be mounted. */
+  public boolean hasUnmountedVolume() {
+    return volumeUnmounted;
+  }
+
   void recordIncarnationStart(long incarnation) {
     storage.getHistory().recordStart(incarnation, Objects.requireNonNull(storage.getStoreId()));
   }
@@ -220,7 +226,9 @@ public final class SimulatedNode extends SimulatedServer {
   public Backup unmountVolume() {
     beginDiskReplacement("unmounted");
     Backup volume = storage.unmountVolume();
+    volumeUnmounted = true;
     return () -> {
+      volumeUnmounted = false;
       beginDiskReplacement("mounted");
       volume.restoreDisk();
     };

@@ -53,6 +53,12 @@ public final class SimulatedOperator extends SimulatedHost {
     return sendRequest(AdminRequest.newBuilder().setDeclareLost(node.getName()).build());
   }
 
+  /** States that the stores which {@code node} used before its present one will not return (R7). */
+  public CompletableFuture<AdminReply> declareStoresLost(SimulatedNode node) {
+    cluster.addTraceLine("the operator declares the earlier stores of %s lost", node);
+    return sendRequest(AdminRequest.newBuilder().setDeclareStoresLost(node.getName()).build());
+  }
+
   /** Returns whether {@link #declareLost} was called for {@code node}, whatever its result. */
   public boolean hasDeclaredLost(SimulatedNode node) {
     return declaredNodes.contains(node);

@@ -28,10 +28,7 @@ class PartialPowerLossTest {
   })
   void countsOutageWhenOneRestartedReplicaKeptPower(
       int unpoweredIndex, int poweredIndex, boolean uncommittedRecord, boolean secondOutage) {
-    // With the default, the outages and R7's wait for the third replica outlast the lease.
-    SimulatedCluster cluster =
-        SimulatedCluster.startCluster(
-            1, spec -> spec.managerSettings.recoveryTimeout = Duration.ofSeconds(1));
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
     SimulatedClient holder = cluster.connectClient();
     List<SimulatedNode> replicas = new ArrayList<>(cluster.getSecondaries(0));
     replicas.addFirst(cluster.getPrimary(0));
@@ -53,6 +50,9 @@ class PartialPowerLossTest {
     cluster.runFor(Duration.ofSeconds(15));
     replicas.get(unpoweredIndex).start();
     replicas.get(poweredIndex).start();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.awaitResult(
+        cluster.getOperator().declareLost(replicas.get(3 - unpoweredIndex - poweredIndex)));
     cluster.runUntil(() -> cluster.isServing(0));
     if (secondOutage) {
       // Only the primary, which adopted its time from the other replica, keeps power now.

@@ -10,6 +10,7 @@ import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.NodeRecord;
 import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.core.manager.proto.StateSnapshot;
+import io.tenure.core.manager.proto.StoreRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapUpdate;
@@ -240,6 +241,37 @@ public final class ClusterState {
   public boolean isLostForGood(int nodeId) {
     NodeRecord node = nodes.get(nodeId);
     return node.getDeclaredLost() || node.getLifecycle() == NodeLifecycle.REMOVED;
+  }
+
+  /**
+   * Returns whether the node of the listed {@code member} last registered with a store that the
+   * member did not write, such as an empty mount point or a new disk.
+   */
+  public boolean isOnOtherStore(Member member) {
+    return !member.isPlaceholder()
+        && !nodes.get(member.nodeId()).getProcess().getStoreId().equals(findStoreId(member));
+  }
+
+  /** Returns whether the operator has stated that the store of {@code member} will not return. */
+  public boolean isDeclaredLost(Member member) {
+    return isLostForGood(member.nodeId())
+        || nodes.get(member.nodeId()).getLostIncarnationsList().contains(member.incarnation());
+  }
+
+  /** Returns whether the store of the listed {@code member} is not in use, and may return (R7). */
+  public boolean isStoreAbsent(Member member) {
+    return isOnOtherStore(member) && !isDeclaredLost(member);
+  }
+
+  /** Returns the store that the listed {@code member} wrote, or null if it was not recorded. */
+  @Nullable String findStoreId(Member member) {
+    NodeRecord node = nodes.get(member.nodeId());
+    for (StoreRecord store : node.getStoresList()) {
+      if (store.getIncarnationsList().contains(member.incarnation())) {
+        return store.getStoreId();
+      }
+    }
+    return node.getStoreIdsByIncarnationMap().get(member.incarnation());
   }
 
   /** Replaces a node in fields that the map does not show, so that it needs no new version. */

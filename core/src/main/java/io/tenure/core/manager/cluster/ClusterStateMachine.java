@@ -4,6 +4,7 @@ import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
 import io.tenure.core.manager.proto.LostHistory;
 import io.tenure.core.manager.proto.StateSnapshot;
+import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Invariants;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ public final class ClusterStateMachine {
     NodeRules nodeRules = new NodeRules(state);
     ConfigRules configRules = new ConfigRules(state);
     PromotionRules promotionRules = new PromotionRules(state, unlinkedNodeIds);
-    command.getCountersList().forEach(new StoreRules(state)::applyCounter);
+    StoreRules storeRules = new StoreRules(state);
+    command.getCountersList().forEach(storeRules::applyCounter);
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case REGISTRATION -> nodeRules.applyRegistration(change.getRegistration());
@@ -40,8 +42,14 @@ public final class ClusterStateMachine {
         case SUPPRESSION -> nodeRules.applySuppression(change.getSuppression());
         case FEATURE_LEVEL -> state.raiseFeatureLevel(change.getFeatureLevel());
         case LIFECYCLE -> nodeRules.applyLifecycle(change.getLifecycle());
-        case LOSS_DECLARATION ->
-            nodeRules.applyLossDeclaration(ManagerMessages.toMember(change.getLossDeclaration()));
+        case LOSS_DECLARATION -> {
+          Member member = ManagerMessages.toMember(change.getLossDeclaration());
+          if (change.getStoreOnly()) {
+            storeRules.applyStoreLoss(member);
+          } else {
+            nodeRules.applyLossDeclaration(member);
+          }
+        }
         case ASSIGNMENT -> configRules.applyAssignment(change.getAssignment());
         case PROPOSAL -> configRules.applyProposal(change.getProposal());
         case PROMOTION -> promotionRules.applyPromotion(change.getPromotion());

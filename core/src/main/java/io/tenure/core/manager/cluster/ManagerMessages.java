@@ -48,7 +48,9 @@ public final class ManagerMessages {
     return new LogPosition(report.getPrimaryEpoch(), report.getIndex());
   }
 
-  /** Adds the members that are not intact, and the nodes that will not return. */
+  /**
+   * Adds the members that are not intact or lack their store, and the nodes that will not return.
+   */
   public static void addLosses(ClusterState state, ManagerStatus.Builder status) {
     IntStream.range(0, state.getNodeCount())
         .filter(state::isLostForGood)
@@ -58,7 +60,13 @@ public final class ManagerMessages {
         .flatMap(config -> config.inSync().stream())
         .distinct()
         .filter(member -> !state.isIntact(member))
-        .forEach(member -> status.addLostMembers(toMemberId(member)));
+        .forEach(
+            member -> {
+              status.addLostMembers(toMemberId(member));
+              if (state.isStoreAbsent(member)) {
+                status.addAbsentStoreMembers(toMemberId(member));
+              }
+            });
   }
 
   public static AdminReply createErrorReply(ErrorCode code, String message) {

@@ -1,6 +1,7 @@
 package io.tenure.core.manager.cluster;
 
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.core.manager.proto.AttachRequest;
 import io.tenure.core.manager.proto.LifecycleChange;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.LivenessChange;
@@ -54,6 +55,57 @@ public final class NodeRules {
           .formatted(process.getName(), ClusterSettings.MAX_NODES);
     }
     return null;
+  }
+
+  /**
+   * Returns why the leader must not submit a registration for {@code request}, or null. A node
+   * deletes the replicas that are not assigned to its id, so a store never changes its node id.
+   */
+  public @Nullable String findRegistrationRefusal(AttachRequest request) {
+    NodeProcess process = request.getProcess();
+    String error = findRegistrationError(process);
+    if (error != null) {
+      return error;
+    }
+    int selectedId = selectNodeId(process.getName());
+    boolean hasRegistered =
+        request.getCounter().getIncarnation() > 0 || request.getHighestMapVersion() > 0;
+    boolean hasOtherOwner =
+        (selectedId == state.getNodeCount() && hasRegistered)
+            || IntStream.range(0, state.getNodeCount())
+                .filter(nodeId -> nodeId != selectedId)
+                .anyMatch(nodeId -> hasStore(state.getNode(nodeId), process.getStoreId()));
+    return hasOtherOwner
+        ? "the data directory of node '%s' belongs to a node that was removed from the cluster or has another name; to join, start it with an empty data directory"
+            .formatted(process.getName())
+        : null;
+  }
+
+  private static boolean hasStore(NodeRecord node, String storeId) {
+    return node.getStoreIdsByIncarnationMap().containsValue(storeId)
+        || node.getStoresList().stream().anyMatch(store -> store.getStoreId().equals(storeId));
+  }
+
+  /**
+   * Returns why the leader must not submit a change to {@code lifecycle}, or null. R7 does not wait
+   * for a removed node, so each of its listed members must have been declared lost.
+   */
+  public @Nullable String findLifecycleRefusal(int nodeId, NodeLifecycle lifecycle) {
+    String error = findLifecycleError(nodeId, lifecycle);
+    if (error != null || lifecycle != NodeLifecycle.REMOVED) {
+      return error;
+    }
+    long awaitedCount =
+        state.getConfigsOfNode(nodeId).stream()
+            .map(config -> config.findInSync(nodeId))
+            .filter(
+                member ->
+                    member != null && !member.isPlaceholder() && !state.isDeclaredLost(member))
+            .count();
+    return awaitedCount == 0
+        ? null
+        : "node '%1$s' is in the in-sync set of %2$d partitions, which may need its earlier data directory; start it on that directory or, if that is gone, run `tenure node declare-lost %1$s` first"
+            .formatted(state.getNodeName(nodeId), awaitedCount);
   }
 
   /** Returns why the node cannot enter {@code lifecycle} now, or null if it can. */

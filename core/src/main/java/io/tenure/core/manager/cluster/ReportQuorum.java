@@ -11,9 +11,6 @@ import java.util.Collection;
  * @param missingCount the number of members that have not reported and may still return
  */
 public record ReportQuorum(int intactCount, int missingCount) {
-  /** The number of intact reports that outvote one recent copy, which R19 cannot detect. */
-  public static final int TIMEOUT_INTACT_COUNT = 2;
-
   /** Counts {@code reporterIds}, all of which must pass {@link #canReport}. */
   public static ReportQuorum countReports(
       ClusterState state, PartitionConfig config, Collection<Integer> reporterIds) {
@@ -38,13 +35,27 @@ public record ReportQuorum(int intactCount, int missingCount) {
     return listed != null && !listed.isPlaceholder() && !state.isCurrent(listed);
   }
 
-  /** Returns whether the reports allow a promotion without {@code recovery_timeout}. */
+  /**
+   * Returns whether the leader may submit a promotion: each member has reported from the store that
+   * it wrote or was declared lost, and one is intact. R19 cannot detect a recent copy, so any one
+   * store may be the only one with an acknowledged write.
+   *
+   * <p>The state machine repeats only {@link #isComplete}. A store becomes absent only by a
+   * registration, which also invalidates the node's report and ends the node's declaration.
+   */
+  public static boolean allowsPromotion(
+      ClusterState state, PartitionConfig config, Collection<Integer> reporterIds) {
+    return countReports(state, config, reporterIds).isComplete()
+        && config.inSync().stream().noneMatch(state::isStoreAbsent);
+  }
+
+  /** Returns whether every node that may return has reported, and one is intact. */
   public boolean isComplete() {
     return missingCount == 0 && intactCount > 0;
   }
 
-  /** Returns whether the reports allow a promotion once {@code recovery_timeout} has expired. */
-  public boolean sufficesAfterTimeout() {
-    return isComplete() || intactCount >= TIMEOUT_INTACT_COUNT;
+  /** Returns whether the reports suffice in a stored entry of a release that had a timeout. */
+  boolean sufficesAfterTimeout() {
+    return isComplete() || intactCount >= 2;
   }
 }

@@ -67,6 +67,35 @@ public final class StoreRules {
       }
     }
     node.addStores(present.addIncarnations(node.getIncarnation()));
+    recordListedStores(nodeId, node, listedIncarnations);
+  }
+
+  /** Declares the store of the superseded {@code member} lost, unless it has returned meanwhile. */
+  void applyStoreLoss(Member member) {
+    if (state.isStoreAbsent(member)) {
+      NodeRecord.Builder node = state.getNode(member.nodeId()).toBuilder();
+      state.putNodeOutsideMap(
+          member.nodeId(), node.addLostIncarnations(member.incarnation()).build());
+    }
+  }
+
+  /**
+   * Carries the listed incarnations' store ids over a registration, and the declarations of loss
+   * for every store except the one that has registered.
+   */
+  private void recordListedStores(
+      int nodeId, NodeRecord.Builder node, NavigableSet<Long> listedIncarnations) {
+    node.clearStoreIdsByIncarnation().clearLostIncarnations();
+    for (long incarnation : listedIncarnations) {
+      Member member = new Member(nodeId, incarnation);
+      String storeId = state.findStoreId(member);
+      if (storeId != null) {
+        node.putStoreIdsByIncarnation(incarnation, storeId);
+      }
+      if (state.isDeclaredLost(member) && !node.getProcess().getStoreId().equals(storeId)) {
+        node.addLostIncarnations(incarnation);
+      }
+    }
   }
 
   /** Derives the stores of the nodes in a snapshot of release 0.1.0, which had no counters. */

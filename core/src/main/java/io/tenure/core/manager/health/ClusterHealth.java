@@ -5,6 +5,7 @@ import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.ReportQuorum;
 import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
@@ -33,6 +34,7 @@ public final class ClusterHealth {
   private final @Nullable ManagerStatus managerStatus;
   private final Set<Integer> unreachableNodeIds;
   private final Set<Member> lostMembers;
+  private final Set<Member> absentStoreMembers;
 
   /**
    * Creates a view of {@code map}, which must not change while the view is in use.
@@ -45,12 +47,14 @@ public final class ClusterHealth {
     this.map = map;
     this.managerStatus = managerStatus;
     this.unreachableNodeIds = unreachableNodeIds;
-    this.lostMembers =
-        managerStatus == null
-            ? Set.of()
-            : managerStatus.getLostMembersList().stream()
-                .map(ManagerMessages::toMember)
-                .collect(Collectors.toSet());
+    ManagerStatus status =
+        Objects.requireNonNullElse(managerStatus, ManagerStatus.getDefaultInstance());
+    this.lostMembers = toMembers(status.getLostMembersList());
+    this.absentStoreMembers = toMembers(status.getAbsentStoreMembersList());
+  }
+
+  private static Set<Member> toMembers(List<MemberId> ids) {
+    return ids.stream().map(ManagerMessages::toMember).collect(Collectors.toSet());
   }
 
   /**
@@ -225,7 +229,9 @@ public final class ClusterHealth {
       return node.name() + " is lost for good";
     }
     if (hasLostData(member)) {
-      return node.name() + " lost its data";
+      return node.name()
+          + " lost its data"
+          + (absentStoreMembers.contains(member) ? " or started without its volume" : "");
     }
     if (!node.up()) {
       return node.name() + " is down";
@@ -260,7 +266,8 @@ public final class ClusterHealth {
       if (member.isPlaceholder() || isLostForGood(member.nodeId())) {
         continue;
       }
-      if (!getNodeState(map.getNode(member.nodeId())).isLinked()) {
+      if (!getNodeState(map.getNode(member.nodeId())).isLinked()
+          || absentStoreMembers.contains(member)) {
         missingMembers.add(member);
       } else if (!hasLostData(member)) {
         intactCount++;
@@ -275,15 +282,11 @@ public final class ClusterHealth {
     if (quorum.isComplete()) {
       return new Remedy("the replica with the newest log is being promoted", "wait a few seconds");
     }
-    if (quorum.sufficesAfterTimeout()) {
-      return new Remedy(
-          "service resumes when %s returns, or after recovery_timeout".formatted(missingNames),
-          "start " + missingNames);
-    }
     if (intactCount > 0) {
       return new Remedy(
           "waiting for %s, which may have newer writes".formatted(missingNames),
-          "start each, or run `tenure node declare-lost NAME` for one that will not return");
+          "start each on the data directory that it had before, or run `tenure node declare-lost"
+              + " NAME` for one whose data is gone");
     }
     return new Remedy(
         "no in-sync replica runs with its data",

@@ -23,9 +23,12 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -93,7 +96,15 @@ final class AdminHandler {
               callback,
               nodeId -> changeLifecycle(nodeId, request.getLifecycle(), callback));
       case DECLARE_LOST ->
-          resolveNode(request.getDeclareLost(), callback, nodeId -> declareLost(nodeId, callback));
+          resolveNode(
+              request.getDeclareLost(),
+              callback,
+              nodeId -> declareLost(nodeId, links.isLinked(nodeId), callback));
+      case DECLARE_STORES_LOST ->
+          resolveNode(
+              request.getDeclareStoresLost(),
+              callback,
+              nodeId -> declareLost(nodeId, /* storesOnly= */ true, callback));
       case LIST_CANDIDATES -> listCandidates(request.getListCandidates(), callback);
       case LIST_AFFECTED_PARTITIONS ->
           listAffectedPartitions(request.getListAffectedPartitions(), callback);
@@ -123,22 +134,39 @@ final class AdminHandler {
     }
   }
 
-  private void declareLost(int nodeId, Consumer<AdminReply> callback) {
-    if (links.isLinked(nodeId)) {
+  private void declareLost(int nodeId, boolean storesOnly, Consumer<AdminReply> callback) {
+    LossDeclared.Builder declared = LossDeclared.newBuilder().setStoresOnly(storesOnly);
+    Set<Member> members = new LinkedHashSet<>();
+    for (PartitionConfig config : state.getConfigsOfNode(nodeId)) {
+      Member member = config.findInSync(nodeId);
+      if (member != null && (!storesOnly || state.isOnOtherStore(member))) {
+        declared.addPartitions(config.partition());
+        members.add(member);
+      }
+    }
+    if (storesOnly && members.isEmpty()) {
       replyError(
           callback,
           ErrorCode.CONDITION_FAILED,
-          "node '%s' is running and connected to the manager, so it cannot be declared lost"
+          ("node '%s' is running and connected to the manager, and no partition waits for an"
+                  + " earlier data directory of it, so it cannot be declared lost")
               .formatted(state.getNodeName(nodeId)));
       return;
     }
-    LossDeclared.Builder declared = LossDeclared.newBuilder();
-    state.getConfigsOfNode(nodeId).stream()
-        .filter(config -> config.findInSync(nodeId) != null)
-        .forEach(config -> declared.addPartitions(config.partition()));
-    submitChange(
-        Change.newBuilder().setLossDeclaration(ManagerMessages.toMemberId(state.getMember(nodeId))),
-        () -> state.isLostForGood(nodeId),
+    Collection<Member> lostMembers = storesOnly ? members : List.of(state.getMember(nodeId));
+    submitChanges(
+        lostMembers.stream()
+            .map(
+                member ->
+                    Change.newBuilder()
+                        .setLossDeclaration(ManagerMessages.toMemberId(member))
+                        .setStoreOnly(storesOnly)
+                        .build())
+            .toList(),
+        () ->
+            storesOnly
+                ? members.stream().allMatch(state::isDeclaredLost)
+                : state.isLostForGood(nodeId),
         reply ->
             callback.accept(
                 reply.hasError()
@@ -156,7 +184,7 @@ final class AdminHandler {
           "lifecycle %d is unknown".formatted(request.getLifecycleValue()));
       return;
     }
-    String error = new NodeRules(state).findLifecycleError(nodeId, lifecycle);
+    String error = new NodeRules(state).findLifecycleRefusal(nodeId, lifecycle);
     if (error != null) {
       replyError(callback, ErrorCode.CONDITION_FAILED, error);
       return;
@@ -281,6 +309,8 @@ final class AdminHandler {
           RecoveryCandidates.Candidate.newBuilder()
               .setNodeName(state.getNodeName(nodeId))
               .setInSync(state.isIntact(config, nodeId));
+      Member listed = config.findInSync(nodeId);
+      candidate.setStoreAbsent(listed != null && state.isStoreAbsent(listed));
       PositionReport report = recovery.findReport(config, nodeId);
       if (report != null && state.isUp(nodeId) && links.isLinked(nodeId)) {
         candidate.setReport(report);
@@ -296,6 +326,7 @@ final class AdminHandler {
         .setEpoch(config.epoch())
         .setPartition(config.partition())
         .addAllCandidates(candidates)
+        .setAwaitsOnlyStores(recovery.awaitsOnlyStores(config))
         .build();
   }
 
@@ -370,8 +401,7 @@ final class AdminHandler {
       reason = "a running in-sync replica has all of its data";
     } else if (recovery.canRecoverFromReports(config)) {
       reason =
-          "enough of its in-sync replicas have restarted with their data, so it recovers"
-              + " automatically within recovery_timeout";
+          "its in-sync replicas have restarted, one with its data, so it recovers automatically";
     } else {
       return null;
     }
@@ -407,8 +437,13 @@ final class AdminHandler {
 
   private void submitChange(
       Change.Builder change, BooleanSupplier tookEffect, Consumer<AdminReply> callback) {
-    queue.submitChange(
-        change,
+    submitChanges(List.of(change.build()), tookEffect, callback);
+  }
+
+  private void submitChanges(
+      List<Change> changes, BooleanSupplier tookEffect, Consumer<AdminReply> callback) {
+    queue.submitChanges(
+        changes,
         applied -> {
           if (!applied) {
             replyError(

@@ -33,10 +33,7 @@ import org.jspecify.annotations.Nullable;
  * member (R7), and those whose primary has lost its manager link.
  */
 final class PartitionRecovery {
-  private static final long NEVER = Long.MAX_VALUE;
-
   private final ClusterState state;
-  private final long recoveryTimeoutNanos;
   private final long unlinkedTimeoutNanos;
   private final NodeLinks links;
   private final FailureDetector detector;
@@ -51,9 +48,6 @@ final class PartitionRecovery {
    * start.
    */
   private final long[] changeNanos;
-
-  /** When {@code recovery_timeout} expires for each partition that has two intact reports. */
-  private final long[] reportDeadlineNanos;
 
   private long manyUnlinkedNanos;
 
@@ -73,16 +67,12 @@ final class PartitionRecovery {
     this.queue = queue;
     this.changeNanos = new long[state.getPartitionCount()];
     Arrays.fill(changeNanos, nowNanos);
-    this.recoveryTimeoutNanos = settings.recoveryTimeout.toNanos();
-    this.reportDeadlineNanos = new long[state.getPartitionCount()];
-    Arrays.fill(reportDeadlineNanos, NEVER);
   }
 
   void onMapChanged(MapChange change, long nowNanos) {
     for (PartitionConfig previous : change.previousConfigs()) {
       PartitionConfig config = state.getConfig(previous.partition());
       reportsByPartitionAndNode.remove(config.partition());
-      reportDeadlineNanos[config.partition()] = NEVER;
       if (config.primaryEpoch() != previous.primaryEpoch()
           || !config.inSync().containsAll(previous.inSync())) {
         changeNanos[config.partition()] = nowNanos;
@@ -106,16 +96,14 @@ final class PartitionRecovery {
     Map<Integer, List<Integer>> requestsByNodeId = new TreeMap<>();
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       PartitionConfig config = state.getConfig(partition);
-      if (pendingPartitions.get(partition)) {
+      if (pendingPartitions.get(partition)
+          || config.primary().incarnation() == reachableIncarnations[config.primary().nodeId()]) {
         continue;
       }
-      if (config.primary().incarnation() == reachableIncarnations[config.primary().nodeId()]) {
-        reportDeadlineNanos[partition] = NEVER;
-      } else if (hasReachableMember(config)) {
-        reportDeadlineNanos[partition] = NEVER;
+      if (hasReachableMember(config)) {
         replaceUnlinkedPrimary(config, nowNanos);
       } else {
-        promoteFromReports(config, requestsByNodeId, nowNanos);
+        promoteFromReports(config, requestsByNodeId);
       }
     }
     requestsByNodeId.forEach(this::requestPositions);
@@ -178,7 +166,14 @@ final class PartitionRecovery {
 
   /** Returns whether R7 promotes one of the running members without an operator. */
   boolean canRecoverFromReports(PartitionConfig config) {
-    return ReportQuorum.countReports(state, config, getReporterIds(config)).sufficesAfterTimeout();
+    return ReportQuorum.allowsPromotion(state, config, getReporterIds(config));
+  }
+
+  /** Returns whether R7 has every node's report, and waits only for absent stores. */
+  boolean awaitsOnlyStores(PartitionConfig config) {
+    return !hasReachableMember(config)
+        && ReportQuorum.countReports(state, config, getReporterIds(config)).isComplete()
+        && !canRecoverFromReports(config);
   }
 
   /** Returns the running nodes whose reports R7 counts. */
@@ -193,7 +188,7 @@ final class PartitionRecovery {
   }
 
   private void promoteFromReports(
-      PartitionConfig config, Map<Integer, List<Integer>> requestsByNodeId, long nowNanos) {
+      PartitionConfig config, Map<Integer, List<Integer>> requestsByNodeId) {
     int partition = config.partition();
     Map<Integer, PositionReport> reportsByNodeId = new TreeMap<>();
     for (int nodeId : getReporterIds(config)) {
@@ -205,14 +200,7 @@ final class PartitionRecovery {
         requestsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition);
       }
     }
-    ReportQuorum quorum = ReportQuorum.countReports(state, config, reportsByNodeId.keySet());
-    reportDeadlineNanos[partition] =
-        quorum.sufficesAfterTimeout()
-            ? Math.min(reportDeadlineNanos[partition], nowNanos + recoveryTimeoutNanos)
-            : NEVER;
-    // A leader that has just resumed from a pause may not have read the last member's frames.
-    boolean expired = nowNanos >= reportDeadlineNanos[partition] && !links.isInGracePeriod();
-    if (quorum.isComplete() || expired) {
+    if (ReportQuorum.allowsPromotion(state, config, reportsByNodeId.keySet())) {
       submitChange(
           partition,
           Change.newBuilder()
@@ -222,10 +210,7 @@ final class PartitionRecovery {
                       .setBaseEpoch(config.epoch())
                       .addAllReports(reportsByNodeId.values())
                       .setWindowSize(IndexWindow.getRestartSize(config.generationIndex()))
-                      .setTimeout(
-                          expired
-                              ? RestartPromotion.Timeout.EXPIRED
-                              : RestartPromotion.Timeout.RUNNING)));
+                      .setTimeout(RestartPromotion.Timeout.RUNNING)));
     }
   }
 

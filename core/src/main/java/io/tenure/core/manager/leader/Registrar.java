@@ -103,7 +103,7 @@ final class Registrar {
     int nodeId = state.findNodeId(process.getName());
     NodeProcess previous =
         nodeId == PartitionConfig.NO_NODE ? null : state.getNode(nodeId).getProcess();
-    String error = rules.findRegistrationError(process);
+    String error = rules.findRegistrationRefusal(request);
     long baseIncarnation = rules.getBaseIncarnation(process.getName());
     if (error != null) {
       sendReply(session, AttachReply.newBuilder().setRejection(error));

@@ -3,8 +3,10 @@ package io.tenure.core.manager.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.ClusterFixture;
+import io.tenure.core.manager.proto.AttachRequest;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Liveness;
+import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.Registration;
 import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.core.store.StoreCounter;
@@ -132,6 +134,37 @@ final class StoreRulesTest {
     cluster.restartNode(2, STORE_ID, STORED_COUNTER);
     assertThat(state.isLostForGood(2)).isFalse();
     assertThat(state.isIntact(FIRST_MEMBER)).isTrue();
+  }
+
+  @Test
+  void ignoresDeclarationOfStoreThatHasReturned() {
+    cluster.restartWipedNode(2);
+    cluster.restartNode(2, STORE_ID, STORED_COUNTER);
+    cluster.applyChange(
+        Change.newBuilder()
+            .setLossDeclaration(ManagerMessages.toMemberId(FIRST_MEMBER))
+            .setStoreOnly(true));
+    cluster.restartWipedNode(2);
+    assertThat(ClusterState.fromSnapshot(state.toSnapshot()).isStoreAbsent(FIRST_MEMBER)).isTrue();
+  }
+
+  @Test
+  void refusesEveryStoreOfRemovedNode() {
+    cluster.addNode("host-3", "");
+    cluster.restartWipedNode(2);
+    cluster.declareLost(2);
+    cluster.setLifecycle(2, NodeLifecycle.REMOVED);
+    AttachRequest.Builder request =
+        AttachRequest.newBuilder().setProcess(cluster.createNextProcess(2).setStoreId("unlisted"));
+    NodeRules rules = new NodeRules(state);
+    assertThat(rules.findRegistrationRefusal(request.build())).isNull();
+    request.getCounterBuilder().setIncarnation(1);
+    assertThat(rules.findRegistrationRefusal(request.build())).contains("was removed");
+
+    cluster.registerProcess(cluster.createNextProcess(2).setStoreId("new"), 2, StoreCounter.ZERO);
+    assertThat(state.findNodeId("node-2")).isEqualTo(4);
+    request.getProcessBuilder().setStoreId(STORE_ID);
+    assertThat(rules.findRegistrationRefusal(request.build())).contains("was removed");
   }
 
   /** Lists the current incarnation of node 2 in {@code partition}, and returns it. */

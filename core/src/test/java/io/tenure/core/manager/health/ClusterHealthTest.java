@@ -36,6 +36,10 @@ final class ClusterHealthTest {
         .contains("node-2 restarted", "waiting for node-1", "tenure node declare-lost");
     cluster.restartWipedNode(1);
     assertThat(createHealth().computePartitionHealth(0).formatReason())
+        .contains("node-1 lost its data", "waiting for node-1", "tenure node declare-lost");
+    cluster.declareLost(1);
+    cluster.restartNode(1);
+    assertThat(createHealth().computePartitionHealth(0).formatReason())
         .contains("node-1 lost its data", "is being promoted");
     cluster.restartWipedNode(2);
     assertThat(createHealth().computePartitionHealth(0).formatReason())
@@ -51,7 +55,7 @@ final class ClusterHealthTest {
     cluster.restartNode(0);
     cluster.restartNode(1);
     assertThat(createHealth().computePartitionHealth(0).formatReason())
-        .contains("when node-2 returns, or after recovery_timeout");
+        .contains("waiting for node-2,", "tenure node declare-lost");
     cluster.declareLost(2);
     assertThat(createHealth().computePartitionHealth(0).formatReason())
         .contains("node-2 is lost for good", "is being promoted");

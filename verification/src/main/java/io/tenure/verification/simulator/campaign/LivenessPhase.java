@@ -162,8 +162,8 @@ final class LivenessPhase {
   }
 
   /**
-   * Declares the destroyed nodes that leave a partition with one intact member, which ends R7's
-   * wait, or with no candidate for a forced recovery.
+   * Declares the destroyed nodes and stores that R7 waits for in a partition with an intact member,
+   * and the destroyed nodes that leave one with no candidate for a forced recovery.
    */
   private void declareDestroyedNodesLost() {
     for (int partition : partitions) {
@@ -172,8 +172,9 @@ final class LivenessPhase {
       if (config.assigned().stream().map(cluster::getNode).allMatch(faults::isDestroyed)) {
         declareDestroyedNodesLost(config.assigned());
       } else if (members.stream().noneMatch(cluster::isRunning)
-          && members.stream().filter(this::isIntact).count() == 1) {
+          && members.stream().anyMatch(this::isIntact)) {
         declareDestroyedNodesLost(members.stream().map(Member::nodeId).toList());
+        members.forEach(this::declareDestroyedStoreLost);
       }
     }
   }
@@ -183,6 +184,20 @@ final class LivenessPhase {
         .map(cluster::getNode)
         .filter(node -> faults.isDestroyed(node) && !declaredNodes.contains(node))
         .forEach(this::declareLost);
+  }
+
+  /** The manager refuses this unless the node has registered with another store. */
+  private void declareDestroyedStoreLost(Member member) {
+    SimulatedNode node = cluster.getNode(member.nodeId());
+    if (node.hasLostData(member)
+        && node.findReplicas() != null
+        && cluster.awaitResult(
+            cluster
+                .getOperator()
+                .declareStoresLost(node)
+                .handle((reply, failure) -> failure == null && reply.hasLossDeclared()))) {
+      cluster.getCoverage().increment("operator.stores_declared_lost");
+    }
   }
 
   private void declareLost(SimulatedNode node) {

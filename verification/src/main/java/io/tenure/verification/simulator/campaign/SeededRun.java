@@ -49,9 +49,9 @@ public final class SeededRun {
     Throwable failure = null;
     try {
       runPhases();
-    } catch (RestartsKeepCommittedRecords.ExemptLossError e) {
-      cluster.addTraceLine("the run ends outside R19's assumption: %s", e.getMessage());
-      cluster.getCoverage().increment("run.exempt_losses");
+    } catch (RestartsKeepCommittedRecords.AllCopiesLostError e) {
+      cluster.addTraceLine("the run ends, because no in-sync copy is left: %s", e.getMessage());
+      cluster.getCoverage().increment("run.all_copies_lost");
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }

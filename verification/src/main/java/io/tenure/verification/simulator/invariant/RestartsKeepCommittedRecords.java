@@ -11,26 +11,27 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R7 and R19: a restarted member is promoted only with every committed record. The one exception is
- * R19's assumption: every reporter has lost data, and two of them are recent copies while the third
- * member stays away for {@code recovery_timeout}, or one is and no other disk is left to wait for.
+ * R7 and R19: a restarted member is promoted only with every committed record, as long as the disk
+ * of one in-sync member has kept its data.
  */
 public final class RestartsKeepCommittedRecords extends Invariant {
   private final Map<Integer, RestartPromotion> promotionsByPartition = new HashMap<>();
   private final Set<Integer> forcedPartitions = new HashSet<>();
   private boolean lossAccepted;
 
-  /** Ends a run without failing it. The other checks have no reference for the lost history. */
-  public static final class ExemptLossError extends AssertionError {
+  /**
+   * Ends a run in which the faults have destroyed every in-sync copy of a committed record. The
+   * other checks have no reference for the lost history.
+   */
+  public static final class AllCopiesLostError extends AssertionError {
     private static final long serialVersionUID = 1;
 
-    ExemptLossError(String message) {
+    AllCopiesLostError(String message) {
       super(message);
     }
   }
@@ -71,19 +72,19 @@ public final class RestartsKeepCommittedRecords extends Invariant {
     if (primary.findReplicas() == null) {
       // A node that has ended since its report may have a new disk, and never acts on the
       // promotion.
-      // Its new incarnation is listed all the same, so an exempt loss is final.
+      // Its new incarnation is listed all the same, so the loss of all copies is final.
       if (promotion != null
           && !isFromEarlierGeneration(partition, record)
-          && isExempt(previous, promotion)) {
-        cluster.reportFailure(new ExemptLossError(description));
+          && previous.inSync().stream().allMatch(this::isCopyDestroyed)) {
+        cluster.reportFailure(new AllCopiesLostError(description));
       }
     } else if (forcedPartitions.contains(partition)) {
       checkCondition(
           previous.inSync().stream().noneMatch(this::runsWithItsData), "%s", description);
       lossAccepted = true;
     } else if (promotion != null && !isFromEarlierGeneration(partition, record)) {
-      checkCondition(isExempt(previous, promotion), "%s", description);
-      cluster.reportFailure(new ExemptLossError(description));
+      checkCondition(previous.inSync().stream().allMatch(this::isCopyDestroyed), "%s", description);
+      cluster.reportFailure(new AllCopiesLostError(description));
     }
   }
 
@@ -102,23 +103,11 @@ public final class RestartsKeepCommittedRecords extends Invariant {
     return node.isAlive() && !node.hasLostData(member);
   }
 
-  private boolean isExempt(PartitionConfig previous, RestartPromotion promotion) {
-    List<Integer> reporterIds =
-        promotion.getReportsList().stream().map(report -> report.getSender().getNodeId()).toList();
-    int recentCount = 0;
-    boolean memberMissing = false;
-    for (Member member : previous.inSync()) {
-      SimulatedNode node = cluster.getNode(member.nodeId());
-      if (!reporterIds.contains(member.nodeId())) {
-        memberMissing |= !member.isPlaceholder() && !cluster.getOperator().hasDeclaredLost(node);
-      } else if (!node.hasLostData(member)) {
-        return false;
-      } else if (node.isRecentCopy(member)) {
-        recentCount++;
-      }
-    }
-    return memberMissing
-        ? recentCount >= 2 && promotion.getTimeout() == RestartPromotion.Timeout.EXPIRED
-        : recentCount >= 1;
+  /** Returns whether neither the disk of {@code member} nor an unmounted volume has its data. */
+  private boolean isCopyDestroyed(Member member) {
+    SimulatedNode node = cluster.getNode(member.nodeId());
+    return member.isPlaceholder()
+        || (!node.isAlive() && cluster.getOperator().hasDeclaredLost(node))
+        || (node.hasLostData(member) && !node.hasUnmountedVolume());
   }
 }

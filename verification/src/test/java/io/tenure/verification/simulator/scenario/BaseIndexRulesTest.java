@@ -70,6 +70,7 @@ class BaseIndexRulesTest extends ScriptedPartition {
     markNodesDown(nodeA, nodeB, nodeC);
     for (int i = 0; i < 12; i++) {
       startNodes(nodeA, nodeB);
+      declareLost(nodeC);
       long baseIndex = getConfig().window().baseIndex();
       cluster.commitChanges(createRestartPromotion(nodeA, nodeB));
       assertThat(getConfig().window().baseIndex()).isGreaterThan(baseIndex);
@@ -125,6 +126,7 @@ class BaseIndexRulesTest extends ScriptedPartition {
   void replacesLostStateByOlderSnapshot() {
     List<LogRecord> lostRecords = rollBackNodesBAndC();
     startNodes(nodeB, nodeC);
+    declareLost(nodeA);
     cluster.runUntil(() -> getConfig().window().baseIndex() > 0);
 
     nodeA.resume();
@@ -185,7 +187,7 @@ class BaseIndexRulesTest extends ScriptedPartition {
     assertThat(getCount(nodeA, Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
   }
 
-  /** Breaks R19's assumption: B and C return on recent copies while A is paused. */
+  /** B and C return on recent copies, and the operator wrongly declares the paused A lost. */
   private List<LogRecord> loseRecordsOfNodeA() {
     List<LogRecord> lostRecords = rollBackNodesBAndC();
     recoverWithoutNodeA();
@@ -218,6 +220,7 @@ class BaseIndexRulesTest extends ScriptedPartition {
 
   private void recoverWithoutNodeA() {
     startNodes(nodeB, nodeC);
+    declareLost(nodeA);
     cluster.runUntil(
         () -> getConfig().inSync().containsAll(List.of(nodeB.getMember(), nodeC.getMember())));
     cluster.commitChanges(createProposal(cluster.getPrimary(0), nodeB, nodeC));

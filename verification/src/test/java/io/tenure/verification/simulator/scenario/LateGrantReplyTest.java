@@ -39,6 +39,7 @@ class LateGrantReplyTest extends ScriptedPartition {
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::kill);
     nodeA.wipeDisk();
     startNodes(nodeA, nodeB, nodeC);
+    declareLost(nodeA);
     cluster.runUntil(newReply::hasMatched);
 
     oldReply.remove();

@@ -19,10 +19,10 @@ class LostPartitionTest extends ScriptedPartition {
   void recoversOnNewNodesOnlyAfterEveryAssignedNodeIsDeclaredLost() {
     long oldVersion = commitWrite();
     replaceAllNodes();
-    declareLost(nodeA);
-    declareLost(nodeB);
+    assertDeclaredLost(nodeA);
+    assertDeclaredLost(nodeB);
     assertThat(recoverPartition().hasError()).as("recovery while node C may return").isTrue();
-    declareLost(nodeC);
+    assertDeclaredLost(nodeC);
     assertForcedRecovery(oldVersion);
   }
 
@@ -35,6 +35,7 @@ class LostPartitionTest extends ScriptedPartition {
     startNodes(nodeA, nodeB, nodeC);
     replaceAllNodes();
     for (SimulatedNode node : oldNodes) {
+      assertDeclaredLost(node);
       assertSuccess(
           cluster.awaitResult(cluster.getOperator().setLifecycle(node, NodeLifecycle.REMOVED)));
     }
@@ -45,7 +46,7 @@ class LostPartitionTest extends ScriptedPartition {
   void keepsWritesIfDeclaredNodesReturnBeforeForcedRecovery() {
     commitWrite();
     replaceAllNodes();
-    oldNodes.forEach(this::declareLost);
+    oldNodes.forEach(this::assertDeclaredLost);
     cluster.runUntil(() -> getConfig().assigned().size() > oldNodes.size(), PLANNING_DELAY);
     assertNoPromotion();
     assertRecovery();
@@ -60,8 +61,8 @@ class LostPartitionTest extends ScriptedPartition {
     }
   }
 
-  private void declareLost(SimulatedNode node) {
-    assertSuccess(cluster.awaitResult(cluster.getOperator().declareLost(node)));
+  private void assertDeclaredLost(SimulatedNode node) {
+    assertSuccess(declareLost(node));
   }
 
   private AdminReply recoverPartition() {

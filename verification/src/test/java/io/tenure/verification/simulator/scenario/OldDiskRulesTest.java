@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.FrameRules;
@@ -22,7 +23,7 @@ class OldDiskRulesTest extends ScriptedPartition {
   /** Covers the interval at which the managers commit counters. */
   private static final Duration COUNTER_STORE_DELAY = Duration.ofSeconds(3);
 
-  private final Duration recoveryTimeout = cluster.getSpec().managerSettings.recoveryTimeout;
+  private static final Duration LONG_ABSENCE = Duration.ofMinutes(2);
 
   @Test
   void waitsForPausedPrimaryAfterBothSecondariesReturnOnOldCopies() {
@@ -33,7 +34,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     stopNodes(nodeB, nodeC);
     copies.forEach(Backup::restoreDisk);
     startNodes(nodeB, nodeC);
-    assertNoPromotion();
+    assertOldCopiesDetected();
     nodeA.resume();
     assertRecovery();
   }
@@ -48,7 +49,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     copies.forEach(Backup::restoreDisk);
     cluster.getManagers().forEach(SimulatedManager::start);
     startNodes(nodeB, nodeC);
-    assertNoPromotion();
+    assertOldCopiesDetected();
     assertRecovery();
   }
 
@@ -66,7 +67,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     heartbeats.remove();
     copies.forEach(Backup::restoreDisk);
     startNodes(nodeB, nodeC);
-    assertNoPromotion();
+    assertOldCopiesDetected();
     assertRecovery();
   }
 
@@ -81,7 +82,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     startNodes(nodeB, nodeC);
     restartNode(nodeB);
     restartNode(nodeC);
-    assertNoPromotion();
+    assertOldCopiesDetected();
     assertRecovery();
   }
 
@@ -90,17 +91,97 @@ class OldDiskRulesTest extends ScriptedPartition {
     stopAllNodesAndRollBack(nodeB, nodeC);
     startNodes(nodeB, nodeC);
     assertThat(List.of(nodeB, nodeC)).allMatch(this::isIntact);
-    cluster.runFor(recoveryTimeout.minusSeconds(1));
+    cluster.runFor(LONG_ABSENCE);
     assertThat(getConfig().primaryEpoch()).isOne();
     assertRecovery();
   }
 
   @Test
-  void promotesAfterTimeoutFromTwoIntactReports() {
+  void promotesFromTwoIntactReportsOnceThirdNodeIsDeclaredLost() {
     commitWrite();
     stopAllNodes();
     startNodes(nodeB, nodeC);
-    cluster.runUntil(() -> getConfig().primaryEpoch() > 1, recoveryTimeout.plusSeconds(1));
+    assertNoPromotion();
+    declareLost(nodeA);
+    cluster.runUntil(() -> getConfig().primaryEpoch() > 1, Duration.ofSeconds(1));
+    assertRecovery();
+  }
+
+  @Test
+  void waitsForUnmountedVolumeBesideRecentCopies() {
+    stopAllNodesAndRollBack(nodeB, nodeC);
+    Backup volume = nodeA.unmountVolume();
+    startNodes(nodeA, nodeB, nodeC);
+    assertNoPromotion();
+    stopNodes(nodeA);
+    volume.restoreDisk();
+    assertRecovery();
+  }
+
+  /** The old copy is not intact, but is the only disk with the write. */
+  @Test
+  void waitsForUnmountedOldCopyBesideRecentCopies() {
+    FrameRules.Rule heartbeats = dropHeartbeats();
+    List<Backup> recentCopies = List.of(nodeB.takeBackup(), nodeC.takeBackup());
+    commitWrite();
+    Backup oldCopy = nodeA.takeBackup();
+    stopNodes(nodeB, nodeC);
+    heartbeats.remove();
+    cluster.runFor(COUNTER_STORE_DELAY);
+    stopAllNodes();
+    recentCopies.forEach(Backup::restoreDisk);
+    oldCopy.restoreDisk();
+    startNodes(nodeA);
+    assertThat(isIntact(nodeA)).isFalse();
+    stopNodes(nodeA);
+    Backup volume = nodeA.unmountVolume();
+    startNodes(nodeA, nodeB, nodeC);
+    assertNoPromotion();
+    stopNodes(nodeA);
+    volume.restoreDisk();
+    assertRecovery();
+  }
+
+  @Test
+  void keepsDeclarationWhenNodeReturnsWithNewDisk() {
+    commitWrite();
+    stopAllNodes();
+    startNodes(nodeC);
+    declareLost(nodeA);
+    nodeA.wipeDisk();
+    startNodes(nodeA);
+    restartNode(nodeA);
+    assertRecovery();
+  }
+
+  @Test
+  void waitsAgainForDeclaredStoreThatReturned() {
+    stopAllNodesAndRollBack(nodeB, nodeC);
+    Backup volume = nodeA.unmountVolume();
+    startNodes(nodeA);
+    assertThat(declareLost(nodeA).getLossDeclared().getStoresOnly()).isTrue();
+    restartNode(nodeA, volume::restoreDisk);
+    restartNode(nodeA, nodeA::unmountVolume);
+    startNodes(nodeB, nodeC);
+    assertNoPromotion();
+    restartNode(nodeA, volume::restoreDisk);
+    assertRecovery();
+  }
+
+  @Test
+  void refusesRemovalOfNodeWhoseVolumeIsUnmounted() {
+    commitWrite();
+    SimulatedNode nodeD = cluster.addNode();
+    cluster.runUntil(() -> nodeD.findReplicas() != null);
+    stopAllNodes();
+    Backup volume = nodeA.unmountVolume();
+    startNodes(nodeA);
+    stopNodes(nodeA);
+    markNodesDown(nodeA);
+    AdminReply reply =
+        cluster.awaitResult(cluster.getOperator().setLifecycle(nodeA, NodeLifecycle.REMOVED));
+    assertThat(reply.getError().getMessage()).contains("may need its earlier data directory");
+    volume.restoreDisk();
     assertRecovery();
   }
 
@@ -127,12 +208,15 @@ class OldDiskRulesTest extends ScriptedPartition {
   }
 
   @Test
-  void promotesSoleSurvivorOnceWipedMembersHaveReported() {
+  void promotesSoleSurvivorOnceStoresOfWipedMembersAreDeclaredLost() {
     commitWrite();
     stopAllNodes();
     nodeA.wipeDisk();
     nodeB.wipeDisk();
     startNodes(nodeA, nodeB, nodeC);
+    assertThat(declareLost(nodeA).getLossDeclared().getPartitionsList()).containsExactly(0);
+    assertNoPromotion();
+    declareLost(nodeB);
     cluster.runUntil(() -> cluster.isServing(0), Duration.ofSeconds(3));
     assertRecovery();
   }
@@ -163,7 +247,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     stopAllNodesAndRollBack(nodeA);
     long primaryEpoch = getConfig().primaryEpoch();
     startNodes(nodeA);
-    cluster.runFor(recoveryTimeout.plusSeconds(5));
+    cluster.runFor(LONG_ABSENCE);
     assertThat(getConfig().primaryEpoch()).isEqualTo(primaryEpoch);
     assertRecovery();
   }
@@ -189,8 +273,12 @@ class OldDiskRulesTest extends ScriptedPartition {
     stopAllNodes();
     volumes.forEach(Backup::restoreDisk);
     startNodes(nodeB, nodeC);
-    cluster.runFor(recoveryTimeout.plusSeconds(5));
+    assertThat(List.of(nodeB, nodeC)).noneMatch(this::isIntact);
+    startNodes(nodeA);
+    cluster.runFor(LONG_ABSENCE);
     assertThat(getConfig().primaryEpoch()).isEqualTo(config.primaryEpoch());
+    declareLost(nodeB);
+    declareLost(nodeC);
     assertRecovery();
   }
 
@@ -206,7 +294,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     stopNodes(nodeB, nodeC);
     copies.forEach(Backup::restoreDisk);
     startNodes(nodeB, nodeC);
-    assertNoPromotion();
+    assertOldCopiesDetected();
     assertRecovery();
   }
 
@@ -254,6 +342,7 @@ class OldDiskRulesTest extends ScriptedPartition {
     appendsToB.remove();
     cluster.runUntil(() -> nodeB.getLog(0).getLastIndex() == index);
     restartNode(nodeA);
+    assertThat(declareLost(nodeB).hasLossDeclared()).isTrue();
     assertNoPromotion();
     nodeB.getDisk().setSyncStuck(false);
     assertRecovery();
@@ -268,7 +357,15 @@ class OldDiskRulesTest extends ScriptedPartition {
     nodeA.wipeDisk();
     nodeB.wipeDisk();
     oldState.restoreDisk();
+    startNodes(nodeA, nodeB);
+    declareLost(nodeA);
+    declareLost(nodeB);
     assertRecovery();
+  }
+
+  private void assertOldCopiesDetected() {
+    assertNoPromotion();
+    assertThat(List.of(nodeB, nodeC)).noneMatch(this::isIntact);
   }
 
   private void stopAllNodes() {
@@ -291,9 +388,5 @@ class OldDiskRulesTest extends ScriptedPartition {
         frame ->
             frame.type() == FrameTypes.MANAGER_LINK
                 && LinkFrame.decodeMessage(frame.body()).hasHeartbeat());
-  }
-
-  private AdminReply declareLost(SimulatedNode node) {
-    return cluster.awaitResult(cluster.getOperator().declareLost(node));
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.UnavailableException;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
@@ -120,7 +122,14 @@ class RestartRulesTest extends ScriptedPartition {
     startNodes(nodeB, nodeC);
     awaitSync(nodeB, index);
     awaitSync(nodeC, index);
+    declareLost(nodeB);
+    declareLost(nodeC);
     cluster.isolateHost(nodeA);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.commitChanges(
+        Change.newBuilder()
+            .setLossDeclaration(ManagerMessages.toMemberId(nodeA.getMember()))
+            .build());
 
     assertNoPromotion();
     assertThat(getConfig().inSync()).hasSize(3).allMatch(member -> member.incarnation() == 1);
@@ -147,6 +156,7 @@ class RestartRulesTest extends ScriptedPartition {
 
     assertThat(getConfig().inSync()).contains(base.findInSync(nodeB.getNodeId()));
     assertThat(isIntact(nodeB)).isFalse();
+    declareLost(nodeB);
     assertRecovery();
   }
 
@@ -201,6 +211,7 @@ class RestartRulesTest extends ScriptedPartition {
     nodeB.wipeDisk();
     startNodes(nodeA, nodeB);
     assertThat(cluster.getNodes()).allMatch(node -> node.getLog(0).getLastIndex() < index);
+    assertThat(declareLost(nodeB).hasLossDeclared()).isTrue();
 
     assertNoPromotion();
     assertThatThrownBy(() -> cluster.awaitResult(client.getAsync("key-0")))

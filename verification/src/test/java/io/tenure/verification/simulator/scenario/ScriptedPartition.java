@@ -221,7 +221,7 @@ abstract class ScriptedPartition {
         .setRestartPromotion(
             RestartPromotion.newBuilder()
                 .setBaseEpoch(getConfig().epoch())
-                .setTimeout(RestartPromotion.Timeout.EXPIRED)
+                .setTimeout(RestartPromotion.Timeout.RUNNING)
                 .addAllReports(reports)
                 .setWindowSize(IndexWindow.getMinSize(0)))
         .build();
@@ -324,8 +324,12 @@ abstract class ScriptedPartition {
     assertThat(getConfig()).as("configuration after %s", change.getKindCase()).isEqualTo(expected);
   }
 
+  AdminReply declareLost(SimulatedNode node) {
+    return cluster.awaitResult(cluster.getOperator().declareLost(node));
+  }
+
   void assertNoPromotion() {
-    cluster.runFor(cluster.getSpec().managerSettings.recoveryTimeout.plusSeconds(5));
+    cluster.runFor(Duration.ofSeconds(15));
     assertThat(getConfig().primaryEpoch()).as("primary epoch").isOne();
   }
 

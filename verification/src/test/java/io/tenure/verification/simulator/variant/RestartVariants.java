@@ -22,24 +22,28 @@ final class RestartVariants {
 
   private static List<BrokenVariant> listWaitVariants() {
     return List.of(
-        new BrokenVariant(
-                "One report suffices after the timeout",
-                "RestartRulesTest.promotesNobodyFromOneReport")
-            .replaceSource(REPORT_QUORUM, "TIMEOUT_INTACT_COUNT = 2", "TIMEOUT_INTACT_COUNT = 1"),
-        new BrokenVariant(
-                "Two reports suffice at once",
-                "OldDiskRulesTest.waitsForThirdReportAfterTwoRecentCopies")
+        new BrokenVariant("One report suffices", "RestartRulesTest.promotesNobodyFromOneReport")
             .replaceSource(
-                "core.manager.leader.PartitionRecovery",
-                "nowNanos + recoveryTimeoutNanos",
-                "nowNanos"),
+                REPORT_QUORUM, "missingCount == 0 && intactCount > 0", "intactCount > 0"),
         new BrokenVariant(
-                "The wait for the third report never ends",
-                "OldDiskRulesTest.promotesAfterTimeoutFromTwoIntactReports")
+                "Two reports suffice", "OldDiskRulesTest.waitsForThirdReportAfterTwoRecentCopies")
             .replaceSource(
-                "core.manager.leader.PartitionRecovery",
-                "nowNanos + recoveryTimeoutNanos",
-                "NEVER"),
+                REPORT_QUORUM,
+                "missingCount == 0 && intactCount > 0",
+                "(missingCount == 0 && intactCount > 0) || intactCount > 1"),
+        new BrokenVariant(
+                "A report from another store counts",
+                "OldDiskRulesTest.waitsForUnmountedVolumeBesideRecentCopies")
+            .replaceSource(
+                REPORT_QUORUM, "noneMatch(state::isStoreAbsent)", "noneMatch(_ -> false)"),
+        new BrokenVariant(
+                "A declaration of loss outlives the store's return",
+                "OldDiskRulesTest.waitsAgainForDeclaredStoreThatReturned")
+            .replaceSource(STORE_RULES, "&& !node.getProcess().getStoreId().equals(storeId)", ""),
+        new BrokenVariant(
+                "A node is removed while its volume is unmounted",
+                "OldDiskRulesTest.refusesRemovalOfNodeWhoseVolumeIsUnmounted")
+            .replaceSource("core.manager.cluster.NodeRules", "awaitedCount == 0", "true"),
         new BrokenVariant(
                 "All reports suffice without an intact one",
                 "RestartRulesTest.staysDownWhenEveryMemberHasLostData")
@@ -47,7 +51,7 @@ final class RestartVariants {
                 REPORT_QUORUM, "missingCount == 0 && intactCount > 0", "missingCount == 0"),
         new BrokenVariant(
                 "A sole survivor is never promoted",
-                "OldDiskRulesTest.promotesSoleSurvivorOnceWipedMembersHaveReported")
+                "OldDiskRulesTest.promotesSoleSurvivorOnceStoresOfWipedMembersAreDeclaredLost")
             .replaceSource(REPORT_QUORUM, "intactCount > 0", "intactCount > 1"),
         new BrokenVariant(
                 "A member that is not intact is not awaited",
@@ -142,7 +146,7 @@ final class RestartVariants {
             .replaceSource(
                 REPORT_QUORUM,
                 "new ReportQuorum(intactCount, missingCount)",
-                "new ReportQuorum(reporterIds.size(), missingCount)")
+                "new ReportQuorum(reporterIds.size(), config.inSync().size() - reporterIds.size())")
             .replaceSource(
                 PROMOTION_RULES,
                 "highest.equals(positions.get(member))",
