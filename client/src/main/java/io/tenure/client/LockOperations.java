@@ -51,15 +51,23 @@ public interface LockOperations {
   CompletableFuture<Optional<ClaimedKey>> claimNextAsync(String prefix, LockOptions options);
 
   /**
-   * Releases a grant on behalf of its holder, who must have stopped using it. If another client
-   * renews the grant, its lease is only revoked, and the lock is free once that holder has been
-   * told and releases it, or at its deadline.
+   * Releases a grant on behalf of its holder, who must have stopped using it. If another client has
+   * acquired it, its lease is only revoked, and the lock is free once that holder has been told and
+   * releases it, or at its deadline.
    *
    * @throws StaleTokenException if {@code fencingToken} is not the current grant
    */
   void releaseLock(String name, long fencingToken);
 
   CompletableFuture<Void> releaseLockAsync(String name, long fencingToken);
+
+  /**
+   * Like {@link #releaseLock(String, long)}, but frees another client's grant at once if {@code
+   * secret} is its {@link LeaseOptions#releaseSecret}.
+   */
+  void releaseLock(String name, long fencingToken, String secret);
+
+  CompletableFuture<Void> releaseLockAsync(String name, long fencingToken, String secret);
 
   /**
    * Returns whether {@code fencingToken} was the lock's current grant at an instant during the

@@ -39,11 +39,11 @@ public sealed interface LockOptions {
   /** Sets the label that tells operators who holds the lock. */
   Builder holder(String holder);
 
-  /**
-   * Lets the lock expire one period after the grant. Closing the client does not release it, and
-   * any client of the same principal can release it by its token.
-   */
+  /** Lets the lock expire one period after the grant. Closing the client does not release it. */
   Builder withoutRenewal();
+
+  /** Applies {@link LeaseOptions#releaseSecret} to the lock's own lease. */
+  Builder releaseSecret(String secret);
 
   /** Returns the options of the lease that is created if {@link #getLease} is null. */
   LeaseOptions getLeaseOptions();
@@ -72,7 +72,8 @@ public sealed interface LockOptions {
         @Nullable Lease lease) {
       if (leaseOptions != null && lease != null) {
         throw new IllegalArgumentException(
-            "ttl and withoutRenewal do not apply to the existing lease " + lease.id());
+            "ttl, releaseSecret and withoutRenewal do not apply to the existing lease "
+                + lease.id());
       }
       this.leaseOptions = leaseOptions;
       this.waitTime = waitTime;
@@ -103,6 +104,11 @@ public sealed interface LockOptions {
     @Override
     public Builder withoutRenewal() {
       return new Builder(getLeaseOptions().withoutRenewal(), waitTime, holder, lease);
+    }
+
+    @Override
+    public Builder releaseSecret(String secret) {
+      return new Builder(getLeaseOptions().releaseSecret(secret), waitTime, holder, lease);
     }
 
     @Override

@@ -55,6 +55,9 @@ public interface Transaction {
   /** Like {@link LockOperations#releaseLock}, as part of this transaction. */
   Transaction release(String lockName, long fencingToken);
 
+  /** Like {@link LockOperations#releaseLock(String, long, String)}, as part of this transaction. */
+  Transaction release(String lockName, long fencingToken, String secret);
+
   /**
    * Commits and returns the record's log index, which is the new version of every written key.
    *

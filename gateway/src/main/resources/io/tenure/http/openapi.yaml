@@ -540,8 +540,8 @@ components:
     ReleaseSecret:
       name: Tenure-Release-Secret
       in: header
-      description: A lease that is created with a secret, and its locks, end at once only by a request with the same secret. Any other release revokes the lease.
-      schema: {type: string, minLength: 16, maxLength: 256}
+      description: A lease and its locks end at once only by a request with the lease's secret. Any other release revokes the lease. Without this header, a new lease gets the response's release_secret. With none, its tokens release it.
+      schema: {oneOf: [{type: string, minLength: 16, maxLength: 256}, {const: none}]}
     Prefix: {name: prefix, in: query, schema: {type: string}}
     StartAfter: {name: start_after, in: query, description: The previous page's next_start_after., schema: {type: string}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -576,6 +576,7 @@ components:
             properties:
               lease: {$ref: '#/components/schemas/LeaseId'}
               valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+              release_secret: {$ref: '#/components/schemas/GeneratedSecret'}
     Events:
       description: |
         Events of type `changes` (data: Changes; id: the cursor after them), `failure` (data: Error; ends the stream)
@@ -594,6 +595,7 @@ components:
     LeaseId: {type: string, pattern: '^[0-9]+$'}
     LeasePeriod: {type: integer, minimum: 1000, maximum: 3600000, description: The default is 10000.}
     ValidFor: {type: integer, minimum: 0, description: 'How long the caller may rely on the hold, from before its first attempt. It is 12% less than the time waited and left.'}
+    GeneratedSecret: {type: string, description: 'The release secret of a new lease whose request had no Tenure-Release-Secret.'}
     Revoked: {const: true, description: 'A release lacked the secret, so the lease ends at its deadline.'}
     FeedStart: {type: string, description: 'earliest, latest, snapshot, or an ISO 8601 time with its offset.', default: latest}
     Error:
@@ -641,6 +643,7 @@ components:
         token: {type: integer, format: int64, description: Of the acquired locks. Absent if a grant has already ended.}
         lease: {$ref: '#/components/schemas/LeaseId'}
         valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+        release_secret: {$ref: '#/components/schemas/GeneratedSecret'}
     Counter:
       type: object
       additionalProperties: false
@@ -659,6 +662,7 @@ components:
         token: {type: integer, format: int64}
         lease: {$ref: '#/components/schemas/LeaseId'}
         valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+        release_secret: {$ref: '#/components/schemas/GeneratedSecret'}
     Transaction:
       type: object
       additionalProperties: false
@@ -718,6 +722,7 @@ components:
         token: {type: integer, format: int64}
         lease: {$ref: '#/components/schemas/LeaseId'}
         valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+        release_secret: {$ref: '#/components/schemas/GeneratedSecret'}
     Lock:
       type: object
       additionalProperties: false

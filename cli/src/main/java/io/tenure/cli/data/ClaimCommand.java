@@ -17,18 +17,24 @@ import picocli.CommandLine.Parameters;
       "Lock the first unlocked key with a prefix for one lease period.",
       "Prints the token, the key and the value, separated by tabs."
     },
-    footer = "%nFinish the job with: tenure txn --delete KEY --lock KEY --token N --release")
+    footer =
+        "%nFinish the job with: tenure txn --delete KEY --lock KEY --token N --release --secret"
+            + " TEXT")
 public final class ClaimCommand extends ClientCommand {
   @Parameters(paramLabel = "PREFIX", description = "Has a hash tag, as '{jobs}/queue/' does.")
   String prefix;
 
   @Mixin AcquireArguments acquisition;
 
+  @Mixin SecretArguments secret;
+
   @Override
   int runCommand(TenureClient client) throws IOException {
     ClaimedKey claim =
         client
-            .claimNext(prefix, acquisition.createOptions().withoutRenewal())
+            .claimNext(
+                prefix,
+                acquisition.createOptions().withoutRenewal().releaseSecret(secret.getSecret()))
             .orElseThrow(this::createNotFoundException);
     KeyValue entry = claim.entry();
     long token = claim.lock().fencingToken();
@@ -39,7 +45,8 @@ public final class ClaimCommand extends ClientCommand {
         toJson(entry)
             .put("lock", entry.key())
             .put("token", token)
-            .put("lease", Long.toString(claim.lock().leaseId())));
+            .put("lease", Long.toString(claim.lock().leaseId()))
+            .put("release_secret", secret.getSecret()));
     return ExitCodes.SUCCESS;
   }
 

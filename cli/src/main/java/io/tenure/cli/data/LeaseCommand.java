@@ -11,6 +11,7 @@ import io.tenure.client.TenureClient;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,10 +41,19 @@ public final class LeaseCommand {
         description = "The period, from 1s to 1h. Default: ${DEFAULT-VALUE}.")
     Duration ttl;
 
+    @Mixin SecretArguments secret;
+
     @Override
     int runCommand(TenureClient client) throws IOException {
-      Lease lease = client.grantLease(partitionKey, LeaseOptions.ttl(ttl).withoutRenewal());
-      printResult(lease.id(), describeLease(lease.id()).put("ttl_ms", lease.ttl().toMillis()));
+      Lease lease =
+          client.grantLease(
+              partitionKey,
+              LeaseOptions.ttl(ttl).withoutRenewal().releaseSecret(secret.getSecret()));
+      printResult(
+          lease.id(),
+          describeLease(lease.id())
+              .put("ttl_ms", lease.ttl().toMillis())
+              .put("release_secret", secret.getSecret()));
       return ExitCodes.SUCCESS;
     }
   }

@@ -39,13 +39,18 @@ public final class LockCommand {
 
     @Mixin AcquireArguments acquisition;
 
+    @Mixin SecretArguments secret;
+
     @Override
     int runCommand(TenureClient client) throws IOException {
-      Lock lock = client.acquireLock(name, acquisition.createOptions().withoutRenewal());
+      Lock lock =
+          client.acquireLock(
+              name, acquisition.createOptions().withoutRenewal().releaseSecret(secret.getSecret()));
       printResult(
           lock.fencingToken(),
           describeGrant(lock.name(), lock.fencingToken())
-              .put("lease", Long.toString(lock.leaseId())));
+              .put("lease", Long.toString(lock.leaseId()))
+              .put("release_secret", secret.getSecret()));
       return ExitCodes.SUCCESS;
     }
   }
@@ -67,14 +72,16 @@ public final class LockCommand {
       name = "release",
       description = {
         "Release a grant whose holder has stopped using it.",
-        "A grant that its holder renews is only revoked, and ends by its deadline."
+        "Without its secret, a grant is only revoked, and ends by its deadline."
       })
   static final class Release extends ClientCommand {
     @Mixin GrantArguments grant;
 
+    @Mixin SecretArguments secret;
+
     @Override
     int runCommand(TenureClient client) throws IOException {
-      client.releaseLock(grant.name, grant.token);
+      client.releaseLock(grant.name, grant.token, secret.getSecret());
       ObjectNode json = describeGrant(grant.name, grant.token);
       printResult(describeRelease(client, grant.name, grant.token, json).orElse("released"), json);
       return ExitCodes.SUCCESS;

@@ -16,6 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -82,13 +83,15 @@ public final class TransactionCommand extends ClientCommand {
   @Option(names = "--release", description = "Also release the grant named by --lock and --token.")
   boolean release;
 
+  @Mixin SecretArguments secret;
+
   @Override
   int runCommand(TenureClient client) throws IOException {
     Transaction transaction = client.transaction();
     if (fence != null) {
       transaction.fencedBy(fence.lockName, fence.token);
       if (release) {
-        transaction.release(fence.lockName, fence.token);
+        transaction.release(fence.lockName, fence.token, secret.getSecret());
       }
     } else if (release) {
       throw new IllegalArgumentException("--release requires --lock and --token");
@@ -109,7 +112,8 @@ public final class TransactionCommand extends ClientCommand {
           acquisition.lockName,
           LockOptions.ttl(acquisition.ttl)
               .holder(AcquireArguments.DEFAULT_HOLDER)
-              .withoutRenewal());
+              .withoutRenewal()
+              .releaseSecret(secret.getSecret()));
     }
     TransactionResult result = transaction.commitWithResult();
     long version = result.version();
@@ -119,7 +123,11 @@ public final class TransactionCommand extends ClientCommand {
     }
     result
         .lock()
-        .ifPresent(lock -> json.put("token", version).put("lease", Long.toString(lock.leaseId())));
+        .ifPresent(
+            lock ->
+                json.put("token", version)
+                    .put("lease", Long.toString(lock.leaseId()))
+                    .put("release_secret", secret.getSecret()));
     if (fence != null && release) {
       reportRevocation(client, fence, json);
     }

@@ -138,12 +138,13 @@ public final class KeyApi {
 
   private void commitTransaction(Exchange exchange) {
     Parameters body = exchange.parseBody("conditions", "operations");
-    ReleaseSecret secret = LeaseApi.getSecret(exchange);
+    ReleaseSecret secret = HoldSecret.readHeader(exchange).value();
+    HoldSecret newSecret = HoldSecret.createForLease(exchange);
     Operation.Transaction transaction =
         new Operation.Transaction(
             body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
             body.getObjects("operations").stream()
-                .map(fields -> parseMutation(fields, secret))
+                .map(fields -> parseMutation(fields, secret, newSecret.value()))
                 .toList());
     Result.Written written = clients.runOperation(exchange, transaction, Result.Written.class);
     ObjectNode json =
@@ -156,6 +157,9 @@ public final class KeyApi {
     for (Mutation mutation : transaction.mutations()) {
       if (mutation instanceof Mutation.Acquire acquire) {
         putGrant(json, acquire, written, clients.getClient(exchange).getPartitionCount());
+        if (acquire.leaseId() == LeaseIds.NONE) {
+          newSecret.addToResponse(json);
+        }
       }
     }
     exchange.sendJson(json);
@@ -184,7 +188,8 @@ public final class KeyApi {
         encodeField(fields, "key"), fields.getLong("version", 0, Long.MAX_VALUE));
   }
 
-  private static Mutation parseMutation(Parameters fields, ReleaseSecret secret) {
+  private static Mutation parseMutation(
+      Parameters fields, ReleaseSecret secret, ReleaseSecret newSecret) {
     if (fields.hasField("put")) {
       boolean binary = fields.hasField("value_base64");
       fields.checkNames("put", binary ? "value_base64" : "value", "ttl_ms", "lease");
@@ -203,7 +208,10 @@ public final class KeyApi {
     if (fields.hasField("acquire")) {
       fields.checkNames("acquire", "ttl_ms", "lease", "holder");
       return LockApi.createAcquire(
-          encodeField(fields, "acquire"), fields, /* queue= */ false, secret);
+          encodeField(fields, "acquire"),
+          fields,
+          /* queue= */ false,
+          fields.hasField("lease") ? secret : newSecret);
     }
     if (fields.hasField("release")) {
       return new Mutation.Release(

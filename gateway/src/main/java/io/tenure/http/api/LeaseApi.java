@@ -10,20 +10,12 @@ import io.tenure.http.server.Route;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Operation;
-import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** The routes of leases. */
 public final class LeaseApi {
-  private static final String SECRET_HEADER = "Tenure-Release-Secret";
-
-  /** The feed carries a secret's hash, so a short one could be guessed. */
-  private static final int MIN_SECRET_LENGTH = 16;
-
-  private static final int MAX_SECRET_LENGTH = 256;
-
   private final GatewayClients clients;
 
   public LeaseApi(GatewayClients clients) {
@@ -55,27 +47,17 @@ public final class LeaseApi {
         LeaseOptions.defaults().getTtl().toMillis());
   }
 
-  /** Returns the request's release secret (R20). It is a header, because proxies log URLs. */
-  static ReleaseSecret getSecret(Exchange exchange) {
-    String text = exchange.getHeader(SECRET_HEADER);
-    if (text.isEmpty()) {
-      return ReleaseSecret.NONE;
-    }
-    Limits.checkRange(
-        SECRET_HEADER + " length", text.length(), MIN_SECRET_LENGTH, MAX_SECRET_LENGTH);
-    return ReleaseSecret.fromText(text);
-  }
-
   private void grantLease(Exchange exchange) {
     Parameters body = exchange.parseBody("partition_key", "ttl_ms");
-    Operation grant = new Operation.GrantLease(getPeriodMillis(body), getSecret(exchange));
+    HoldSecret secret = HoldSecret.createForLease(exchange);
+    Operation grant = new Operation.GrantLease(getPeriodMillis(body), secret.value());
     int partition = clients.getClient(exchange).getPartition(body.getText("partition_key"));
     Result result =
         clients
             .getOperationClient(exchange)
             .submitOperation(partition, grant, exchange.findIdempotencyKey())
             .join();
-    sendTimeLeft(exchange, ResultJson.requireResult(result, Result.LeaseGranted.class));
+    exchange.sendJson(secret.addToResponse(encodeTimeLeft(result)));
   }
 
   private void renewLease(Exchange exchange) {
@@ -87,7 +69,7 @@ public final class LeaseApi {
             .getOperationClient(exchange)
             .submitOperation(new Operation.RenewLease(parseLeaseId(exchange)), null)
             .join();
-    sendTimeLeft(exchange, ResultJson.requireResult(result, Result.LeaseGranted.class));
+    exchange.sendJson(encodeTimeLeft(result));
   }
 
   private void endLease(Exchange exchange, boolean byHolder) {
@@ -95,7 +77,8 @@ public final class LeaseApi {
     Result.Written written =
         clients.runOperation(
             exchange,
-            new Operation.RevokeLease(parseLeaseId(exchange), byHolder, getSecret(exchange)),
+            new Operation.RevokeLease(
+                parseLeaseId(exchange), byHolder, HoldSecret.readHeader(exchange).value()),
             Result.Written.class);
     exchange.sendJson(ResultJson.putRevoked(Json.createObject(), written));
   }
@@ -118,10 +101,10 @@ public final class LeaseApi {
     names.forEach(name -> array.add(new String(name, StandardCharsets.UTF_8)));
   }
 
-  private static void sendTimeLeft(Exchange exchange, Result.LeaseGranted lease) {
-    exchange.sendJson(
-        ResultJson.putLease(Json.createObject(), lease.leaseId())
-            .put("valid_for_ms", Limits.discountSlew(lease.remainingMillis())));
+  private static ObjectNode encodeTimeLeft(Result result) {
+    Result.LeaseGranted lease = ResultJson.requireResult(result, Result.LeaseGranted.class);
+    return ResultJson.putLease(Json.createObject(), lease.leaseId())
+        .put("valid_for_ms", Limits.discountSlew(lease.remainingMillis()));
   }
 
   private static long parseLeaseId(Exchange exchange) {

@@ -54,34 +54,45 @@ public final class LockApi {
 
   private void claimNext(Exchange exchange) {
     Parameters body = exchange.parseBody("prefix", "ttl_ms", "wait_ms", "holder");
+    HoldSecret secret = HoldSecret.createForLease(exchange);
     Operation.ClaimNext claim =
         new Operation.ClaimNext(
             Conversions.encodeText("prefix", body.getText("prefix")),
             LeaseApi.getPeriodMillis(body),
             body.getText("holder", ""),
             body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0),
-            LeaseApi.getSecret(exchange));
+            secret.value());
     exchange.sendJson(
-        new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext());
+        secret.addToResponse(
+            new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext()));
   }
 
   private void acquireLock(Exchange exchange) {
     Parameters body =
         exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease", "keep_queued", "wait_id");
     long waitMillis = body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0);
+    WaitId waitId = body.hasField("wait_id") ? WaitId.parse(body.getText("wait_id")) : null;
+    HoldSecret secret;
+    if (waitId != null && waitId.generatedSecret() != null) {
+      secret = HoldSecret.fromGeneratedText(waitId.generatedSecret());
+    } else if (waitId != null || body.hasField("lease")) {
+      secret = HoldSecret.readHeader(exchange);
+    } else {
+      secret = HoldSecret.createForLease(exchange);
+    }
     Mutation.Acquire acquire =
-        createAcquire(encodeName(exchange), body, waitMillis > 0, LeaseApi.getSecret(exchange));
+        createAcquire(encodeName(exchange), body, waitMillis > 0, secret.value());
     LockRequest request =
         new LockRequest(
             exchange,
             clients.getOperationClient(exchange),
             acquire,
+            secret,
             waitMillis,
             body.getBoolean("keep_queued"));
     exchange.sendJson(
-        body.hasField("wait_id")
-            ? request.continueWait(body.getText("wait_id"))
-            : request.acquireLock());
+        secret.addToResponse(
+            waitId != null ? request.continueWait(waitId) : request.acquireLock()));
   }
 
   private void getLock(Exchange exchange) {
@@ -100,7 +111,9 @@ public final class LockApi {
         clients.runOperation(
             exchange,
             new Mutation.Release(
-                encodeName(exchange), getToken(exchange.getQuery()), LeaseApi.getSecret(exchange)),
+                encodeName(exchange),
+                getToken(exchange.getQuery()),
+                HoldSecret.readHeader(exchange).value()),
             Result.Written.class);
     exchange.sendJson(ResultJson.putRevoked(Json.createObject(), written));
   }

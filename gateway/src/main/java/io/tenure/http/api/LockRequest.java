@@ -19,8 +19,6 @@ import io.tenure.server.process.BootClock;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * leaves the queue.
  */
 final class LockRequest {
-  private static final Pattern WAIT_ID = Pattern.compile("([1-9][0-9]{0,18})-([1-9][0-9]{0,18})");
   private static final long MAX_POLL_MILLIS = 5_000;
   private static final long MAX_STEP_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS);
@@ -39,6 +36,7 @@ final class LockRequest {
   private final Exchange exchange;
   private final OperationClient client;
   private final Mutation.Acquire acquire;
+  private final HoldSecret secret;
   private final long waitMillis;
   private final boolean keepQueued;
   private final @Nullable IdempotencyKey idempotencyKey;
@@ -51,12 +49,14 @@ final class LockRequest {
       Exchange exchange,
       OperationClient client,
       Mutation.Acquire acquire,
+      HoldSecret secret,
       long waitMillis,
       boolean keepQueued) {
     this.exchange = exchange;
     this.keepQueued = keepQueued;
     this.client = client;
     this.acquire = acquire;
+    this.secret = secret;
     this.waitMillis = waitMillis;
     this.idempotencyKey = exchange.findIdempotencyKey();
     this.createsLease = acquire.leaseId() == LeaseIds.NONE;
@@ -68,21 +68,16 @@ final class LockRequest {
   }
 
   /** Like {@link #acquireLock}, from the queue position that an earlier request has kept. */
-  ObjectNode continueWait(String waitId) {
-    Matcher ids = WAIT_ID.matcher(waitId);
-    if (!ids.matches()) {
-      throw new IllegalArgumentException(
-          "wait_id is '%.100s'; expected the wait_id of a lock_held error".formatted(waitId));
-    }
+  ObjectNode continueWait(WaitId waitId) {
     if (idempotencyKey == null) {
       throw new IllegalArgumentException("wait_id needs an Idempotency-Key");
     }
-    long leaseId = Long.parseLong(ids.group(1));
+    long leaseId = waitId.leaseId();
     if (!createsLease && leaseId != acquire.leaseId()) {
       throw new IllegalArgumentException(
           "wait_id belongs to lease %d, but lease is %d".formatted(leaseId, acquire.leaseId()));
     }
-    return completeAcquisition(new Result.Queued(leaseId, Long.parseLong(ids.group(2)), 0));
+    return completeAcquisition(new Result.Queued(leaseId, waitId.claimId(), 0));
   }
 
   private ObjectNode completeAcquisition(Result result) {
@@ -155,7 +150,11 @@ final class LockRequest {
               ApiError.LOCK_HELD,
               "lock %s is not granted yet; repeat the request with wait_id"
                   .formatted(Keys.formatKey(acquire.name())));
-      failure.getBody().put("wait_id", leaseId + "-" + queued.claimId());
+      failure
+          .getBody()
+          .put(
+              "wait_id",
+              new WaitId(leaseId, queued.claimId(), secret.generatedText()).formatText());
       throw failure;
     }
     return leaveQueue(leaseId, queued.claimId());

@@ -11,8 +11,10 @@ import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.runtime.Sha256;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +121,23 @@ public final class Exchange {
         keyHash,
         digest.digest(body),
         System.nanoTime() + (writeDeadlineNanos - connection.getNanos()));
+  }
+
+  /**
+   * Returns 32 hexadecimal digits that only this call's caller can learn. Attempts with one
+   * idempotency key get the same on every server, and the request id does not reveal them.
+   */
+  public String deriveCallSecret() {
+    String key = headers.get("Idempotency-Key");
+    byte[] source =
+        Json.toBytes(
+            target
+                .query()
+                .arrayNode()
+                .add("release secret")
+                .add(key != null ? key : UUID.randomUUID().toString())
+                .add(target.path()));
+    return HexFormat.of().formatHex(Sha256.createDigest().digest(source), 0, 16);
   }
 
   /** Returns a future that completes if the connection closes before the response is complete. */

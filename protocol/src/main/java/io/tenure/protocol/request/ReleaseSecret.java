@@ -1,5 +1,6 @@
 package io.tenure.protocol.request;
 
+import io.tenure.protocol.Limits;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Sha256;
@@ -17,6 +18,23 @@ public record ReleaseSecret(long value) {
 
   /** The hash of {@link #NONE}, and of no other secret. */
   public static final long NO_HASH = 0;
+
+  /** The text with which a caller asks for {@link #NONE}. */
+  public static final String NONE_TEXT = "none";
+
+  /** The feed carries a secret's hash, so a short one could be guessed. */
+  private static final int MIN_TEXT_LENGTH = 16;
+
+  private static final int MAX_TEXT_LENGTH = 256;
+
+  /** Validates and converts a caller's {@code text}. An error names {@code parameterName}. */
+  public static ReleaseSecret parseText(String parameterName, String text) {
+    if (text.equals(NONE_TEXT)) {
+      return NONE;
+    }
+    Limits.checkRange(parameterName + " length", text.length(), MIN_TEXT_LENGTH, MAX_TEXT_LENGTH);
+    return fromText(text);
+  }
 
   public static ReleaseSecret createRandom(RandomGenerator random) {
     return new ReleaseSecret(random.nextLong() | 1);

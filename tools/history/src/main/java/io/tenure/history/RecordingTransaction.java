@@ -91,6 +91,11 @@ final class RecordingTransaction implements Transaction {
   }
 
   @Override
+  public Transaction release(String lockName, long fencingToken, String secret) {
+    return release(lockName, fencingToken);
+  }
+
+  @Override
   public long commit() {
     return RecordingClient.awaitResult(commitAsync());
   }

@@ -276,6 +276,7 @@ final class HttpApi implements Api {
         HttpRequest.newBuilder(URI.create(node + message.target()))
             .timeout(timeout)
             .header("Content-Type", "application/json")
+            .header("Tenure-Release-Secret", "none")
             .method(message.method(), HttpRequest.BodyPublishers.ofString(message.body()));
     return accessToken.isEmpty()
         ? request

@@ -193,7 +193,10 @@ final class JavaApi implements Api {
     LockOptions options =
         LockOptions.ttl(Duration.ofMillis(request.ttlMillis))
             .waitUpTo(Duration.ofMillis(request.waitMillis));
-    lock = client.acquireLock(request.key, request.isRenewed ? options : options.withoutRenewal());
+    lock =
+        client.acquireLock(
+            request.key,
+            request.isRenewed ? options : options.withoutRenewal().releaseSecret("none"));
     lockPeriodNanos = Duration.ofMillis(request.ttlMillis).toNanos();
     return new Reply(Outcome.OK, lock.fencingToken(), "", lock.leaseId(), lock.deadlineNanos());
   }

@@ -98,14 +98,18 @@ class DataCommandsTest {
 
   @Test
   void fencesWritesWithTheTokenOfAnEarlierCommand() throws Exception {
-    String token =
-        runJson("lock acquire {job}/lock --ttl 2m --holder script").get("token").asText();
+    JsonNode grant = runJson("lock acquire {job}/lock --ttl 2m --holder script");
+    String token = grant.get("token").asText();
     String fence = " --lock {job}/lock --token " + token;
     assertThat(runJson("lock show {job}/lock").get("holder").asText()).isEqualTo("script");
     commands.runCommand(1, "lock acquire {job}/lock");
     String version =
         commands.runCommand(
-            0, "txn --if-version {job}/a 0 --put {job}/a -1 --put {job}/b é --release" + fence);
+            0,
+            "txn --if-version {job}/a 0 --put {job}/a -1 --put {job}/b é --release"
+                + fence
+                + " --secret "
+                + grant.get("release_secret").asText());
     assertThat(runJson("get {job}/b").toString())
         .isEqualTo("{\"key\":\"{job}/b\",\"value\":\"é\",\"version\":" + version + "}");
     commands.runCommand(1, "delete {job}/a" + fence);
@@ -116,7 +120,8 @@ class DataCommandsTest {
   @Test
   void fencesWritesByLockOfAnotherPartition() throws Exception {
     assertThat(client.getPartition("{order}")).isNotEqualTo(client.getPartition("{job}"));
-    String token = runJson("lock acquire {job}/remote --ttl 2m").get("token").asText();
+    String token =
+        runJson("lock acquire {job}/remote --ttl 2m --secret none").get("token").asText();
     String fence = " --lock {job}/remote --token " + token;
     commands.runCommand(0, "txn --put {order}/a 1 --put {order}/b 1" + fence);
     commands.runCommand(0, "put {order}/a 2" + fence);
@@ -129,8 +134,11 @@ class DataCommandsTest {
 
   @Test
   void saysWhetherAReleaseFreedTheLock() throws Exception {
-    String token = commands.runCommand(0, "lock acquire unrenewed --ttl 2m");
-    assertThat(commands.runCommand(0, "lock release unrenewed --token " + token))
+    JsonNode grant = runJson("lock acquire unrenewed --ttl 2m");
+    String release = "lock release unrenewed --token " + grant.get("token");
+    assertThat(commands.runCommand(0, release)).startsWith("revoked");
+    assertThat(
+            commands.runCommand(0, release + " --secret " + grant.get("release_secret").asText()))
         .isEqualTo("released");
 
     long renewedToken =
@@ -205,8 +213,11 @@ class DataCommandsTest {
         runJson(
             "txn --delete {cli}/q/1 --increment {cli}/n 5 --acquire {cli}/next --ttl 10m --release"
                 + " --lock {cli}/q/1 --token "
-                + claim.get("token"));
+                + claim.get("token")
+                + " --secret "
+                + claim.get("release_secret").asText());
 
+    assertThat(result.get("released").asBoolean()).isTrue();
     assertThat(client.checkToken("{cli}/next", result.get("token").asLong())).isTrue();
     assertThat(commands.runCommand(0, "increment {cli}/n -7")).isEqualTo("-2");
     client.put("{cli}/z", "last");

@@ -84,7 +84,9 @@ class FixtureGenerator {
         client.put(TTL_KEY, "temporary", PutOptions.defaults().ttl(TTL));
         long token =
             client
-                .acquireLock(LOCK_NAME, LockOptions.ttl(TTL).holder(HOLDER).withoutRenewal())
+                .acquireLock(
+                    LOCK_NAME,
+                    LockOptions.ttl(TTL).holder(HOLDER).withoutRenewal().releaseSecret("none"))
                 .fencingToken();
         Files.writeString(directory.resolve("token.txt"), Long.toString(token));
         putKeys(client, CURSOR_KEY_COUNT, FLUSHED_KEY_COUNT);

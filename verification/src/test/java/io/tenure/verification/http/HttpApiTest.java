@@ -39,8 +39,10 @@ class HttpApiTest {
   @RegisterExtension
   static final HttpCluster CLUSTER = new HttpCluster(16, Map.of(), /* secure= */ false);
 
-  private final ApiClient node = CLUSTER.getNode(0);
-  private final ApiClient otherNode = CLUSTER.getNode(1);
+  private final ApiClient node =
+      CLUSTER.getNode(0).withHeader("Tenure-Release-Secret", "0123456789abcdef");
+  private final ApiClient otherNode =
+      CLUSTER.getNode(1).withHeader("Tenure-Release-Secret", "0123456789abcdef");
 
   @ParameterizedTest
   @ValueSource(strings = {"a/../b//", "..", "a b+c%2F?d#e&f;g", "ключ🔑", "line\r\nbreak\0"})

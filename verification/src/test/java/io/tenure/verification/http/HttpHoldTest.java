@@ -11,6 +11,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Release secrets (R20) and repeated acquisitions over HTTP. */
 @Timeout(120)
@@ -56,6 +58,47 @@ class HttpHoldTest {
     node.expectError(404, "lease_not_found", "GET", lease, "");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "/v1/locks/{default}/lock | {'ttl_ms': 600000}",
+        "/v1/leases | {'partition_key': 'default', 'ttl_ms': 600000}",
+        "/v1/claims | {'prefix': '{default}/jobs/', 'ttl_ms': 600000}",
+        "/v1/transactions | {'operations': [{'acquire': '{default}/other', 'ttl_ms': 600000}]}"
+      })
+  void returnsOneGeneratedSecretToEveryAttempt(String path, String body) throws IOException {
+    node.expectSuccess("PUT", "/v1/keys/{default}/jobs/1", "job");
+    JsonNode grant = node.withIdempotencyKey("default").expectSuccess("POST", path, body);
+    JsonNode repeated =
+        CLUSTER.getNode(1).withIdempotencyKey("default").expectSuccess("POST", path, body);
+    assertThat(repeated.required("release_secret")).isEqualTo(grant.get("release_secret"));
+    assertEndsOnlyWithSecret(repeated);
+  }
+
+  @Test
+  void returnsTheGeneratedSecretOfAContinuedWait() throws IOException {
+    String path = "/v1/locks/continued";
+    ApiClient withoutSecret = node.withHeader(SECRET_HEADER, "none");
+    JsonNode token = withoutSecret.expectSuccess("POST", path, "{'ttl_ms': 600000}").get("token");
+    String body = "{'ttl_ms': 600000, 'wait_ms': 1, 'keep_queued': true";
+    String waitId =
+        node.expectError(409, "lock_held", "POST", path, body + "}").get("wait_id").asText();
+    assertThat(node.expectSuccess("DELETE", path + "?token=" + token, "")).isEmpty();
+    assertEndsOnlyWithSecret(
+        node.withIdempotencyKey("continued")
+            .expectSuccess(
+                "POST", path, "{'ttl_ms': 600000, 'wait_ms': 60000, 'wait_id': '" + waitId + "'}"));
+  }
+
+  private void assertEndsOnlyWithSecret(JsonNode grant) throws IOException {
+    String lease = "/v1/leases/" + grant.get("lease").asText();
+    assertThat(node.expectSuccess("DELETE", lease, "").path("revoked").asBoolean()).isTrue();
+    ApiClient owner = node.withHeader(SECRET_HEADER, grant.get("release_secret").asText());
+    assertThat(owner.expectSuccess("DELETE", lease, "")).isEmpty();
+  }
+
   @Test
   void refusesAShortSecretWithoutRepeatingIt() throws IOException {
     assertThat(
@@ -69,21 +112,22 @@ class HttpHoldTest {
 
   @Test
   void givesARepeatedWaitNoGrantOfAnotherRequest() throws IOException {
-    String lease = "{'lease': '" + grantLease(node, "shared") + "'";
+    String lease = "{'lease': '" + grantLease(holder, "shared") + "'";
     JsonNode token =
-        node.expectSuccess("POST", "/v1/locks/shared", "{'ttl_ms': 600000}").get("token");
-    ApiClient waiter = node.withIdempotencyKey("wait");
+        holder.expectSuccess("POST", "/v1/locks/shared", "{'ttl_ms': 600000}").get("token");
+    ApiClient waiter = holder.withIdempotencyKey("wait");
     waiter.expectError(409, "lock_held", "POST", "/v1/locks/shared", lease + ", 'wait_ms': 100}");
-    node.expectSuccess("DELETE", "/v1/locks/shared?token=" + token, "");
-    JsonNode otherToken = node.expectSuccess("POST", "/v1/locks/shared", lease + "}").get("token");
+    holder.expectSuccess("DELETE", "/v1/locks/shared?token=" + token, "");
+    JsonNode otherToken =
+        holder.expectSuccess("POST", "/v1/locks/shared", lease + "}").get("token");
 
     waiter.expectError(409, "lock_held", "POST", "/v1/locks/shared", lease + ", 'wait_ms': 100}");
-    assertThat(node.getJson("/v1/locks/shared").get("token")).isEqualTo(otherToken);
+    assertThat(holder.getJson("/v1/locks/shared").get("token")).isEqualTo(otherToken);
   }
 
   @Test
   void statesTheTimeLeftToARepeatedAcquisition() throws Exception {
-    ApiClient caller = node.withIdempotencyKey("acquire");
+    ApiClient caller = holder.withIdempotencyKey("acquire");
     JsonNode grant = caller.expectSuccess("POST", "/v1/locks/repeated", "{'ttl_ms': 600000}");
     assertThat(grant.get("valid_for_ms").asLong()).isBetween(500_000L, 528_000L);
     waitUntil(
@@ -94,7 +138,7 @@ class HttpHoldTest {
                     .asLong()
                 < grant.get("valid_for_ms").asLong());
 
-    node.expectSuccess("DELETE", "/v1/locks/repeated?token=" + grant.get("token"), "");
+    holder.expectSuccess("DELETE", "/v1/locks/repeated?token=" + grant.get("token"), "");
     JsonNode ended = caller.expectSuccess("POST", "/v1/locks/repeated", "{'ttl_ms': 600000}");
     assertThat(ended.get("token")).isEqualTo(grant.get("token"));
     assertThat(ended.get("valid_for_ms").asLong()).isZero();
@@ -102,16 +146,16 @@ class HttpHoldTest {
 
   @Test
   void refusesARepeatedAcquisitionWhoseGrantEndedBeforeItsLease() throws IOException {
-    String body = "{'lease': '" + grantLease(node, "ended") + "'}";
-    ApiClient caller = node.withIdempotencyKey("ended");
+    String body = "{'lease': '" + grantLease(holder, "ended") + "'}";
+    ApiClient caller = holder.withIdempotencyKey("ended");
     JsonNode token = caller.expectSuccess("POST", "/v1/locks/ended", body).get("token");
-    node.expectSuccess("DELETE", "/v1/locks/ended?token=" + token, "");
+    holder.expectSuccess("DELETE", "/v1/locks/ended?token=" + token, "");
     caller.expectError(409, "stale_token", "POST", "/v1/locks/ended", body);
   }
 
   @Test
   void freesTheGrantOfAWaitThatIsRefusedBecauseItsLeaseWasRevoked() throws Exception {
-    JsonNode grant = node.expectSuccess("POST", "/v1/locks/revoked", "{'ttl_ms': 600000}");
+    JsonNode grant = holder.expectSuccess("POST", "/v1/locks/revoked", "{'ttl_ms': 600000}");
     FutureTask<JsonNode> waiter =
         new FutureTask<>(
             () ->
@@ -122,15 +166,15 @@ class HttpHoldTest {
                     "/v1/locks/revoked",
                     "{'ttl_ms': 600000, 'wait_ms': 60000}"));
     Thread.startVirtualThread(waiter);
-    waitUntil(() -> node.getJson("/v1/locks/revoked").get("waiters").asInt() == 1);
+    waitUntil(() -> holder.getJson("/v1/locks/revoked").get("waiters").asInt() == 1);
     // The wait's record directly follows the grant's, because nothing else writes.
     long waiterLeaseId =
         LeaseIds.createLeaseId(
             LeaseIds.getPartition(grant.get("lease").asLong()), grant.get("token").asLong() + 1);
-    node.expectSuccess("POST", "/v1/leases/" + waiterLeaseId + "/revoke", "{}");
-    node.expectSuccess("DELETE", "/v1/locks/revoked?token=" + grant.get("token"), "");
+    holder.expectSuccess("POST", "/v1/leases/" + waiterLeaseId + "/revoke", "{}");
+    holder.expectSuccess("DELETE", "/v1/locks/revoked?token=" + grant.get("token"), "");
     waiter.get();
-    node.expectError(404, "not_found", "GET", "/v1/locks/revoked", "");
+    holder.expectError(404, "not_found", "GET", "/v1/locks/revoked", "");
   }
 
   private static String grantLease(ApiClient caller, String key) throws IOException {

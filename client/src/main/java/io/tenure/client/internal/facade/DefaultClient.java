@@ -53,6 +53,7 @@ import io.tenure.client.internal.support.SharedRuntimes;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -222,12 +223,22 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public void releaseLock(String name, long fencingToken) {
-    await(writes.submitRelease(new Fence(name, fencingToken)));
+    releaseLock(name, fencingToken, ReleaseSecret.NONE_TEXT);
+  }
+
+  @Override
+  public void releaseLock(String name, long fencingToken, String secret) {
+    await(writes.submitRelease(new Fence(name, fencingToken), secret));
   }
 
   @Override
   public CompletableFuture<Void> releaseLockAsync(String name, long fencingToken) {
-    return engine.publish(writes.submitRelease(new Fence(name, fencingToken)));
+    return releaseLockAsync(name, fencingToken, ReleaseSecret.NONE_TEXT);
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseLockAsync(String name, long fencingToken, String secret) {
+    return engine.publish(writes.submitRelease(new Fence(name, fencingToken), secret));
   }
 
   @Override

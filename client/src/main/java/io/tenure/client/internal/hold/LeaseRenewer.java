@@ -65,11 +65,12 @@ final class LeaseRenewer {
     this.secret = secret;
   }
 
-  /** A lease that is not renewed has no secret, so that another process can release it (R20). */
+  /** Returns the release secret of a new lease (R20). */
   static ReleaseSecret createSecret(ClientEngine engine, LeaseOptions options) {
-    return options.isRenewed()
+    String text = options.getReleaseSecret();
+    return text == null
         ? ReleaseSecret.createRandom(engine.getLoop().getRandom())
-        : ReleaseSecret.NONE;
+        : ReleaseSecret.parseText("release secret", text);
   }
 
   ReleaseSecret getSecret() {

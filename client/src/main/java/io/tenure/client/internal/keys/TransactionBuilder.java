@@ -15,6 +15,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,12 @@ public final class TransactionBuilder implements Transaction {
 
   @Override
   public Transaction release(String lockName, long fencingToken) {
-    mutations.add(Operations.createRelease(new Fence(lockName, fencingToken)));
+    return release(lockName, fencingToken, ReleaseSecret.NONE_TEXT);
+  }
+
+  @Override
+  public Transaction release(String lockName, long fencingToken, String secret) {
+    mutations.add(Operations.createRelease(new Fence(lockName, fencingToken), secret));
     return this;
   }
 

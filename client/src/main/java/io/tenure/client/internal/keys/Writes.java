@@ -101,8 +101,8 @@ public final class Writes {
   }
 
   /** Returns a future that completes on the event loop. A release is exempt from admission. */
-  public CompletableFuture<Void> submitRelease(Fence grant) {
-    Operation release = Operations.createRelease(grant);
+  public CompletableFuture<Void> submitRelease(Fence grant, String secret) {
+    Operation release = Operations.createRelease(grant, secret);
     int partition = invoker.validateOperation(release);
     CompletableFuture<Void> future = new CompletableFuture<>();
     engine

@@ -98,8 +98,11 @@ public final class Operations {
     return new Operation.CheckToken(encodeLockName(grant.lockName()), grant.fencingToken());
   }
 
-  public static Mutation createRelease(Fence grant) {
-    return new Mutation.Release(encodeLockName(grant.lockName()), grant.fencingToken());
+  public static Mutation createRelease(Fence grant, String secret) {
+    return new Mutation.Release(
+        encodeLockName(grant.lockName()),
+        grant.fencingToken(),
+        ReleaseSecret.parseText("release secret", secret));
   }
 
   public static Mutation.Acquire createAcquire(

@@ -71,8 +71,23 @@ class HoldRulesTest extends ScriptedPartition {
     assertThat(renewed.isHeld()).isFalse();
     assertThat(getLockInfo()).isEmpty();
 
-    Lock unrenewed = startMachine(WAITING.withoutRenewal());
+    Lock unrenewed = startMachine(WAITING.withoutRenewal().releaseSecret("none"));
     cluster.awaitResult(client.releaseLockAsync("lock", unrenewed.fencingToken()));
+    assertThat(getLockInfo()).isEmpty();
+  }
+
+  @Test
+  void freesAnUnrenewedLockOfAnotherClientOnlyWithItsSecret() {
+    Lock lock = startMachine(WAITING.withoutRenewal());
+    cluster.awaitResult(client.releaseLockAsync("lock", lock.fencingToken()));
+    assertThat(getLockInfo()).isPresent();
+    cluster.awaitResult(lock.releaseAsync());
+
+    String secret = "0123456789abcdef";
+    long token = startMachine(WAITING.withoutRenewal().releaseSecret(secret)).fencingToken();
+    cluster.awaitResult(client.releaseLockAsync("lock", token, secret + "0"));
+    assertThat(getLockInfo()).isPresent();
+    cluster.awaitResult(client.releaseLockAsync("lock", token, secret));
     assertThat(getLockInfo()).isEmpty();
   }
 
