@@ -7,6 +7,7 @@ import io.tenure.client.DeleteOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.system.KeyLocks;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,7 +44,7 @@ final class LockKey {
 
   /** Creates the key. The result is false if it exists. */
   CompletableFuture<Boolean> createKey(Duration ttl) {
-    return trackWrite(client.putAsync(key, value, PutOptions.defaults().ifAbsent().ttl(ttl)));
+    return trackWrite(KeyLocks.createKey(client, key, value, ttl));
   }
 
   /** Restarts the TTL. The result is false if the key is no longer this acquisition's. */

@@ -5,7 +5,8 @@ import io.tenure.runtime.ByteWriter;
 
 /**
  * A precondition of an {@link Operation.Transaction}. {@link LockHeld} fails with {@code
- * STALE_TOKEN}, the others with {@code CONDITION_FAILED}.
+ * STALE_TOKEN}, {@link HoldoffElapsed} with {@code LOCK_HELD}, the others with {@code
+ * CONDITION_FAILED}.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Condition {
@@ -22,6 +23,7 @@ public sealed interface Condition {
       case Present.TYPE -> new Present(reader.readBytes());
 
       case LockHeld.TYPE -> new LockHeld(reader.readBytes(), reader.readVarLong());
+      case HoldoffElapsed.TYPE -> new HoldoffElapsed(reader.readBytes(), reader.readVarLong());
       default -> throw new UnsupportedOperationTypeException("condition", type);
     };
   }
@@ -57,6 +59,21 @@ public sealed interface Condition {
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeBytes(key);
+    }
+  }
+
+  /**
+   * The partition of {@code key} grants locks, and a hold of {@code periodMillis} that a restore or
+   * a forced recovery has lost must have ended (R15).
+   */
+  record HoldoffElapsed(byte[] key, long periodMillis) implements Condition {
+    static final int TYPE = 5;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeBytes(key);
+      writer.writeVarLong(periodMillis);
     }
   }
 

@@ -183,6 +183,8 @@ public final class OperationValidator {
     checkKey("key", condition.key());
     if (condition instanceof Condition.VersionEquals equals) {
       Limits.checkRange("version", equals.version(), 0, Long.MAX_VALUE);
+    } else if (condition instanceof Condition.HoldoffElapsed holdoff) {
+      Limits.checkRange("period in ms", holdoff.periodMillis(), 0, Limits.MAX_KEY_TTL_MILLIS);
     }
   }
 

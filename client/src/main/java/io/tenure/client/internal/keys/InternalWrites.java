@@ -5,9 +5,10 @@ import io.tenure.client.Transaction;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 
-/** Writes that the public API refuses: keys under {@link Keys#INTERNAL_PREFIX}. */
+/** Writes that the public API refuses, such as keys under {@link Keys#INTERNAL_PREFIX}. */
 public final class InternalWrites {
   private InternalWrites() {}
 
@@ -25,6 +26,10 @@ public final class InternalWrites {
         .addMutation(
             new Mutation.Put(Operations.encodeKey(key), value, 0, leaseId),
             key.length() + value.length);
+  }
+
+  public static void addCondition(Transaction transaction, Condition condition) {
+    ((TransactionBuilder) transaction).addCondition(condition);
   }
 
   public static void addDelete(Transaction transaction, String key) {

@@ -36,6 +36,10 @@ public final class TransactionBuilder implements Transaction {
     this.writes = writes;
   }
 
+  void addCondition(Condition condition) {
+    conditions.add(condition);
+  }
+
   ClientEngine getEngine() {
     return engine;
   }

@@ -95,6 +95,9 @@ final class TransactionChecker {
           ? null
           : Refusals.createStaleToken(state, name, token, conditionIndex);
     }
+    if (condition instanceof Condition.HoldoffElapsed holdoff) {
+      return checkHoldoff(holdoff, conditionIndex);
+    }
     Key key = new Key(condition.key());
     Row row = state.getLatestRow(key);
     String expectation =
@@ -106,6 +109,7 @@ final class TransactionChecker {
           case Condition.VersionEquals _,
               Condition.Absent _,
               Condition.Present _,
+              Condition.HoldoffElapsed _,
               Condition.LockHeld _ ->
               null;
         };
@@ -119,6 +123,24 @@ final class TransactionChecker {
         conditionIndex,
         row.getVersion(),
         null);
+  }
+
+  /** The partition's holdoff covers the longest lease, and a longer period extends it. */
+  private @Nullable Result checkHoldoff(Condition.HoldoffElapsed holdoff, int conditionIndex) {
+    long endMicros = state.committed.header.lockHoldoffEndMicros;
+    long remainingMicros =
+        endMicros
+            + 1000 * Math.max(0, holdoff.periodMillis() - Limits.MAX_LEASE_MILLIS)
+            - state.getTimeMicros();
+    return endMicros == 0 || remainingMicros <= 0
+        ? null
+        : new Result.Conflict(
+            ErrorCode.LOCK_HELD,
+            "a restore or forced recovery may have lost key %s, whose holder can rely on it for another %d s"
+                .formatted(new Key(holdoff.key()), Math.ceilDiv(remainingMicros, 1_000_000)),
+            conditionIndex,
+            0,
+            null);
   }
 
   /** Returns the sum, or nothing unless it and the value of {@code row} are 64-bit integers. */

@@ -320,7 +320,7 @@ final class ReferenceModel {
             case Condition.Absent _ -> !keys.containsKey(key);
             case Condition.Present _ -> keys.containsKey(key);
             case Condition.VersionEquals equals -> getVersion(key) == equals.version();
-
+            case Condition.HoldoffElapsed _ -> true;
             case Condition.LockHeld held -> hasToken(held.key(), held.token());
           };
       if (!holds) {

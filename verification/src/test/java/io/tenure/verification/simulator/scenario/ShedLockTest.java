@@ -56,6 +56,34 @@ class ShedLockTest {
   }
 
   @Test
+  void refusesALockThatAForcedRecoveryMayHaveLostForItsWholePeriod() {
+    Duration period = Duration.ofMinutes(62);
+    runScheduler(scheduler -> assertThat(acquireLock(scheduler, period)).isPresent());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(ofSeconds(5));
+    cluster.awaitResult(cluster.getOperator().recoverPartition(0, /* holdersStopped= */ false));
+    cluster.runFor(ofSeconds(5));
+    assertThat(readKey()).isEmpty();
+
+    SimulatedScheduler scheduler = new SimulatedScheduler(connectClient());
+    CompletableFuture<Void> run =
+        scheduler.startThread(
+            () -> {
+              for (Duration pause : List.of(Duration.ofMinutes(61), Duration.ofMinutes(2))) {
+                assertThatThrownBy(() -> acquireLock(scheduler, period))
+                    .rootCause()
+                    .hasMessageContaining("may have lost");
+                scheduler.sleepFor(pause);
+              }
+              assertThat(acquireLock(scheduler, period)).isPresent();
+            });
+    cluster.runUntil(run::isDone, Duration.ofHours(2));
+    run.join();
+  }
+
+  @Test
   void returnsAWholePeriodAfterAStall() {
     runScheduler(
         scheduler -> {
