@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Writes format versions 2 and 3, and also reads version 1. See {@code docs/formats/cursor.md}. */
+/** Writes format versions 2 to 4, and also reads version 1. See {@code docs/formats/cursor.md}. */
 final class CursorCodec {
   private static final int FORMAT_VERSION = 2;
   private static final int SEVERAL_PREFIXES_VERSION = 3;
+  private static final int COVERED_ROWS_VERSION = 4;
   private static final int ALL_KINDS = 0;
   private static final int KEEPS_VERSION_1_IDS = 1;
   private static final int EXACT_NAME = 2;
@@ -32,21 +33,28 @@ final class CursorCodec {
 
   static byte[] encodeCursor(PositionCursor cursor) {
     ByteWriter writer = new ByteWriter();
-    writer.writeByte(
-        cursor.getFilter().alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION);
+    @Nullable Position[] positions = cursor.copyPositions();
+    int version =
+        Arrays.stream(positions).anyMatch(CursorCodec::hasCoveredRows)
+            ? COVERED_ROWS_VERSION
+            : cursor.getFilter().alternatives().isEmpty()
+                ? FORMAT_VERSION
+                : SEVERAL_PREFIXES_VERSION;
+    writer.writeByte(version);
     writer.writeUuid(cursor.getClusterId());
     writer.writeVarInt(cursor.getPartitionCount());
     FeedFilter filter = cursor.getFilter();
     writer.writeString(filter.prefix());
     writer.writeVarInt(
         filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
-    @Nullable Position[] positions = cursor.copyPositions();
     boolean omitsUnread = omitUnreadPositions(positions);
     writer.writeByte(
         (cursor.keepsVersion1Ids() ? KEEPS_VERSION_1_IDS : 0)
             | (filter.exact() ? EXACT_NAME : 0)
             | (omitsUnread ? OMITS_UNREAD : 0));
-    filter.encodeAlternatives(writer);
+    if (version >= SEVERAL_PREFIXES_VERSION) {
+      writer.writeList(filter.alternatives(), (prefix, target) -> target.writeString(prefix));
+    }
     int skippedCount = 0;
     long previousIndex = 0;
     for (Position position : positions) {
@@ -54,6 +62,9 @@ final class CursorCodec {
         skippedCount++;
       } else {
         writePosition(writer, position, skippedCount, previousIndex);
+        if (version == COVERED_ROWS_VERSION) {
+          writeCoveredRows(writer, position);
+        }
         skippedCount = 0;
         previousIndex = position.index();
       }
@@ -99,6 +110,50 @@ final class CursorCodec {
     }
   }
 
+  private static boolean hasCoveredRows(@Nullable Position position) {
+    return position != null
+        && (position.pendingRowHashes() != null || !position.getCoveredRanges().isEmpty());
+  }
+
+  private static void writeCoveredRows(ByteWriter writer, Position position) {
+    if (position.nextOrdinal() > 0) {
+      List<Long> hashes = position.pendingRowHashes();
+      writer.writeBoolean(hashes != null);
+      if (hashes != null) {
+        writeHashes(writer, hashes);
+      }
+    }
+    if (position.snapshotBound() != null) {
+      writer.writeList(position.getCoveredRanges(), CursorCodec::writeRange);
+    }
+  }
+
+  private static void writeRange(CoveredRange range, ByteWriter writer) {
+    SnapshotBound lastRow = range.lastRow();
+    writer.writeVarLong(range.index());
+    writer.writeBoolean(lastRow != null);
+    if (lastRow != null) {
+      writer.writeBoolean(lastRow.locksComplete());
+      writer.writeBytes(lastRow.lastName());
+    }
+    writeHashes(writer, range.pendingRowHashes());
+  }
+
+  private static void writeHashes(ByteWriter writer, List<Long> hashes) {
+    writer.writeList(hashes, (hash, target) -> target.writeLong(hash));
+  }
+
+  private static CoveredRange readRange(ByteReader reader) {
+    return new CoveredRange(
+        reader.readVarLong(),
+        reader.readBoolean() ? new SnapshotBound(reader.readBoolean(), reader.readBytes()) : null,
+        readHashes(reader));
+  }
+
+  private static List<Long> readHashes(ByteReader reader) {
+    return reader.readList(reader.getRemaining(), ByteReader::readLong);
+  }
+
   static PositionCursor decodeCursor(byte[] bytes) {
     int contentBytes = bytes.length - Integer.BYTES;
     if (contentBytes < 1
@@ -117,10 +172,10 @@ final class CursorCodec {
 
   private static PositionCursor decodeContent(ByteReader reader) {
     int version = reader.readByte();
-    if (version < 1 || version > SEVERAL_PREFIXES_VERSION) {
+    if (version < 1 || version > COVERED_ROWS_VERSION) {
       throw new IllegalArgumentException(
           "cursor has format version %d; this client supports 1 to %d"
-              .formatted(version, SEVERAL_PREFIXES_VERSION));
+              .formatted(version, COVERED_ROWS_VERSION));
     }
     UUID clusterId = reader.readUuid();
     int partitionCount = reader.readVarInt();
@@ -129,7 +184,7 @@ final class CursorCodec {
     FeedFilter filter = version == 1 ? FeedFilter.ALL : readFilter(reader);
     int flags = version == 1 ? KEEPS_VERSION_1_IDS : reader.readByte();
     filter = new FeedFilter(filter.prefix(), filter.kindMask(), (flags & EXACT_NAME) != 0);
-    if (version == SEVERAL_PREFIXES_VERSION) {
+    if (version >= SEVERAL_PREFIXES_VERSION) {
       filter = filter.decodeAlternatives(reader);
     }
     Position[] positions = new Position[partitionCount];
@@ -153,8 +208,19 @@ final class CursorCodec {
       Limits.checkRange("cursor's partition", partition, 0, partitionCount - 1L);
       Limits.checkRange("cursor's index", index, Position.UNRESOLVED, Long.MAX_VALUE - 1);
       int nextOrdinal = (header & HAS_ORDINAL) != 0 ? reader.readVarInt() : 0;
+      SnapshotBound bound = readBound(reader, header, version);
+      List<Long> pendingRowHashes = null;
+      if (version == COVERED_ROWS_VERSION && nextOrdinal > 0 && reader.readBoolean()) {
+        pendingRowHashes = readHashes(reader);
+      }
+      if (version == COVERED_ROWS_VERSION && bound != null) {
+        bound =
+            bound.withCoverage(
+                bound.coveredIndex(),
+                reader.readList(reader.getRemaining(), CursorCodec::readRange));
+      }
       positions[(int) partition] =
-          new Position(index, primaryEpoch, nextOrdinal, readBound(reader, header, version));
+          new Position(index, primaryEpoch, nextOrdinal, bound, pendingRowHashes);
     } while (reader.getRemaining() > 0);
     return new PositionCursor(clusterId, filter, positions, (flags & KEEPS_VERSION_1_IDS) != 0);
   }
@@ -168,7 +234,10 @@ final class CursorCodec {
   private static @Nullable SnapshotBound readBound(ByteReader reader, long header, int version) {
     return (header & HAS_SNAPSHOT_BOUND) != 0
         ? new SnapshotBound(
-            reader.readBoolean(), reader.readBytes(), version == 1 ? 0 : reader.readVarLong())
+            reader.readBoolean(),
+            reader.readBytes(),
+            version == 1 ? 0 : reader.readVarLong(),
+            List.of())
         : null;
   }
 }

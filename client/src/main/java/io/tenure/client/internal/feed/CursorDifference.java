@@ -62,7 +62,8 @@ public final class CursorDifference {
                 index,
                 position.primaryEpoch() ^ basePosition.primaryEpoch(),
                 position.nextOrdinal(),
-                position.snapshotBound());
+                position.snapshotBound(),
+                position.pendingRowHashes());
       }
     }
     return cursor.withPositions(positions);

@@ -9,6 +9,7 @@ import io.tenure.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that is decompressed and decoded by the first thread that asks for its changes. */
@@ -100,10 +101,34 @@ final class LazyBatch implements FeedBatch {
                   next.index() - 1,
                   split.to().primaryEpoch(),
                   next.ordinal(),
-                  split.to().snapshotBound());
+                  split.to().snapshotBound(),
+                  findPendingRows(
+                      split,
+                      decoded.subList(passedChangeCount, endOffsets[passed.size()]),
+                      changeCount - passedChangeCount));
       passed.add(
           new Advance(split.partition(), split.from(), position, changeCount - passedChangeCount));
     }
     return start.addAdvances(passed).toCursor();
+  }
+
+  /**
+   * Returns {@link Position#pendingRowHashes} after {@code passedCount} of the {@code changes} of
+   * {@code split}.
+   */
+  private static @Nullable List<Long> findPendingRows(
+      Advance split, List<DecodedChange> changes, int passedCount) {
+    long index = changes.get(passedCount).index();
+    Predicate<DecodedChange> isRowOfRecord =
+        change -> change.index() == index && SnapshotBound.writesRow(change);
+    boolean partlyDelivered =
+        (split.from().pendingRowHashes() != null && split.from().index() == index - 1)
+            || changes.subList(0, passedCount).stream().anyMatch(isRowOfRecord);
+    return partlyDelivered
+        ? changes.subList(passedCount, changes.size()).stream()
+            .filter(isRowOfRecord)
+            .map(CoveredRange::computeRowHash)
+            .toList()
+        : null;
   }
 }

@@ -206,7 +206,9 @@ final class PartitionFollower {
       }
       case HISTORY_REPLACED ->
           handleLostHistory(
-              notice.value(), /* coveredIndex= */ 0, "a restore or recovery replaced that history");
+              notice.value(),
+              Position.UNRESOLVED_SNAPSHOT,
+              "a restore or recovery replaced that history");
     }
   }
 
@@ -271,7 +273,7 @@ final class PartitionFollower {
                 && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
       handleLostHistory(
           round.getRetainedAfterIndex(),
-          position.getCoveredIndex(),
+          position.createFallbackStart(),
           "no replica retains records before index " + (round.getRetainedAfterIndex() + 1));
     } else if (historyMissing && round.getHistoryMissingTicks() >= HISTORY_TIMEOUT_TICKS) {
       host.stop(
@@ -290,7 +292,7 @@ final class PartitionFollower {
     }
   }
 
-  private void handleLostHistory(long retainedAfterIndex, long coveredIndex, String reason) {
+  private void handleLostHistory(long retainedAfterIndex, Position fallbackStart, String reason) {
     if (phase == Phase.FINDING_TIME) {
       host.stop(
           Errors.toException(
@@ -310,9 +312,7 @@ final class PartitionFollower {
         pendingPage = null;
         host.getSnapshots().releasePage();
       }
-      position =
-          Position.UNRESOLVED_LOG.withBound(
-              SnapshotBound.BEFORE_LOCKS.withCoveredIndex(coveredIndex));
+      position = fallbackStart;
       enterPhase(Phase.CONFIRMING);
     } else {
       host.stop(

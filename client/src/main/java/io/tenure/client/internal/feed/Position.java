@@ -2,6 +2,8 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.log.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param primaryEpoch that of the last record that was passed, also partly; 0 if it is unknown
  * @param nextOrdinal the changes of the following record with a lower ordinal were delivered
  * @param snapshotBound null unless a snapshot is in progress
+ * @param pendingRowHashes the undelivered rows of the following record, or null unless one of its
+ *     rows was delivered. A snapshot row has no ordinal, so only these tell it apart.
  */
 record Position(
-    long index, long primaryEpoch, int nextOrdinal, @Nullable SnapshotBound snapshotBound) {
+    long index,
+    long primaryEpoch,
+    int nextOrdinal,
+    @Nullable SnapshotBound snapshotBound,
+    @Nullable List<Long> pendingRowHashes) {
   /** Opening a reader replaces this index, so only a cursor of format version 1 contains it. */
   static final long UNRESOLVED = -1;
 
@@ -22,6 +30,10 @@ record Position(
 
   /** Of a partition that cannot have changes for the cursor's filter. */
   static final Position UNREAD = new Position(0, 0, 0, null);
+
+  Position(long index, long primaryEpoch, int nextOrdinal, @Nullable SnapshotBound snapshotBound) {
+    this(index, primaryEpoch, nextOrdinal, snapshotBound, null);
+  }
 
   boolean isResolved() {
     return index != UNRESOLVED;
@@ -38,7 +50,29 @@ record Position(
         nextOrdinal,
         newBound == null || snapshotBound == null
             ? newBound
-            : newBound.withCoveredIndex(snapshotBound.coveredIndex()));
+            : newBound.withCoverage(snapshotBound.coveredIndex(), snapshotBound.coveredRanges()),
+        pendingRowHashes);
+  }
+
+  /** Returns the start of a snapshot of the rows that this position does not cover. */
+  Position createFallbackStart() {
+    List<CoveredRange> ranges = new ArrayList<>(getCoveredRanges());
+    if (pendingRowHashes != null
+        || (snapshotBound != null && snapshotBound.compareTo(SnapshotBound.BEFORE_LOCKS) > 0)) {
+      CoveredRange range =
+          new CoveredRange(
+              pendingRowHashes == null ? index : index + 1,
+              snapshotBound == null ? null : snapshotBound.withCoverage(0, List.of()),
+              pendingRowHashes == null ? List.of() : pendingRowHashes);
+      ranges.removeIf(range::containsRange);
+      ranges.add(range);
+    }
+    return UNRESOLVED_LOG.withBound(
+        SnapshotBound.BEFORE_LOCKS.withCoverage(getCoveredIndex(), List.copyOf(ranges)));
+  }
+
+  List<CoveredRange> getCoveredRanges() {
+    return snapshotBound == null ? List.of() : snapshotBound.coveredRanges();
   }
 
   /** Returns the highest index whose rows the reader has, or has never asked for. */
@@ -46,11 +80,12 @@ record Position(
     return snapshotBound == null ? index : snapshotBound.coveredIndex();
   }
 
-  /** The page of an exact name is a get, which also returns a row up to the bound. */
+  /** The page of an exact name also returns a row up to the bound. */
   boolean needsRow(EncodedChange row) {
     return row.index() > getCoveredIndex()
         && snapshotBound != null
-        && snapshotBound.isLeftToLaterPage(row);
+        && snapshotBound.isLeftToLaterPage(row)
+        && snapshotBound.coveredRanges().stream().noneMatch(range -> range.containsRow(row));
   }
 
   LogPosition getLastRecord() {

@@ -55,6 +55,13 @@ public final class PositionCursor implements FeedCursor {
         end - first == positions.length ? positions : Arrays.copyOfRange(positions, first, end);
   }
 
+  /** Returns a cursor at the start of the first partition, in place of an unreadable one. */
+  public static PositionCursor createPlaceholder(UUID clusterId, int partitionCount) {
+    @Nullable Position[] positions = new Position[partitionCount];
+    positions[0] = Position.UNREAD;
+    return new PositionCursor(clusterId, FeedFilter.ALL, positions);
+  }
+
   public static PositionCursor of(FeedCursor cursor) {
     return cursor instanceof PositionCursor known ? known : decode(cursor.toBytes());
   }
@@ -141,7 +148,7 @@ public final class PositionCursor implements FeedCursor {
   }
 
   /** Throws unless this is a cursor of the cluster of {@code client}. */
-  void checkCluster(ClientEngine client) {
+  public void checkCluster(ClientEngine client) {
     if (!clusterId.equals(client.getClusterId())
         || partitionCount != client.getRoutes().getPartitionCount()) {
       throw Errors.toException(

@@ -3,6 +3,7 @@ package io.tenure.client.internal.feed;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.log.EffectKind;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The last row of a partition's snapshot that was delivered. Rows are ordered by unsigned bytes,
@@ -10,19 +11,21 @@ import java.util.Arrays;
  *
  * @param coveredIndex the snapshot replaces expired history, and omits the rows up to this index;
  *     otherwise 0
+ * @param coveredRanges further rows that such a snapshot omits
  */
 @SuppressWarnings("ArrayRecordComponent")
-record SnapshotBound(boolean locksComplete, byte[] lastName, long coveredIndex)
+record SnapshotBound(
+    boolean locksComplete, byte[] lastName, long coveredIndex, List<CoveredRange> coveredRanges)
     implements Comparable<SnapshotBound> {
   static final SnapshotBound BEFORE_LOCKS = new SnapshotBound(false, new byte[0]);
   static final SnapshotBound BEFORE_KEYS = new SnapshotBound(true, new byte[0]);
 
   SnapshotBound(boolean locksComplete, byte[] lastName) {
-    this(locksComplete, lastName, 0);
+    this(locksComplete, lastName, 0, List.of());
   }
 
-  SnapshotBound withCoveredIndex(long index) {
-    return new SnapshotBound(locksComplete, lastName, index);
+  SnapshotBound withCoverage(long index, List<CoveredRange> ranges) {
+    return new SnapshotBound(locksComplete, lastName, index, ranges);
   }
 
   /** Returns the bound at the row that a put or a grant wrote. */

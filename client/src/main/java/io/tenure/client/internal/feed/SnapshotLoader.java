@@ -2,12 +2,12 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
-import io.tenure.protocol.request.ScanRow;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -69,7 +69,7 @@ final class SnapshotLoader {
     if (bound.locksComplete() || !filter.includesKind(EffectKind.LOCK_GRANT)) {
       scan =
           filter.exact()
-              ? new Operation.Get(prefix)
+              ? createKeyScan(prefix)
               : new Operation.Scan(
                   prefix, bound.locksComplete() ? bound.lastName() : new byte[0], PAGE_ROWS);
     } else {
@@ -81,6 +81,13 @@ final class SnapshotLoader {
     client
         .call(follower.partition, scan)
         .thenAccept(result -> client.getLoop().execute(() -> handleResult(follower, result)));
+  }
+
+  /** Returns a scan of only {@code key}. A get omits the origin, which is part of a change's id. */
+  private static Operation createKeyScan(byte[] key) {
+    byte[] endBefore =
+        key.length < Limits.MAX_KEY_BYTES ? Arrays.copyOf(key, key.length + 1) : new byte[0];
+    return new Operation.Scan(key, new byte[0], PAGE_ROWS, endBefore, false, List.of());
   }
 
   /**
@@ -129,19 +136,12 @@ final class SnapshotLoader {
   }
 
   private void handleResult(PartitionFollower follower, Result result) {
-    if (result instanceof Result.KeyPage keys) {
+    if (result instanceof Result.KeyPage page) {
+      // A node may end a page after any row, but an exact name has only one.
+      Result.KeyPage keys =
+          filter.exact() ? new Result.KeyPage(page.rows(), false, page.readIndex()) : page;
       acceptPage(
           follower, SnapshotPage.fromKeys(keys, filter), /* locksComplete= */ true, keys.hasMore());
-    } else if (result instanceof Result.Found found) {
-      byte[] value =
-          Arrays.copyOfRange(
-              found.array(), found.valueOffset(), found.valueOffset() + found.valueLength());
-      ScanRow row =
-          new ScanRow(
-              prefixes[0], value, found.version(), found.leaseId(), found.remainingTtlMillis());
-      handleResult(follower, new Result.KeyPage(List.of(row), false, found.readIndex()));
-    } else if (result instanceof Result.NotFound absent) {
-      handleResult(follower, new Result.KeyPage(List.of(), false, absent.readIndex()));
     } else if (result instanceof Result.LockPage locks) {
       acceptPage(
           follower,

@@ -9,6 +9,7 @@ import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Lock;
+import io.tenure.client.Transaction;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.invariant.MirrorEqualsScan;
 import java.time.Duration;
@@ -158,6 +159,53 @@ class FeedRulesTest extends FeedScenario {
 
   private FeedLag measureLag(FeedCursor cursor) {
     return cluster.awaitResult(client.measureLagAsync(List.of(cursor))).getFirst();
+  }
+
+  @Test
+  void repeatsNoRowWhenASnapshotExpiresTwice() {
+    putOrders(10);
+    FeedOptions options = resumeAfter(snapshot, 6);
+    cluster.awaitResult(client.putAsync("order/1", "paid"));
+    cluster.awaitResult(client.putAsync("order/3", "paid"));
+    expireHistory();
+    options = resumeAfter(options, 1);
+    cluster.awaitResult(client.putAsync("order/0", "paid"));
+    expireHistory();
+
+    assertThat(readChanges(options))
+        .map(Change::key)
+        .containsExactly("order/0", "order/3", "order/6", "order/7", "order/8", "order/9");
+  }
+
+  @Test
+  void repeatsNoRowWhenACursorInsideATransactionExpires() {
+    FeedCursor start = resolveStart(FeedOptions.fromLatest().prefix("order/"));
+    Transaction transaction = client.transaction();
+    List.of("d", "a", "e", "b", "c").forEach(name -> transaction.put("order/{1}" + name, ""));
+    cluster.awaitResult(transaction.commitAsync());
+    FeedOptions options = resumeAfter(resumeAfter(FeedOptions.from(start).prefix("order/"), 2), 1);
+    cluster.awaitResult(client.putAsync("order/{1}d", "paid"));
+    expireHistory();
+
+    assertThat(readChanges(options))
+        .map(Change::key)
+        .containsExactly("order/{1}b", "order/{1}c", "order/{1}d");
+    assertThat(readChanges(resumeAfter(options, 1)))
+        .map(Change::key)
+        .containsExactly("order/{1}c", "order/{1}d");
+  }
+
+  /** Returns the options that continue after {@code changeCount} changes of the first batch. */
+  private FeedOptions resumeAfter(FeedOptions options, int changeCount) {
+    try (FeedReader reader = cluster.awaitResult(client.openFeedAsync(options))) {
+      FeedBatch batch;
+      do {
+        batch = cluster.awaitResult(reader.pollAsync(POLL_TIMEOUT)).orElseThrow();
+      } while (batch.changes().isEmpty());
+      return FeedOptions.from(FeedCursor.parse(batch.cursorAfter(changeCount).toString()))
+          .prefix("order/")
+          .snapshotIfExpired();
+    }
   }
 
   @Test
