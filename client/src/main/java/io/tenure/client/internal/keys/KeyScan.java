@@ -65,13 +65,21 @@ public final class KeyScan implements Scan {
     if (!lastDelivery.isDone()) {
       throw new IllegalStateException("the previous page of this scan is not complete");
     }
-    // A page whose future the user cancelled is delivered again.
-    if (!lastDelivery.isCompletedExceptionally() || lastPage.isCompletedExceptionally()) {
+    if (lastPage.isCompletedExceptionally() || isLastPageDelivered()) {
       CompletableFuture<List<KeyValue>> page = new CompletableFuture<>();
       engine.getLoop().execute(() -> merge.readPage(page));
       lastPage = page;
     }
     return lastPage;
+  }
+
+  /** A page whose future the user has cancelled or completed is delivered again. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isLastPageDelivered() {
+    return lastPage.isDone()
+        && !lastPage.isCompletedExceptionally()
+        && !lastDelivery.isCompletedExceptionally()
+        && lastDelivery.join() == lastPage.join();
   }
 
   private final class EntryIterator implements Iterator<KeyValue> {

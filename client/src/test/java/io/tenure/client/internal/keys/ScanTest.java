@@ -70,6 +70,15 @@ class ScanTest {
   }
 
   @Test
+  void skipsNoKeyAfterAPageThatTheUserCompleted() {
+    Scan scan = client.scan("key-", ScanOptions.defaults().pageSize(50));
+    scan.nextPageAsync().complete(null);
+    scan.nextPageAsync().complete(List.of());
+    cluster.simulation.runFor(ofSeconds(1));
+    assertThat(readKeys(scan)).containsExactlyElementsOf(keys);
+  }
+
+  @Test
   void skipsNoKeyAfterAFailedOrCancelledPage() {
     Scan scan = client.scan("key-", ScanOptions.defaults().pageSize(50));
     cluster.script = attempt -> attempt.request().partition() == 9 ? null : readPage(attempt);

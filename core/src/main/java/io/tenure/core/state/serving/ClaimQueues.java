@@ -44,7 +44,11 @@ final class ClaimQueues {
       queuesByPrefix.put(prefix, queue);
       scheduleIdleCheck(prefix);
     }
-    queue.addCall(call, claim.waitMillis());
+    // The attempt is evaluated again when its wait ends, which must precede its deadline.
+    long remainingMillis =
+        call.getRequest().deadlineMillis()
+            - TimeUnit.NANOSECONDS.toMillis(resources.loop.getNanos());
+    queue.addCall(call, Math.min(claim.waitMillis(), Math.max(0, remainingMillis / 2)));
   }
 
   /** Reports an effect of an appended record. */
