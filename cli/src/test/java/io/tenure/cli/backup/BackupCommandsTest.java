@@ -25,6 +25,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
+import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.system.Backups;
@@ -375,6 +376,12 @@ class BackupCommandsTest {
       assertOutput(target, ExitCodes.SUCCESS, "restored", "restore", backup);
       assertThat(readIds(client, FeedOptions.fromSnapshot())).hasSize(23).isEqualTo(ids);
       assertThat(readIds(client, FeedOptions.fromEarliest())).isEqualTo(ids);
+      try (FeedReader watch = client.watch(WatchOptions.key("order/1"))) {
+        assertThat(watch.poll(Duration.ofSeconds(30)).orElseThrow().changes())
+            .singleElement()
+            .extracting(Change::id)
+            .isIn(ids);
+      }
       client.put("order/0", VALUE);
       assertThat(readIds(client, FeedOptions.fromSnapshot())).filteredOn(ids::contains).hasSize(22);
       ids = readIds(client, FeedOptions.fromSnapshot());
@@ -388,6 +395,11 @@ class BackupCommandsTest {
       Consumers consumers = new Consumers(client);
       assertThatThrownBy(() -> consumers.openInstance("late", CONSUMER_OPTIONS))
           .hasFieldOrPropertyWithValue("code", TenureException.Code.CURSOR_EXPIRED);
+      assertThatThrownBy(
+              () ->
+                  consumers.openInstance(
+                      "late", ConsumerOptions.of(FeedOptions.fromTime(Instant.now()))))
+          .hasMessageContaining("allow-new");
       consumers.openInstance("late", ConsumerOptions.of(FeedOptions.fromSnapshot())).close();
       assertOutput(target, ExitCodes.SUCCESS, "", "consumer", Path.of("allow-new"));
       consumers.openInstance("new", CONSUMER_OPTIONS).close();

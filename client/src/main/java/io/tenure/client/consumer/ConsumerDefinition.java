@@ -7,6 +7,7 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.feed.PositionCursor;
+import io.tenure.protocol.Limits;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -48,9 +49,10 @@ record ConsumerDefinition(
     if (!registered && !fields[0].equals("1")) {
       throw new RefusedException(
           TenureException.Code.UNSUPPORTED_VERSION,
-          "consumer definition has format version %s; this client supports 1 to %s"
+          "consumer definition has format version %.20s; this client supports 1 to %s"
               .formatted(fields[0], FORMAT_VERSION));
     }
+    Limits.checkRange("consumer definition's line count", fields.length, 4, 4);
     Set<Change.Kind> kinds =
         Arrays.stream(fields[2].split(","))
             .map(Change.Kind::valueOf)

@@ -53,6 +53,9 @@ final class ConsumerInstance {
   private long nextCoordinationNanos;
   private long nextIdleCommitNanos;
 
+  /** The log index at which the session joined. See {@link ConsumerSession#isRewriteDue}. */
+  private long joinIndex;
+
   ConsumerInstance(
       ConsumerStore store,
       ConsumerDefinition definition,
@@ -208,7 +211,7 @@ final class ConsumerInstance {
   }
 
   private CompletableFuture<?> commitIfDue(ConsumerSession current) {
-    if (current.hasUncommittedChanges() || target != null) {
+    if (current.hasUncommittedChanges() || current.isRewriteDue() || target != null) {
       return commitSession();
     } else if (getNanos() - nextIdleCommitNanos < 0) {
       return completedFuture(true);
@@ -237,7 +240,7 @@ final class ConsumerInstance {
             || !current.hasCommittedThrough(expected)
         ? completedFuture(true)
         : store
-            .loadCursors(definition)
+            .loadCursorsAfter(definition, options.shardListener == null ? 0 : joinIndex)
             .thenAccept(
                 cursors -> {
                   if (cursors.computeMergedCursor().hasReached(expected)) {
@@ -255,15 +258,18 @@ final class ConsumerInstance {
             lease -> {
               lease.onRenewed(deadlineNanos -> enforceProcessingTimeout(lease));
               ConsumerSession started =
-                  new ConsumerSession(
-                      client, store, definition, lease, options.feed.isSnapshotIfExpired());
+                  new ConsumerSession(client, store, definition, lease, options);
               session = started;
               lastLeaseId = lease.id();
               return client
                   .acquireLockAsync(
                       store.getInstanceLockName(lease.id()),
                       LockOptions.lease(lease).holder(options.label))
-                  .thenApply(lock -> started);
+                  .thenApply(
+                      lock -> {
+                        joinIndex = lock.fencingToken();
+                        return started;
+                      });
             });
   }
 

@@ -42,6 +42,7 @@ final class ConsumerSession {
   private final List<List<Integer>> partitionsByShard;
   private final Lease lease;
   private final boolean snapshotIfExpired;
+  private final boolean applicationCursors;
   private final NavigableMap<Integer, OwnedShard> ownedShards = new ConcurrentSkipListMap<>();
   private @Nullable FeedReader reader;
 
@@ -55,6 +56,15 @@ final class ConsumerSession {
   private long earlierChangeCount;
 
   private long committedChangeCount;
+
+  /** The highest fencing token of an instance lock that this session has seen. */
+  private long newestInstanceToken;
+
+  /**
+   * Whether the next commit writes every owned shard. The application may have restored its output
+   * since a cursor was stored, so an instance trusts only those written after it joined.
+   */
+  private boolean rewriteDue;
 
   /**
    * The stored overlay of the first owned shard. It may have positions of shards that another
@@ -73,8 +83,9 @@ final class ConsumerSession {
       ConsumerStore store,
       ConsumerDefinition definition,
       Lease lease,
-      boolean snapshotIfExpired) {
-    this.snapshotIfExpired = snapshotIfExpired;
+      ConsumerOptions options) {
+    this.snapshotIfExpired = options.feed.isSnapshotIfExpired();
+    this.applicationCursors = options.shardListener != null;
     this.client = client;
     this.store = store;
     this.definition = definition;
@@ -123,6 +134,7 @@ final class ConsumerSession {
       closeReader();
       ownedShards.put(shard.index(), new OwnedShard(owned.lock, owned.storedCursor, cursor));
       resumedTokens.put(shard.index(), shard.fencingToken());
+      rewriteDue = true;
     }
   }
 
@@ -188,16 +200,18 @@ final class ConsumerSession {
         || mergeCommittedCursors().hasReached(target.selectPartitions(getPartitions()));
   }
 
+  boolean isRewriteDue() {
+    return rewriteDue;
+  }
+
   boolean hasUncommittedChanges() {
     return countAcknowledgedChanges() > committedChangeCount;
   }
 
   CompletableFuture<?> commitCursors() {
     if (batch == null) {
-      // The application's cursors may be older than the stored ones, which decide untilCaughtUp.
-      return resumedTokens.isEmpty() || !hasShards()
-          ? completedFuture(true)
-          : saveCursor(mergeCommittedCursors());
+      // An application's cursor is stored only once a reader has accepted it.
+      return reader == null ? completedFuture(true) : saveCursor(mergeCommittedCursors());
     }
     int acknowledgedCount = batch.getAcknowledgedCount();
     return saveCursor(batch.getCursorAfter(acknowledgedCount))
@@ -247,7 +261,7 @@ final class ConsumerSession {
     ownedShards.forEach(
         (shard, owned) -> {
           FeedCursor shardCursor = cursor.selectPartitions(partitionsByShard.get(shard));
-          if (!shardCursor.equals(owned.storedCursor)) {
+          if (rewriteDue || !shardCursor.equals(owned.storedCursor)) {
             advancedShards.put(shard, new OwnedShard(owned.lock, shardCursor, shardCursor));
           }
         });
@@ -257,7 +271,11 @@ final class ConsumerSession {
             advancedShards.values().stream()
                 .map(owned -> Map.entry(owned.lock, owned.committedCursor))
                 .toList())
-        .thenRun(() -> ownedShards.putAll(advancedShards));
+        .thenRun(
+            () -> {
+              ownedShards.putAll(advancedShards);
+              rewriteDue = false;
+            });
   }
 
   /**
@@ -269,7 +287,12 @@ final class ConsumerSession {
   }
 
   private CompletableFuture<?> moveShards(Map<String, LockInfo> locks) {
-    List<Long> leaseIds = store.selectInstances(locks).stream().map(LockInfo::leaseId).toList();
+    List<LockInfo> instances = store.selectInstances(locks);
+    for (LockInfo instance : instances) {
+      rewriteDue |= applicationCursors && instance.fencingToken() > newestInstanceToken;
+      newestInstanceToken = Math.max(newestInstanceToken, instance.fencingToken());
+    }
+    List<Long> leaseIds = instances.stream().map(LockInfo::leaseId).toList();
     int rank = leaseIds.indexOf(lease.id());
     if (locks.values().stream().filter(lock -> lock.leaseId() == lease.id()).count()
             != ownedShards.size() + 1L
@@ -344,8 +367,9 @@ final class ConsumerSession {
                                     cursors.shardCursors().get(shard),
                                     cursors.computeCursor(shard))));
               }
+              // An earlier overlay may be ahead of the application's cursors.
               overlay =
-                  ownedShards.isEmpty()
+                  ownedShards.isEmpty() || applicationCursors
                       ? null
                       : cursors.overlaysByShard().get(ownedShards.firstKey());
             });

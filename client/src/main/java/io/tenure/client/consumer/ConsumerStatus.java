@@ -12,6 +12,8 @@ import java.util.Set;
  * A named consumer's filter, running instances and progress.
  *
  * @param prefix the prefix, or several with commas between them
+ * @param kinds empty if the consumer's definition or cursor is unreadable. It then counts as
+ *     expired, and its prefix and cursor have no meaning.
  * @param cursor the committed position
  * @param lag the lag of {@code cursor}
  */
@@ -30,6 +32,11 @@ public record ConsumerStatus(
 
   /** Returns a message for operators if the consumer is far behind or has lost history. */
   public Optional<String> findWarning() {
+    if (kinds.isEmpty()) {
+      return Optional.of(
+          "consumer %s has an unreadable definition or cursor; delete it and start from a snapshot"
+              .formatted(name));
+    }
     if (lag.expiredPartitionCount() > 0) {
       return Optional.of(
           "consumer %s is behind the retained history in %d partitions; delete it and start from a snapshot"

@@ -26,14 +26,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The keys and locks of one consumer. Its name is their hash tag, so a transaction can fence a
  * cursor by a lock.
  */
 final class ConsumerStore {
+  private static final Logger LOG = LoggerFactory.getLogger(Consumers.class);
   private static final String CONSUMERS_PREFIX = Keys.INTERNAL_PREFIX + "consumer/";
 
   /**
@@ -60,6 +64,7 @@ final class ConsumerStore {
         .map(KeyValue::key)
         .filter(key -> key.endsWith(Keys.CONSUMER_DEFINITION_SUFFIX))
         .map(key -> key.substring(nameOffset, key.indexOf('/', nameOffset)))
+        .distinct()
         .sorted()
         .toList();
   }
@@ -81,6 +86,21 @@ final class ConsumerStore {
     return client
         .getAsync(getDefinitionKey())
         .thenApply(entry -> entry.map(ConsumerDefinition::decode));
+  }
+
+  /** Returns {@code fallback} if {@code reader} finds a definition or cursor that it cannot use. */
+  <T> T readOrElse(Supplier<T> reader, T fallback) {
+    try {
+      return reader.get();
+    } catch (IllegalArgumentException | RefusedException failure) {
+      if (failure instanceof RefusedException refusal
+          && refusal.getCode() != TenureException.Code.UNSUPPORTED_VERSION
+          && refusal.getCode() != TenureException.Code.WRONG_CLUSTER) {
+        throw refusal;
+      }
+      LOG.warn("Consumer {} is unreadable: {}", name, failure.getMessage());
+      return fallback;
+    }
   }
 
   ConsumerDefinition loadDefinition() {
@@ -121,7 +141,7 @@ final class ConsumerStore {
             .getBytes(StandardCharsets.UTF_8));
     addCursorDeletes(transaction);
     transaction.commit();
-    deleteOverlays(definition);
+    deleteOverlays(definition.version());
   }
 
   private void addCursorDeletes(Transaction transaction) {
@@ -203,7 +223,8 @@ final class ConsumerStore {
               .formatted(name, getPartition(), name));
     }
     if (deletionIndex < loss.restoreIndex()
-        && (start == FeedOptions.Start.LATEST || start == FeedOptions.Start.EARLIEST)) {
+        && start != FeedOptions.Start.SNAPSHOT
+        && start != FeedOptions.Start.CURSOR) {
       throw new RefusedException(
           TenureException.Code.CURSOR_EXPIRED,
           "consumer %s is not in the backup that this cluster was restored from, and would skip changes if it ran before the restore; start it from a snapshot, or run 'tenure consumer allow-new' once all earlier consumers run again"
@@ -249,8 +270,8 @@ final class ConsumerStore {
   }
 
   /** The definition's version keeps the overlay from a later consumer of the same name. */
-  private String getOverlayKey(ConsumerDefinition definition, int shard) {
-    return getShardKey(shard) + "/overlay/" + definition.version();
+  private String getOverlayKey(long definitionVersion, int shard) {
+    return getShardKey(shard) + "/overlay/" + definitionVersion;
   }
 
   /** Replaces the overlay of {@code shard}, on the conditions of {@link #saveCursors}. */
@@ -258,24 +279,32 @@ final class ConsumerStore {
       ConsumerDefinition definition, int shard, Lock lock, FeedCursor overlay) {
     Transaction transaction =
         client.transaction().ifVersion(getDefinitionKey(), definition.version()).fencedBy(lock);
-    InternalWrites.addPut(transaction, getOverlayKey(definition, shard), overlay.toBytes());
+    InternalWrites.addPut(
+        transaction, getOverlayKey(definition.version(), shard), overlay.toBytes());
     return transaction.commitAsync();
   }
 
   CompletableFuture<StoredCursors> loadCursors(ConsumerDefinition definition) {
-    return readValues(client.scan(keyPrefix + "/shard/"), new HashMap<>())
+    return loadCursorsAfter(definition, 0);
+  }
+
+  /** Ignores the cursors and overlays that were written up to the log index {@code index}. */
+  CompletableFuture<StoredCursors> loadCursorsAfter(ConsumerDefinition definition, long index) {
+    return readValues(client.scan(keyPrefix + "/shard/"), index, new HashMap<>())
         .thenApply(valuesByKey -> decodeCursors(definition, valuesByKey));
   }
 
   private static CompletableFuture<Map<String, byte[]>> readValues(
-      Scan scan, Map<String, byte[]> valuesByKey) {
+      Scan scan, long afterIndex, Map<String, byte[]> valuesByKey) {
     return scan.nextPageAsync()
         .thenCompose(
             page -> {
-              page.forEach(entry -> valuesByKey.put(entry.key(), entry.value()));
+              page.stream()
+                  .filter(entry -> entry.version() > afterIndex)
+                  .forEach(entry -> valuesByKey.put(entry.key(), entry.value()));
               return page.isEmpty()
                   ? CompletableFuture.completedFuture(valuesByKey)
-                  : readValues(scan, valuesByKey);
+                  : readValues(scan, afterIndex, valuesByKey);
             });
   }
 
@@ -284,7 +313,7 @@ final class ConsumerStore {
     List<List<Integer>> shards = definition.computeShards();
     Map<Integer, FeedCursor> overlays = new TreeMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {
-      byte[] value = valuesByKey.get(getOverlayKey(definition, shard));
+      byte[] value = valuesByKey.get(getOverlayKey(definition.version(), shard));
       if (value != null) {
         overlays.put(shard, FeedCursor.fromBytes(value));
       }
@@ -327,34 +356,39 @@ final class ConsumerStore {
   }
 
   /**
-   * Deletes the consumer, whose {@code definition} was just read. Returns false if it neither
-   * existed nor can have been lost.
+   * Deletes the consumer, even an unreadable one. Returns false if it neither existed nor can have
+   * been lost.
    */
-  boolean deleteKeys(Optional<ConsumerDefinition> definition) {
+  boolean deleteKeys() {
+    Optional<Long> version = client.get(getDefinitionKey()).map(KeyValue::version);
+    checkStopped();
     ConsumerRegistered loss = Futures.await(registerName());
     boolean recovered = loss.recoveryIndex() > 0 || loss.restoreIndex() > 0;
-    if (definition.isEmpty() && !recovered) {
+    if (version.isEmpty() && !recovered) {
       return false;
     }
     Transaction transaction =
-        client
-            .transaction()
-            .ifVersion(getDefinitionKey(), definition.map(ConsumerDefinition::version).orElse(0L));
+        client.transaction().ifVersion(getDefinitionKey(), version.orElse(0L));
     if (recovered) {
       InternalWrites.addPut(transaction, getTombstoneKey(), new byte[0]);
     }
     InternalWrites.addDelete(transaction, getDefinitionKey());
     addCursorDeletes(transaction);
     transaction.commit();
-    definition.ifPresent(this::deleteOverlays);
+    version.ifPresent(this::deleteOverlays);
     return true;
   }
 
-  private void deleteOverlays(ConsumerDefinition definition) {
+  /** A failure is not thrown, because the change has committed, and nothing reads these keys. */
+  private void deleteOverlays(long definitionVersion) {
     Transaction transaction = client.transaction();
     for (int shard = 0; shard < ConsumerDefinition.MAX_SHARDS; shard++) {
-      InternalWrites.addDelete(transaction, getOverlayKey(definition, shard));
+      InternalWrites.addDelete(transaction, getOverlayKey(definitionVersion, shard));
     }
-    transaction.commit();
+    try {
+      transaction.commit();
+    } catch (TenureException failure) {
+      LOG.warn("Unused cursors of consumer {} may remain: {}", name, failure.getMessage());
+    }
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins, inspects and deletes named consumers: feed readers whose cursor is stored in Tenure, and
@@ -36,8 +37,9 @@ public final class Consumers {
 
   private final TenureClient client;
 
+  /** {@code definition} is null if the consumer is unreadable. */
   private record StoredConsumer(
-      ConsumerStore store, ConsumerDefinition definition, FeedCursor cursor) {}
+      ConsumerStore store, @Nullable ConsumerDefinition definition, FeedCursor cursor) {}
 
   public Consumers(TenureClient client) {
     this.client = client;
@@ -153,8 +155,7 @@ public final class Consumers {
   }
 
   private boolean mayHaveWarning(List<StoredConsumer> consumers) {
-    if (consumers.size() <= 1
-        || consumers.stream().anyMatch(consumer -> isFromAnotherCluster(consumer.definition))) {
+    if (consumers.size() <= 1 || !consumers.stream().allMatch(this::isMeasurable)) {
       return true;
     }
     FeedCursor lowerBound =
@@ -184,10 +185,7 @@ public final class Consumers {
    * @throws LockHeldException if an instance is running
    */
   public boolean deleteConsumer(String name) {
-    ConsumerStore store = new ConsumerStore(client, name);
-    Optional<ConsumerDefinition> definition = Futures.await(store.findDefinition());
-    store.checkStopped();
-    return store.deleteKeys(definition);
+    return new ConsumerStore(client, name).deleteKeys();
   }
 
   /**
@@ -252,23 +250,26 @@ public final class Consumers {
 
   /**
    * Returns, by name, what a backup keeps of each consumer: its filter, and one position that
-   * identifies this cluster.
+   * identifies this cluster. It omits an unreadable definition, so a restored cluster treats that
+   * consumer as unknown.
    */
   public Map<String, String> exportDefinitions() {
     Map<String, String> definitionsByName = new TreeMap<>();
     for (String name : ConsumerStore.listNames(client)) {
-      Futures.await(new ConsumerStore(client, name).findDefinition())
-          .ifPresent(
-              definition -> {
-                FeedCursor start =
-                    definition
-                        .start()
-                        .selectPartitions(definition.start().partitions().subList(0, 1));
-                definitionsByName.put(
-                    name, ConsumerDefinition.encode(start, definition.createFeedOptions(start)));
-              });
+      ConsumerStore store = new ConsumerStore(client, name);
+      store
+          .readOrElse(
+              () -> Futures.await(store.findDefinition()).map(Consumers::encodeForBackup),
+              Optional.<String>empty())
+          .ifPresent(definition -> definitionsByName.put(name, definition));
     }
     return definitionsByName;
+  }
+
+  private static String encodeForBackup(ConsumerDefinition definition) {
+    FeedCursor start =
+        definition.start().selectPartitions(definition.start().partitions().subList(0, 1));
+    return ConsumerDefinition.encode(start, definition.createFeedOptions(start));
   }
 
   /**
@@ -310,44 +311,57 @@ public final class Consumers {
 
   private List<StoredConsumer> loadConsumers(List<String> names) {
     List<StoredConsumer> consumers = new ArrayList<>();
+    FeedCursor placeholder =
+        PositionCursor.createPlaceholder(client.getClusterId(), client.getPartitionCount());
     for (String name : names) {
       ConsumerStore store = new ConsumerStore(client, name);
-      Futures.await(store.findDefinition())
-          .ifPresent(
-              definition ->
-                  consumers.add(
-                      new StoredConsumer(
-                          store,
-                          definition,
-                          Futures.await(store.loadCursors(definition)).computeMergedCursor())));
+      store
+          .readOrElse(
+              () ->
+                  Futures.await(store.findDefinition())
+                      .map(definition -> loadConsumer(store, definition)),
+              Optional.of(new StoredConsumer(store, null, placeholder)))
+          .ifPresent(consumers::add);
     }
     return consumers;
+  }
+
+  private StoredConsumer loadConsumer(ConsumerStore store, ConsumerDefinition definition) {
+    FeedCursor cursor = Futures.await(store.loadCursors(definition)).computeMergedCursor();
+    if (!isFromAnotherCluster(definition)) {
+      PositionCursor.of(cursor).checkCluster(store.engine);
+    }
+    return new StoredConsumer(store, definition, cursor);
+  }
+
+  private boolean isMeasurable(StoredConsumer consumer) {
+    return consumer.definition != null && !isFromAnotherCluster(consumer.definition);
   }
 
   private List<ConsumerStatus> loadStatuses(List<StoredConsumer> consumers) {
     Iterator<FeedLag> lags =
         client
             .measureLag(
-                consumers.stream()
-                    .filter(consumer -> !isFromAnotherCluster(consumer.definition))
-                    .map(StoredConsumer::cursor)
-                    .toList())
+                consumers.stream().filter(this::isMeasurable).map(StoredConsumer::cursor).toList())
             .iterator();
     List<ConsumerStatus> statuses = new ArrayList<>();
     for (StoredConsumer consumer : consumers) {
       ConsumerDefinition definition = consumer.definition;
       FeedLag lag =
-          isFromAnotherCluster(definition)
-              ? new FeedLag(0, Duration.ZERO, Duration.ZERO, client.getPartitionCount(), 0)
-              : lags.next();
+          isMeasurable(consumer)
+              ? lags.next()
+              : new FeedLag(0, Duration.ZERO, Duration.ZERO, client.getPartitionCount(), 0);
       statuses.add(
-          new ConsumerStatus(
-              consumer.store.name,
-              String.join(",", definition.prefixes()),
-              definition.kinds(),
-              loadInstances(consumer.store, definition),
-              consumer.cursor,
-              lag));
+          definition == null
+              ? new ConsumerStatus(
+                  consumer.store.name, "", Set.of(), List.of(), consumer.cursor, lag)
+              : new ConsumerStatus(
+                  consumer.store.name,
+                  String.join(",", definition.prefixes()),
+                  definition.kinds(),
+                  loadInstances(consumer.store, definition),
+                  consumer.cursor,
+                  lag));
     }
     return statuses;
   }

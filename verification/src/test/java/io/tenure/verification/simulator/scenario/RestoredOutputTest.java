@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
@@ -99,6 +100,43 @@ class RestoredOutputTest {
     storedCursors.clear();
 
     assertFinishesAfterAllKeys();
+  }
+
+  @Test
+  void doesNotFinishAtTheCursorsOfAnInstanceThatHasStopped() {
+    copyBatches(openInstance(fromEarliest)); // It keeps its shards until its processing timeout.
+    storedKeys.clear();
+    storedCursors.clear();
+    FeedConsumer consumer = openInstance(fromEarliest.untilCaughtUp());
+    for (int round = 0; round < 100 && !consumer.isFinished(); round++) {
+      copyBatches(consumer);
+    }
+
+    assertThat(consumer.isFinished()).isTrue();
+    assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void finishesBesideAnIdleInstance() {
+    FeedConsumer idle = openInstance(fromEarliest);
+    copyBatches(idle);
+    FeedConsumer consumer = openInstance(fromEarliest.untilCaughtUp());
+    copyBatches(idle, consumer);
+    assertThat(consumer.isFinished()).isTrue();
+  }
+
+  @Test
+  void storesNoApplicationCursorThatItsReaderRefuses() {
+    String shardKey = Keys.getConsumerKeyPrefix("mirror") + "/shard/0";
+    long version = cluster.awaitResult(client.getAsync(shardKey)).orElseThrow().version();
+    try (var reader = cluster.awaitResult(client.openFeedAsync(fromEarliest.prefix("other/")))) {
+      storedCursors.put(0, reader.cursor().selectPartitions(partitions.subList(0, 1)));
+    }
+    FeedConsumer consumer = openInstance(fromEarliest);
+
+    assertThatThrownBy(() -> copyBatches(consumer)).hasMessageContaining("would skip changes");
+    assertThat(cluster.awaitResult(client.getAsync(shardKey)).orElseThrow().version())
+        .isEqualTo(version);
   }
 
   private FeedConsumer openInstance(FeedOptions feed) {
