@@ -2,8 +2,11 @@ package io.tenure.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.ConditionFailedException;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.cluster.ManagerMessages;
@@ -17,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +93,45 @@ class LatentDamageTest {
                   .damageStoredRow(keys.get(partition * KEYS_PER_PARTITION)))
           .isTrue();
     }
+    cluster.runFor(SETTLE_TIME);
+    assertKeysAreReadable();
+    assertThat(cluster.getCount(Counters.Event.REPLICAS_DELETED)).isEqualTo(PARTITION_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get", "conditional put", "claim", "scan"})
+  void rebuildsOnlyReplicasWhoseStateCallFindsDamaged(String operation) {
+    writeKeys(Duration.ofHours(24));
+    // A restart empties the row caches.
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLE_TIME);
+    cluster.awaitHealthy();
+    List<CompletableFuture<Boolean>> results = new ArrayList<>();
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      String key = keys.get(partition * KEYS_PER_PARTITION);
+      String intactKey = keys.get(partition * KEYS_PER_PARTITION + 1);
+      assertThat(cluster.getPrimary(partition).alterStoredValue(key)).isTrue();
+      results.add(client.getAsync(intactKey).thenApply(entry -> entry.isPresent()));
+      results.add(
+          switch (operation) {
+            case "get" -> client.getAsync(key).thenApply(entry -> entry.isPresent());
+            case "conditional put" ->
+                client
+                    .putAsync(key, "new", PutOptions.defaults().ifAbsent())
+                    .handle(
+                        (_, failure) ->
+                            failure != null
+                                && Objects.requireNonNullElse(failure.getCause(), failure)
+                                    instanceof ConditionFailedException);
+            case "claim" ->
+                client
+                    .claimNextAsync(key, LockOptions.ttl(Duration.ofMinutes(1)))
+                    .thenApply(claimed -> claimed.isPresent());
+            default -> client.scan(key).nextPageAsync().thenApply(page -> !page.isEmpty());
+          });
+    }
+    results.forEach(result -> assertThat(cluster.awaitResult(result)).isTrue());
     cluster.runFor(SETTLE_TIME);
     assertKeysAreReadable();
     assertThat(cluster.getCount(Counters.Event.REPLICAS_DELETED)).isEqualTo(PARTITION_COUNT);

@@ -10,6 +10,7 @@ import io.tenure.core.state.requests.RequestTable;
 import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.core.state.rows.Row;
 import io.tenure.core.state.rows.RowTable;
+import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogPosition;
@@ -19,6 +20,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -46,6 +48,11 @@ public final class CommittedState {
 
   private final StateResources resources;
 
+  private Consumer<DataDamagedException> damageListener =
+      damage -> {
+        throw new UncheckedIOException(damage);
+      };
+
   private long storedSweptMicros;
 
   /** The earliest TTL deadline among the rows that no batch has. */
@@ -59,7 +66,12 @@ public final class CommittedState {
         new RequestTable(
             header, keyspace.partition(), resources.cache.hashSeed, resources.replicaAccount);
     this.rows = new RowTable(keyspace, resources.cache, resources.store);
-    this.loads = new LoadQueue(rows, resources.loader);
+    this.loads = new LoadQueue(rows, resources.loader, damage -> damageListener.accept(damage));
+  }
+
+  /** Sets who is told of damage that a read finds. Without a listener, it ends the process. */
+  public void setDamageListener(Consumer<DataDamagedException> listener) {
+    damageListener = listener;
   }
 
   /**
@@ -104,15 +116,19 @@ public final class CommittedState {
     finishChange(previousDirtyBytes);
   }
 
-  /** Runs {@code reader} on {@code worker}, with a view of this state at its applied position. */
-  public <T> void readStoredState(Worker worker, ViewReader<T> reader, Consumer<T> callback) {
+  /**
+   * Runs {@code reader} on {@code worker}, with a view of this state at its applied position. If it
+   * finds damage, {@code onDamage} runs instead of {@code callback}.
+   */
+  public <T> void readStoredState(
+      Worker worker, ViewReader<T> reader, Consumer<T> callback, Runnable onDamage) {
     resources.writer.writeState(this);
-    readWrittenState(worker, reader, callback);
+    readWrittenState(worker, reader, callback, onDamage);
   }
 
   /**
    * Like {@link #readStoredState}, for the deadline index up to {@code timeMicros} only, which
-   * needs no write-back unless a dirty row is due.
+   * needs no write-back unless a dirty row is due. After damage, {@code callback} never runs.
    *
    * @return the earliest deadline that the view may lack, or {@code Long.MAX_VALUE}
    */
@@ -120,21 +136,28 @@ public final class CommittedState {
     if (firstDirtyDeadlineMicros <= timeMicros) {
       resources.writer.writeState(this);
     }
-    readWrittenState(resources.sweeper, reader, callback);
+    readWrittenState(resources.sweeper, reader, callback, () -> {});
     return firstDirtyDeadlineMicros;
   }
 
-  private <T> void readWrittenState(Worker worker, ViewReader<T> reader, Consumer<T> callback) {
+  private <T> void readWrittenState(
+      Worker worker, ViewReader<T> reader, Consumer<T> callback, Runnable onDamage) {
     resources.writer.openWrittenView(
         keyspace,
         view ->
-            worker.submit(
+            worker.<Runnable>submit(
                 () -> {
                   try (view) {
-                    return reader.readView(view);
+                    T result = reader.readView(view);
+                    return () -> callback.accept(result);
+                  } catch (DataDamagedException damage) {
+                    return () -> {
+                      onDamage.run();
+                      damageListener.accept(damage);
+                    };
                   }
                 },
-                callback));
+                Runnable::run));
   }
 
   /**
@@ -186,6 +209,7 @@ public final class CommittedState {
    * Releases this state's share of the node's memory. Its cached rows are evicted in due course.
    */
   public void discardState() {
+    damageListener = _ -> {};
     resources.writer.discardState(this);
     leases.removeAllLeases();
     requests.discardSessions();

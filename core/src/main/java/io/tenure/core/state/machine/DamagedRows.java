@@ -41,7 +41,8 @@ final class DamagedRows {
             }
           }
           onDeleted.run();
-        });
+        },
+        onDeleted);
   }
 
   private static List<byte[]> findDamagedKeys(StateStore.View view, Keyspace keyspace)

@@ -99,6 +99,7 @@ final class ReplicaState implements PartitionState {
   @Override
   public void setDamageListener(Consumer<DataDamagedException> listener) {
     onDamage = listener;
+    committed.setDamageListener(listener);
   }
 
   @Override
@@ -150,6 +151,7 @@ final class ReplicaState implements PartitionState {
     Keyspace previous = committed.keyspace;
     committed.discardState();
     committed = replacement;
+    committed.setDamageListener(onDamage);
     resources.writer.submitChange(headerChange.andThen(previous::deleteRows), () -> {});
     resources.writer.flushStore(onDurable);
   }

@@ -1,9 +1,11 @@
 package io.tenure.core.state.rows;
 
 import io.tenure.core.state.format.Key;
+import io.tenure.core.store.DataDamagedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +14,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadQueue {
   /** The first {@code readCount} of {@code keys} must be loaded. */
-  private record QueuedTask(List<PinnedKey> keys, int readCount, Runnable action) {}
+  private record QueuedTask(
+      List<PinnedKey> keys, int readCount, Runnable action, Runnable onDamage) {}
 
   private final RowTable rows;
   private final RowLoader loader;
+  private final Consumer<DataDamagedException> damageListener;
   private final ArrayDeque<QueuedTask> tasks = new ArrayDeque<>(0);
 
-  public LoadQueue(RowTable rows, RowLoader loader) {
+  public LoadQueue(RowTable rows, RowLoader loader, Consumer<DataDamagedException> damageListener) {
     this.rows = rows;
     this.loader = loader;
+    this.damageListener = damageListener;
   }
 
   public boolean isEmpty() {
@@ -44,26 +49,50 @@ public final class LoadQueue {
 
   /**
    * Runs {@code action} after the queued tasks, with the rows of {@code access} loaded. It may run
-   * during this call.
+   * during this call. If a row is damaged it never runs, and the primary hands over.
    */
   public void addTask(KeyAccess access, Runnable action) {
+    addTask(access, action, () -> {});
+  }
+
+  /** Runs {@code onDamage} instead of {@code action} if a row is damaged. */
+  public void addTask(KeyAccess access, Runnable action, Runnable onDamage) {
     List<PinnedKey> keys = new ArrayList<>(access.readKeys().size() + access.otherNames().size());
     for (Key key : access.readKeys()) {
       PinnedKey pinned = rows.pinKey(key);
       keys.add(pinned);
       if (!pinned.loading && !rows.pinCommittedRow(pinned)) {
-        loader.loadRow(rows, pinned, this::runLoadedTasks);
+        loader.loadRow(rows, pinned, this::runLoadedTasks, damage -> failLoad(pinned, damage));
       }
     }
     access.otherNames().forEach(name -> keys.add(rows.pinKey(name)));
     keys.forEach(pinned -> pinned.queuedTaskCount++);
-    tasks.add(new QueuedTask(keys, access.readKeys().size(), action));
+    tasks.add(new QueuedTask(keys, access.readKeys().size(), action, onDamage));
     runLoadedTasks();
   }
 
   public void discardTasks() {
     tasks.forEach(this::releaseKeys);
     tasks.clear();
+  }
+
+  /** Ends the tasks that need the row, unless a record has replaced it during the load. */
+  private void failLoad(PinnedKey pinned, DataDamagedException damage) {
+    List<QueuedTask> failedTasks = new ArrayList<>();
+    for (int count = tasks.size(); count > 0; count--) {
+      QueuedTask task = tasks.remove();
+      if (pinned.committed == null && task.keys().subList(0, task.readCount()).contains(pinned)) {
+        failedTasks.add(task);
+        releaseKeys(task);
+      } else {
+        tasks.add(task);
+      }
+    }
+    pinned.loading = false;
+    rows.releaseKey(pinned);
+    failedTasks.forEach(task -> task.onDamage().run());
+    runLoadedTasks();
+    damageListener.accept(damage);
   }
 
   private void runLoadedTasks() {

@@ -2,12 +2,15 @@ package io.tenure.core.state.rows;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.state.format.Keyspace;
+import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads cache misses from the store, in batches across partitions. */
@@ -18,7 +21,15 @@ public final class RowLoader {
   /** A value's size is unknown before its load, so no caller has been charged for it. */
   private static final int MAX_BATCH_BYTES = 512 << 10;
 
-  private record Load(RowTable table, PinnedKey pinned, Runnable onLoaded) {}
+  private record Load(
+      RowTable table,
+      PinnedKey pinned,
+      Runnable onLoaded,
+      Consumer<DataDamagedException> onDamage) {}
+
+  /** The values of a batch's first rows, or else the damage of its first row. */
+  private record BatchResult(
+      List<byte @Nullable []> values, @Nullable DataDamagedException damage) {}
 
   private final EventLoop loop;
   private final StateStore store;
@@ -36,13 +47,17 @@ public final class RowLoader {
   }
 
   /** Loads the committed row of a key that is neither cached nor loading. */
-  void loadRow(RowTable table, PinnedKey pinned, Runnable onLoaded) {
+  void loadRow(
+      RowTable table,
+      PinnedKey pinned,
+      Runnable onLoaded,
+      Consumer<DataDamagedException> onDamage) {
     // The pin keeps a row that is applied meanwhile from being replaced by the older stored row.
     pinned.loading = true;
     if (queuedLoads.isEmpty()) {
       loop.defer(this::submitBatches);
     }
-    queuedLoads.add(new Load(table, pinned, onLoaded));
+    queuedLoads.add(new Load(table, pinned, onLoaded, onDamage));
   }
 
   private void submitBatches() {
@@ -53,15 +68,26 @@ public final class RowLoader {
       }
       Worker reader = idleReaders.pop();
       reader.submit(
-          () ->
-              store.getLeadingValues(
-                  loads.stream().map(RowLoader::createStoreKey).toList(), MAX_BATCH_BYTES),
-          values -> {
+          () -> readBatch(loads.stream().map(RowLoader::createStoreKey).toList()),
+          result -> {
             idleReaders.push(reader);
-            loads.subList(values.size(), loads.size()).reversed().forEach(queuedLoads::addFirst);
+            int endedCount = Math.max(1, result.values().size());
+            loads.subList(endedCount, loads.size()).reversed().forEach(queuedLoads::addFirst);
             submitBatches();
-            completeLoads(loads, values);
+            if (result.damage() != null) {
+              loads.getFirst().onDamage().accept(result.damage());
+            }
+            completeLoads(loads, result.values());
           });
+    }
+  }
+
+  /** Runs on a reader. A batch with damage advances by one row, until the damaged one is first. */
+  private BatchResult readBatch(List<byte[]> keys) throws IOException {
+    try {
+      return new BatchResult(store.getLeadingValues(keys, MAX_BATCH_BYTES), null);
+    } catch (DataDamagedException damage) {
+      return keys.size() == 1 ? new BatchResult(List.of(), damage) : readBatch(keys.subList(0, 1));
     }
   }
 

@@ -235,7 +235,9 @@ final class ClaimQueue {
                 }
                 page.keys.forEach(this::offerKey);
                 runTurn();
-              });
+              },
+              // The calls wait for the handover.
+              () -> onTurnEnded.accept(0));
         };
     state.runAfterCommit(() -> resources.scans.addTask(owner, keyspace.partition(), task));
   }

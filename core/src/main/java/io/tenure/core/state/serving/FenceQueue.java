@@ -223,10 +223,17 @@ final class FenceQueue {
       if (loads.isEmpty() && loads.isReady(first.access)) {
         evaluateFirstCall(first);
       } else {
-        loads.addTask(first.access, () -> evaluateFirstCall(first));
+        loads.addTask(first.access, () -> evaluateFirstCall(first), () -> refuseFirstCall(first));
       }
     }
     advancing = false;
+  }
+
+  private void refuseFirstCall(QueuedCall first) {
+    removeCall(first);
+    first.call.sendResult(Responder.STATE_DAMAGED);
+    firstCallStarted = false;
+    advanceQueue();
   }
 
   private void evaluateFirstCall(QueuedCall first) {

@@ -91,7 +91,8 @@ final class KeyScanner {
   }
 
   private void queueRead(ScanCall scanCall, StoredPage page) {
-    Runnable onRead = responder.createContinuation(scanCall.call, () -> answerScan(scanCall, page));
+    Responder.Continuation onRead =
+        responder.createContinuation(scanCall.call, () -> answerScan(scanCall, page));
     scans.addTask(
         scanCall.call.getCaller(),
         committed.keyspace.partition(),
@@ -114,6 +115,10 @@ final class KeyScanner {
               _ -> {
                 onTurnEnded.accept(page.byteCount);
                 onRead.run();
+              },
+              () -> {
+                onTurnEnded.accept(page.byteCount);
+                onRead.refuseForDamage();
               });
         });
   }

@@ -103,9 +103,9 @@ public final class PrimaryState {
           && loads.isReady(access)) {
         evaluateCall(call, access.readKeys(), null);
       } else {
-        loads.addTask(
-            access,
-            responder.createContinuation(call, () -> evaluateCall(call, access.readKeys(), null)));
+        Responder.Continuation evaluation =
+            responder.createContinuation(call, () -> evaluateCall(call, access.readKeys(), null));
+        loads.addTask(access, evaluation, evaluation::refuseForDamage);
       }
     }
   }

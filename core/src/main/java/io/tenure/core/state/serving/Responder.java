@@ -5,6 +5,7 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.rows.RowCache;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * anything but their own record.
  */
 final class Responder {
+  /** The caller repeats the call, and the successor of this primary answers it. */
+  static final Result STATE_DAMAGED =
+      new Result.Failure(ErrorCode.UNAVAILABLE, "the primary's copy of a row is damaged");
+
   /** A call that waits for an action. It is its own list node, so that no call is hashed. */
   final class Continuation implements Runnable {
     private final ClientCall call;
@@ -42,6 +47,14 @@ final class Responder {
       if (!stopped) {
         removeContinuation();
         action.run();
+      }
+    }
+
+    /** Answers the call instead of running the action, unless serving has stopped. */
+    void refuseForDamage() {
+      if (!stopped) {
+        removeContinuation();
+        call.sendResult(STATE_DAMAGED);
       }
     }
 
@@ -116,7 +129,7 @@ final class Responder {
    * Suspends {@code call}, and returns a task that resumes it with {@code action} unless serving
    * has stopped.
    */
-  Runnable createContinuation(ClientCall call, Runnable action) {
+  Continuation createContinuation(ClientCall call, Runnable action) {
     return new Continuation(call, action);
   }
 
