@@ -65,9 +65,6 @@ public final class LogReplay {
       completeInterruptedInstall(log);
       return;
     }
-    if (stored.mayLackHistory()) {
-      log.markHistoryUnverified();
-    }
 
     // The last applied record is read too, to compare its epoch with the state's.
     readRecords(log, stored, Math.max(appliedIndex, stored.base().index() + 1));
@@ -136,7 +133,6 @@ public final class LogReplay {
    */
   private void completeInterruptedInstall(ReplicaLog log) {
     log.resetToState(loop.getNanos(), this::startNextPartition);
-    log.markHistoryUnverified();
   }
 
   private static UncheckedIOException createGapException(ReplicaLog log, long index) {

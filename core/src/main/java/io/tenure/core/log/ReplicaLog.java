@@ -50,7 +50,6 @@ public final class ReplicaLog {
 
   private int resetCount;
   private boolean syncUnreported;
-  private boolean historyUnverified;
 
   ReplicaLog(int partition, ReplicaLogs logs, LogStore store, PartitionState state) {
     this.partition = partition;
@@ -199,20 +198,6 @@ public final class ReplicaLog {
     }
   }
 
-  /**
-   * Returns, once, whether an earlier process may have ended before it had stored this replica's
-   * history.
-   */
-  public boolean takeHistoryUnverified() {
-    boolean unverified = historyUnverified;
-    historyUnverified = false;
-    return unverified;
-  }
-
-  void markHistoryUnverified() {
-    historyUnverified = true;
-  }
-
   /** Keeps applied records in the tail until {@link #unpinTail}. */
   public void pinTail() {
     pinCount++;
@@ -228,7 +213,6 @@ public final class ReplicaLog {
    * {@link #resetToState} must follow.
    */
   public void freeze() {
-    historyUnverified = false;
     resetCount++;
     moveToState();
   }
@@ -240,7 +224,7 @@ public final class ReplicaLog {
       clock.clear();
     }
     raiseTimeToLastRecord(nowNanos);
-    // See RecoveredLog.mayLackHistory.
+    // See LogStore.mayLackHistory.
     store.reset(partition, new LogPosition(0, appliedIndex), onDurable);
     store.markCheckpointed(partition, appliedIndex);
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.manager;
 
+import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
@@ -24,6 +25,9 @@ public interface ManagerLink {
 
   /** Replaces the lists of the peers that this node evicts, and of those that it finds slow. */
   void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers);
+
+  /** Replaces the report on this node's replicas. */
+  void reportReplicas(ReplicaReport report);
 
   /**
    * Tells the manager that this incarnation is about to stop, so that it is marked down and is

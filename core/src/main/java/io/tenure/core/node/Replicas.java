@@ -9,6 +9,7 @@ import io.tenure.core.log.DiskLoad;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.Proposal;
+import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.peer.Peers;
 import io.tenure.core.rebuild.Transfers;
 import io.tenure.core.replication.Primaries;
@@ -31,11 +32,13 @@ import io.tenure.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of a registered node, connected to their peers, transfers and health. */
 public final class Replicas implements CommittedLogs {
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Receives commits and changes of role. */
   public interface Listener extends CommittedLogs.Listener {
@@ -62,7 +65,7 @@ public final class Replicas implements CommittedLogs {
   private final Primaries primaries;
   private final @Nullable Replica[] replicasByPartition;
   private final List<Replica> replicas = new ArrayList<>();
-  private boolean diskWasFull;
+  private long nextReportNanos;
 
   public Replicas(
       NodeContext node,
@@ -77,9 +80,9 @@ public final class Replicas implements CommittedLogs {
     this.manager = manager;
     this.logs = logs;
     this.listener = listener;
-    this.diskWasFull = !logs.getStore().hasCapacityForHistory();
     this.replicasByPartition = new Replica[map.getPartitionCount()];
     this.startNanos = node.loop().getNanos();
+    this.nextReportNanos = startNanos;
     this.runningClock = new RunningClock(startNanos);
     this.diskLoad = new DiskLoad(node.settings(), logs);
     DiskBucket rebuildLimiter = node.admission().disk();
@@ -129,11 +132,14 @@ public final class Replicas implements CommittedLogs {
     runningClock.handleTick(nowNanos);
     diskLoad.handleTick();
     peers.handleTick(nowNanos);
-    restoreHistoryAfterFullDisk();
     for (int partition : logs.getStore().takeDamagedPartitions()) {
       getReplica(partition).getTransfer().restoreHistory();
     }
     primaries.handleTick(nowNanos);
+    if (nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+      reportReplicas();
+    }
     peers.resumeThrottledSecondaries();
     health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
     if (health.startReviewIfDue(nowNanos)) {
@@ -146,15 +152,17 @@ public final class Replicas implements CommittedLogs {
     }
   }
 
-  private void restoreHistoryAfterFullDisk() {
-    if (logs.getStore().isNearlyFull()) {
-      diskWasFull = true;
-    } else if (diskWasFull && logs.getStore().hasCapacityForHistory()) {
-      diskWasFull = false;
-      for (Replica replica : replicas) {
-        replica.getTransfer().restoreHistory();
+  private void reportReplicas() {
+    ReplicaReport.Builder report = ReplicaReport.newBuilder();
+    for (Replica replica : replicas) {
+      int partition = replica.getLog().getPartition();
+      switch (replica.getTransfer().reviewHistory()) {
+        case COMPLETE -> {}
+        case MISSING -> report.addMissingHistoryPartitions(partition);
+        case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);
       }
     }
+    manager.reportReplicas(report.build());
   }
 
   /** Makes every primary hand over. */

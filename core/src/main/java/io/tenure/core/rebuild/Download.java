@@ -55,10 +55,6 @@ abstract class Download implements ConnectionHandler {
 
   abstract void handleFailure();
 
-  final int getSourceNodeId() {
-    return sourceNodeId;
-  }
-
   final boolean isUrgent() {
     return urgent;
   }

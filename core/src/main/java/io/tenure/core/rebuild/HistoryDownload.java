@@ -5,28 +5,28 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.core.store.LogStore;
+import io.tenure.protocol.map.Member;
 
-/**
- * Copies the retained records that precede a snapshot, newest first, so that old cursors stay valid
- * on a rebuilt replica.
- */
+/** Copies the retained records that precede the log from one source, newest first. */
 final class HistoryDownload extends Download {
   private final Counters counters;
   private final LogStore store;
-  private final ReplicaRebuild rebuild;
+  private final HistoryRepair repair;
+  private final Member source;
   private final int partition;
 
   HistoryDownload(
       NodeContext node,
       Transfers transfers,
       LogStore store,
-      ReplicaRebuild rebuild,
+      HistoryRepair repair,
       int partition,
-      int sourceNodeId) {
-    super(node.loop(), transfers, sourceNodeId);
+      Member source) {
+    super(node.loop(), transfers, source.nodeId());
     this.counters = node.counters();
     this.store = store;
-    this.rebuild = rebuild;
+    this.repair = repair;
+    this.source = source;
     this.partition = partition;
   }
 
@@ -35,7 +35,7 @@ final class HistoryDownload extends Download {
     return new TransferRequest(
         TransferRequest.Content.HISTORY,
         partition,
-        rebuild.getCheckedPrimaryEpoch(),
+        repair.getCheckedPrimaryEpoch(),
         store.getFirstIndex(partition) - 1,
         isUrgent());
   }
@@ -44,25 +44,29 @@ final class HistoryDownload extends Download {
   void handleChunk(TransferChunk chunk) {
     if (chunk.history().isEmpty()) {
       end();
-      rebuild.handleSourceExhausted(getSourceNodeId());
+      repair.handleSourceExhausted(source);
       return;
     }
     store.prependHistory(
         partition,
         chunk.history(),
         stored -> {
+          if (isEnded()) {
+            return;
+          }
           if (stored) {
             counters.increment(Counters.Event.HISTORY_CHUNKS_COPIED);
+            repair.handleChunkStored(source);
             completeChunk();
-          } else if (!isEnded()) {
+          } else {
             end();
-            rebuild.handleHistoryComplete();
+            repair.handleChunkRefused();
           }
         });
   }
 
   @Override
   void handleFailure() {
-    rebuild.handleHistoryFailure(this);
+    repair.handleFailure();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.rebuild;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.log.ReplicaLog;
+import io.tenure.core.replication.HistoryState;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.ReplicaTransfer;
 import io.tenure.core.replication.Secondary;
@@ -14,9 +15,7 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,31 +24,15 @@ import org.jspecify.annotations.Nullable;
  * or by a new generation (R15).
  */
 final class ReplicaRebuild implements ReplicaTransfer {
-  private static final long HISTORY_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /**
-   * After one source has sent all it has, an unreachable second source delays a join only by this
-   * many attempts.
-   */
-  private static final int MAX_LATER_SOURCE_FAILURES = 3;
-
   private final NodeContext node;
-  private final Member self;
-  private final ClusterMap map;
   private final LogStore store;
   private final Transfers transfers;
   private final Replica replica;
   private final ReplicaLog log;
   private final LostRecords lostRecords;
+  private final HistoryRepair history;
   private @Nullable SnapshotDownload snapshotDownload;
-
-  private @Nullable HistoryDownload historyDownload;
-  private final Set<Integer> exhaustedSourceIds = new HashSet<>();
-  private int laterSourceFailureCount;
   private boolean replacing;
-
-  /** Whether history was lost during the current download, which may therefore end too early. */
-  private boolean historyRestartDue;
 
   ReplicaRebuild(
       NodeContext node,
@@ -59,13 +42,14 @@ final class ReplicaRebuild implements ReplicaTransfer {
       Transfers transfers,
       Replica replica) {
     this.node = node;
-    this.self = self;
-    this.map = map;
     this.store = store;
     this.transfers = transfers;
     this.replica = replica;
     this.log = replica.getLog();
     this.lostRecords = new LostRecords(log, store, node.counters());
+    this.history =
+        new HistoryRepair(
+            node, self, map, store, transfers, replica, lostRecords::getCheckedPrimaryEpoch);
   }
 
   @Override
@@ -81,11 +65,6 @@ final class ReplicaRebuild implements ReplicaTransfer {
     }
   }
 
-  /** Returns the primary epoch of the last recovery that this replica has dealt with. */
-  long getCheckedPrimaryEpoch() {
-    return lostRecords.getCheckedPrimaryEpoch();
-  }
-
   @Override
   public boolean hasLostState() {
     return lostRecords.isStateLost();
@@ -98,7 +77,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public boolean isHistoryIncomplete() {
-    return historyDownload != null;
+    return history.isDelayingJoin();
   }
 
   @Override
@@ -127,7 +106,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
    * Installs the staged snapshot, unless the log reaches it: that log may hold acknowledged records
    * beyond it (R6).
    */
-  void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink, int sourceNodeId) {
+  void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink) {
     snapshotDownload = null;
     Secondary secondary = replica.getSecondary();
     if (secondary == null || !secondary.isTimeCountedThrough(position.index())) {
@@ -142,17 +121,17 @@ final class ReplicaRebuild implements ReplicaTransfer {
     }
     beginReplacement();
     // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
-    store.requestSync(() -> commitSnapshot(sink, sourceNodeId));
+    store.requestSync(() -> commitSnapshot(sink));
   }
 
-  private void commitSnapshot(PartitionState.SnapshotSink sink, int sourceNodeId) {
+  private void commitSnapshot(PartitionState.SnapshotSink sink) {
     sink.commit(
         () ->
             resetLog(
                 () -> {
                   node.counters().increment(Counters.Event.SNAPSHOTS_INSTALLED);
-                  downloadHistory(sourceNodeId);
                   endReplacement();
+                  history.restartSearch();
                 }));
   }
 
@@ -184,97 +163,23 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
-  public void resumeHistoryDownload(int sourceNodeId) {
-    if (log.takeHistoryUnverified() && historyDownload == null) {
-      downloadHistory(sourceNodeId);
-    }
+  public HistoryState reviewHistory() {
+    return history.continueSearch();
+  }
+
+  @Override
+  public boolean isHistorySource(Member member) {
+    return history.isNeededSource(member);
   }
 
   @Override
   public void restoreHistory() {
-    if (historyDownload != null) {
-      historyRestartDue = true;
-    } else if (!replacing) {
-      continueHistoryDownload();
-    }
-  }
-
-  /**
-   * A source may have deleted its history for lack of space, so the other in-sync members are asked
-   * too.
-   */
-  void handleSourceExhausted(int sourceNodeId) {
-    exhaustedSourceIds.add(sourceNodeId);
-    continueHistoryDownload();
-  }
-
-  void handleHistoryComplete() {
-    if (historyDownload == null) {
-      return;
-    }
-    boolean restartDue = historyRestartDue;
-    clearHistoryDownload();
-    if (restartDue) {
-      continueHistoryDownload();
-    }
-    Secondary secondary = replica.getSecondary();
-    if (secondary != null) {
-      secondary.acknowledgeRecords();
-    }
-  }
-
-  /** Continues a failed download a little later, from another in-sync member. */
-  void handleHistoryFailure(HistoryDownload failed) {
-    node.loop()
-        .schedule(
-            HISTORY_RETRY_NANOS,
-            () -> {
-              if (historyDownload == failed) {
-                laterSourceFailureCount += exhaustedSourceIds.isEmpty() ? 0 : 1;
-                continueHistoryDownload();
-              }
-            });
-  }
-
-  private void continueHistoryDownload() {
-    PartitionConfig config = map.findConfig(log.getPartition());
-    List<Integer> sourceIds =
-        config == null
-            ? List.of()
-            : config.inSync().stream()
-                .map(Member::nodeId)
-                .filter(nodeId -> nodeId != self.nodeId() && !exhaustedSourceIds.contains(nodeId))
-                .toList();
-    if (config == null && historyDownload != null && exhaustedSourceIds.isEmpty()) {
-      downloadHistory(historyDownload.getSourceNodeId());
-    } else if (sourceIds.isEmpty()
-        || laterSourceFailureCount >= MAX_LATER_SOURCE_FAILURES
-        || store.getFirstIndex(log.getPartition()) <= 1) {
-      handleHistoryComplete();
-    } else {
-      downloadHistory(sourceIds.get(node.loop().getRandom().nextInt(sourceIds.size())));
-    }
-  }
-
-  private void clearHistoryDownload() {
-    historyDownload = null;
-    exhaustedSourceIds.clear();
-    laterSourceFailureCount = 0;
-    historyRestartDue = false;
-  }
-
-  private void downloadHistory(int sourceNodeId) {
-    historyDownload =
-        new HistoryDownload(node, transfers, store, this, log.getPartition(), sourceNodeId);
-    transfers.getDownloads().addDownload(historyDownload, /* urgent= */ false);
+    history.restartSearch();
   }
 
   private void beginReplacement() {
     replacing = true;
-    if (historyDownload != null) {
-      historyDownload.end();
-      clearHistoryDownload();
-    }
+    history.cancelDownload();
     lostRecords.markCurrent(0);
     log.freeze();
   }

@@ -55,7 +55,7 @@ final class SnapshotDownload extends Download {
       receivedRows.truncate(0);
     } else {
       end();
-      rebuild.installSnapshot(chunk.position(), sink, getSourceNodeId());
+      rebuild.installSnapshot(chunk.position(), sink);
     }
   }
 

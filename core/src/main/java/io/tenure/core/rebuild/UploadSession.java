@@ -194,7 +194,8 @@ final class UploadSession implements ConnectionHandler {
   private void readHistory(Replica replica, TransferRequest request) {
     // A source that has not learned of the last promotion may hold records that it lost (R7).
     PartitionConfig config = map.findConfig(request.partition());
-    if (request.toIndex() > replica.getLog().getAppliedIndex()
+    long appliedIndex = replica.getLog().getAppliedIndex();
+    if ((appliedIndex > 0 && request.toIndex() > appliedIndex)
         || config == null
         || config.primaryEpoch() < request.primaryEpoch()
         || replica.getTransfer().hasLostState()) {

@@ -350,7 +350,10 @@ public final class FollowerStream {
     Membership membership = primary.getMembership();
     long missingCount =
         store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
-    if (missingCount > MAX_URGENT_CATCH_UP_RECORDS && membership.needsReplacement()) {
+    // A snapshot replaces the follower's log, with the history in it.
+    if (missingCount > MAX_URGENT_CATCH_UP_RECORDS
+        && membership.needsReplacement()
+        && !primary.needsHistoryOf(this)) {
       return true;
     }
     return sentPosition.index() <= membership.getConfig().generationIndex()

@@ -151,6 +151,11 @@ public final class Primary implements PrimaryLog {
     return replica.isDivergent();
   }
 
+  /** Returns whether the follower of {@code stream} may hold the last copy of some history. */
+  public boolean needsHistoryOf(FollowerStream stream) {
+    return replica.getTransfer().isHistorySource(stream.getMember());
+  }
+
   @Override
   public int getPartitionCount() {
     return replica.getPartitionCount();

@@ -199,7 +199,6 @@ public final class Replica implements ReplicaLog.Listener {
     if (secondary == null) {
       secondary = new Secondary(node, this, log, link);
       reportDivergence();
-      transfer.resumeHistoryDownload(link.getMember().nodeId());
       hadRole = true;
     }
     secondary.handleAppend(append);
@@ -346,9 +345,6 @@ public final class Replica implements ReplicaLog.Listener {
       node.counters().increment(Counters.Event.RESTART_PROMOTIONS);
     }
     hadRole = true;
-    if (log.takeHistoryUnverified()) {
-      transfer.restoreHistory();
-    }
     Primary promoted = primaries.createPrimary(this, config);
     primary = promoted;
     promoted.start(config.handedOver() ? 0 : grantedLeaseEndNanos);

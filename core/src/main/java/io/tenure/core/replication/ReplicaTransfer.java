@@ -1,5 +1,6 @@
 package io.tenure.core.replication;
 
+import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
 import java.util.List;
@@ -12,6 +13,7 @@ public interface ReplicaTransfer {
    */
   boolean isReplacing();
 
+  /** Returns whether a join should wait for the copy of the history. */
   boolean isHistoryIncomplete();
 
   /** Starts to save the records that {@code recoveries} have lost, if there are any (R7). */
@@ -36,9 +38,12 @@ public interface ReplicaTransfer {
    */
   void startGeneration(PartitionConfig config);
 
-  /** Continues the download of history that a restart may have interrupted. */
-  void resumeHistoryDownload(int sourceNodeId);
+  /** Continues to copy any history that the replica lacks, and returns the state of that. */
+  HistoryState reviewHistory();
 
-  /** Copies the history that this replica lost to a full disk or to damage. */
+  /** Returns whether {@code member} may hold history that this replica has yet to copy. */
+  boolean isHistorySource(Member member);
+
+  /** Copies the history that this replica has dropped because of damage. */
   void restoreHistory();
 }

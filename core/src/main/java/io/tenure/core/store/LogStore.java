@@ -137,7 +137,16 @@ public interface LogStore {
   /** Returns whether the remaining space is reserved for deletes, renewals and releases (R16). */
   boolean isNearlyFull();
 
-  /** Returns whether the retained history is below its size limit. */
+  /**
+   * Returns whether the log starts where a rebuild, damage or a lack of disk space left it, so that
+   * peers may hold older records within the retention. Such a base has primary epoch 0.
+   */
+  boolean mayLackHistory(int partition);
+
+  /**
+   * Returns whether the retained history is below its size limit, and that limit has risen
+   * noticeably since it last caused a deletion or a refusal.
+   */
   boolean hasCapacityForHistory();
 
   /**

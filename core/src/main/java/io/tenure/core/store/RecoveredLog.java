@@ -17,12 +17,4 @@ public record RecoveredLog(
     LogPosition base,
     long lastIndex,
     long commitIndex,
-    @Nullable ClockSample clockSample) {
-  /**
-   * Returns whether the log starts where a rebuild, damage or a lack of disk space left it, so that
-   * peers may retain more. Such a base has primary epoch 0.
-   */
-  public boolean mayLackHistory() {
-    return base.index() > 0 && base.primaryEpoch() == 0;
-  }
-}
+    @Nullable ClockSample clockSample) {}

@@ -97,7 +97,7 @@ final class ArchiveDamage {
     for (int partition : damagedPartitions.stream().toArray()) {
       PartitionLog log = table.getLog(partition);
       if (log.damagedIndex > 0 && log.damagedIndex <= log.checkpointedIndex) {
-        // See RecoveredLog.mayLackHistory.
+        // See LogStore.mayLackHistory.
         log.advanceBase(
             new LogPosition(0, log.damagedIndex), table.clock.getElapsedNanos(nowNanos));
         droppedPartitions.add(partition);

@@ -257,8 +257,17 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public boolean mayLackHistory(int partition) {
+    PartitionLog log = table.findLog(partition);
+    return log != null
+        && log.getFirstIndex() > 1
+        && (log.base.primaryEpoch() == 0 || log.damagedIndex > 0)
+        && getMissingHistoryAge(partition).compareTo(context.settings().retention) < 0;
+  }
+
+  @Override
   public boolean hasCapacityForHistory() {
-    return retention.hasCapacityFor(0);
+    return retention.hasRegainedCapacity();
   }
 
   @Override

@@ -32,6 +32,9 @@ final class Retention {
   private @Nullable HeldFile heldFile;
   private long totalBytes;
 
+  /** The size limit when it last caused an early deletion or a refusal of copied history. */
+  private long reachedLimitBytes;
+
   /**
    * States that {@code log} needs a file until it is checkpointed up to {@code index} or loses
    * records.
@@ -88,8 +91,25 @@ final class Retention {
    * place of older history. Otherwise the partitions that a node copies last would get none.
    */
   boolean acceptsHistory(long byteCount, long ageNanos) {
-    return hasCapacityFor(byteCount)
-        || (byteCount <= space.getAvailableBytes() && ageNanos < getOldestAgeNanos());
+    boolean accepted =
+        hasCapacityFor(byteCount)
+            || (byteCount <= space.getAvailableBytes() && ageNanos < getOldestAgeNanos());
+    if (!accepted) {
+      reachedLimitBytes = computeLimitBytes();
+    }
+    return accepted;
+  }
+
+  /** The margin keeps a node at its limit from copying back each file that it deletes. */
+  boolean hasRegainedCapacity() {
+    return hasCapacityFor(0) && computeLimitBytes() > reachedLimitBytes + reachedLimitBytes / 8;
+  }
+
+  /** Returns the size at which {@link #hasCapacityFor} fails. */
+  private long computeLimitBytes() {
+    long usableBytes = Math.max(0, totalBytes + space.getAvailableBytes());
+    long configuredBytes = context.settings().retentionBytes;
+    return configuredBytes > 0 ? Math.min(configuredBytes, usableBytes) : usableBytes / 2;
   }
 
   /**
@@ -162,7 +182,7 @@ final class Retention {
    */
   boolean tryRemoveFile(ArchiveFile file, List<ArchiveBlock> blocks) {
     boolean early = getAgeNanos(file) < context.settings().retention.toNanos();
-    // See RecoveredLog.mayLackHistory.
+    // See LogStore.mayLackHistory.
     boolean restorable =
         early && (context.settings().retentionBytes == 0 || space.getAvailableBytes() < 0);
     Map<Integer, LogPosition> basesByPartition = new LinkedHashMap<>();
@@ -193,6 +213,7 @@ final class Retention {
     basesByPartition.forEach(
         (partition, base) -> table.getLog(partition).advanceBase(base, file.newestRecordNanos()));
     if (early) {
+      reachedLimitBytes = computeLimitBytes();
       context.counters().increment(Counters.Event.EARLY_HISTORY_DELETIONS);
     }
     removeFile(file);

@@ -203,6 +203,11 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public boolean mayLackHistory(int partition) {
+    return store.mayLackHistory(partition);
+  }
+
+  @Override
   public boolean hasCapacityForHistory() {
     return store.hasCapacityForHistory();
   }

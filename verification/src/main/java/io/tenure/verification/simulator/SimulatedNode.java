@@ -170,6 +170,10 @@ public final class SimulatedNode extends SimulatedServer {
     return getAssembly().logStore().getFirstIndex(partition);
   }
 
+  public boolean mayLackHistory(int partition) {
+    return getAssembly().logStore().mayLackHistory(partition);
+  }
+
   /** Returns what was written to the partition's log. It stays readable while the node is down. */
   public LogMirror getLog(int partition) {
     return storage.getLog(partition);

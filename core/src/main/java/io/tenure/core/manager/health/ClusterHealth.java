@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class ClusterHealth {
   private final Set<Integer> unreachableNodeIds;
   private final Set<Member> lostMembers;
   private final Set<Member> absentStoreMembers;
+  private final Map<Integer, List<String>> nodeNamesByMissingHistory = new HashMap<>();
 
   /**
    * Creates a view of {@code map}, which must not change while the view is in use.
@@ -51,10 +53,17 @@ public final class ClusterHealth {
         Objects.requireNonNullElse(managerStatus, ManagerStatus.getDefaultInstance());
     this.lostMembers = toMembers(status.getLostMembersList());
     this.absentStoreMembers = toMembers(status.getAbsentStoreMembersList());
+    new TreeMap<>(status.getStorageFaultsByNodeMap()).forEach(this::addStorageFaults);
   }
 
   private static Set<Member> toMembers(List<MemberId> ids) {
     return ids.stream().map(ManagerMessages::toMember).collect(Collectors.toSet());
+  }
+
+  private void addStorageFaults(String nodeName, ManagerStatus.StorageFaults faults) {
+    for (int partition : faults.getMissingHistoryPartitionsList()) {
+      nodeNamesByMissingHistory.computeIfAbsent(partition, _ -> new ArrayList<>()).add(nodeName);
+    }
   }
 
   /**
@@ -161,7 +170,7 @@ public final class ClusterHealth {
           failedMembers.stream().map(member -> map.getNode(member.nodeId()).name()).toList());
     }
     if (config.inSync().size() >= ClusterSettings.REPLICA_COUNT) {
-      return PartitionHealth.HEALTHY;
+      return computeHistoryHealth(config);
     }
     List<NodeInfo> learners =
         config.assigned().stream()
@@ -187,6 +196,34 @@ public final class ClusterHealth {
             ? "wait for the third replica, and restart no other node meanwhile"
             : "start, repair or replace the node, and restart no other node meanwhile",
         learners.stream().map(NodeInfo::name).toList());
+  }
+
+  /** Three replicas are in sync, but they tolerate a lost disk only if they have the history. */
+  private PartitionHealth computeHistoryHealth(PartitionConfig config) {
+    List<String> names =
+        nodeNamesByMissingHistory.getOrDefault(config.partition(), List.of()).stream()
+            .filter(
+                name ->
+                    config.inSync().stream()
+                        .anyMatch(member -> map.getNode(member.nodeId()).name().equals(name)))
+            .toList();
+    if (names.isEmpty()) {
+      return PartitionHealth.HEALTHY;
+    }
+    String downNames =
+        config.assigned().stream()
+            .map(map::getNode)
+            .filter(node -> !isRunning(node.toMember()))
+            .map(NodeInfo::name)
+            .collect(Collectors.joining(" and "));
+    return new PartitionHealth(
+        HealthState.DEGRADED,
+        "feed history is missing on " + String.join(", ", names),
+        downNames.isEmpty()
+            ? "wait until it is copied, and restart no node meanwhile"
+            : "start %s, which may have it, or run `tenure node declare-lost NAME`"
+                .formatted(downNames),
+        names);
   }
 
   private NodeHealth.State getNodeState(NodeInfo node) {

@@ -92,7 +92,13 @@ public final class Leader {
         new PartitionRecovery(state, settings, links, detector, publisher, queue, loop.getNanos());
     planner =
         new PlacementPlanner(
-            state, settings, history, links::isLinked, links::hasDiskSpace, loop.getRandom());
+            state,
+            settings,
+            history,
+            links::isLinked,
+            links::hasDiskSpace,
+            links::getHistoryState,
+            loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
     statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);
     adminHandler = new AdminHandler(loop, state, links, queue, recovery, statusCollector);
@@ -196,6 +202,9 @@ public final class Leader {
     }
     if (heartbeat.hasReport()) {
       session.report = heartbeat.getReport();
+    }
+    if (heartbeat.hasReplicas()) {
+      session.replicas = heartbeat.getReplicas();
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.hasHeartbeat = true;

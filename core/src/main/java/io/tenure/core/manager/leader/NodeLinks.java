@@ -3,6 +3,7 @@ package io.tenure.core.manager.leader;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.link.LinkTiming;
+import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.Member;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +88,19 @@ final class NodeLinks {
   boolean hasDiskSpace(int nodeId) {
     NodeSession session = findSession(nodeId);
     return session != null && session.hasHeartbeat && !session.diskNearlyFull;
+  }
+
+  /** Returns {@code MISSING} until a heartbeat of the node's current session has arrived. */
+  HistoryState getHistoryState(int nodeId, int partition) {
+    NodeSession session = findSession(nodeId);
+    if (session == null
+        || !session.hasHeartbeat
+        || session.replicas.getMissingHistoryPartitionsList().contains(partition)) {
+      return HistoryState.MISSING;
+    }
+    return session.replicas.getLimitedHistoryPartitionsList().contains(partition)
+        ? HistoryState.LIMITED_BY_SPACE
+        : HistoryState.COMPLETE;
   }
 
   boolean isLinkLost(int nodeId) {

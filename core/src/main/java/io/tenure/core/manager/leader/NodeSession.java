@@ -4,6 +4,7 @@ import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.MemberId;
+import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Connection;
@@ -28,6 +29,7 @@ public final class NodeSession {
   long sentMapVersion;
   long sentMapLeaderId;
   ServerReport report = ServerReport.getDefaultInstance();
+  ReplicaReport replicas = ReplicaReport.getDefaultInstance();
   List<MemberId> suspects = List.of();
   List<MemberId> laggingPeers = List.of();
   List<MemberId> slowPeers = List.of();

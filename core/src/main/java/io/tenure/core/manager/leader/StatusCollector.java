@@ -113,13 +113,14 @@ final class StatusCollector {
     if (session.diskNearlyFull) {
       status.addFullNodeIds(nodeId);
     }
-    if (session.lostRecordFileCount > 0 || !session.damagedPartitions.isEmpty()) {
-      status.putStorageFaultsByNode(
-          name,
-          ManagerStatus.StorageFaults.newBuilder()
-              .setLostRecordFileCount(session.lostRecordFileCount)
-              .addAllDamagedPartitions(session.damagedPartitions)
-              .build());
+    ManagerStatus.StorageFaults faults =
+        ManagerStatus.StorageFaults.newBuilder()
+            .setLostRecordFileCount(session.lostRecordFileCount)
+            .addAllDamagedPartitions(session.damagedPartitions)
+            .addAllMissingHistoryPartitions(session.replicas.getMissingHistoryPartitionsList())
+            .build();
+    if (!faults.equals(ManagerStatus.StorageFaults.getDefaultInstance())) {
+      status.putStorageFaultsByNode(name, faults);
     }
   }
 }

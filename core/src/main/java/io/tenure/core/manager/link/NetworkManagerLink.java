@@ -14,6 +14,7 @@ import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.PositionReports;
 import io.tenure.core.manager.proto.PositionRequest;
 import io.tenure.core.manager.proto.PrimaryProposal;
+import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
@@ -98,6 +99,8 @@ public final class NetworkManagerLink implements ManagerLink {
   private long announcedLeaderId;
   private Supplier<ServerReport> reportSupplier = ServerReport::getDefaultInstance;
   private @Nullable ServerReport sentReport;
+  private ReplicaReport replicaReport = ReplicaReport.getDefaultInstance();
+  private @Nullable ReplicaReport sentReplicaReport;
   private long conflictDeadlineNanos = NEVER;
 
   public NetworkManagerLink(
@@ -167,6 +170,11 @@ public final class NetworkManagerLink implements ManagerLink {
   public void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers) {
     this.laggingPeers = laggingPeers;
     this.slowPeers = slowPeers;
+  }
+
+  @Override
+  public void reportReplicas(ReplicaReport report) {
+    replicaReport = report;
   }
 
   @Override
@@ -242,6 +250,10 @@ public final class NetworkManagerLink implements ManagerLink {
       sentReport = reportSupplier.get();
       heartbeat.setReport(sentReport);
     }
+    if (!replicaReport.equals(sentReplicaReport)) {
+      sentReplicaReport = replicaReport;
+      heartbeat.setReplicas(replicaReport);
+    }
     for (PrimaryProposal proposal : proposalsByPartition.values()) {
       if (!sentProposals.get(proposal.getPartition())) {
         sentProposals.set(proposal.getPartition());
@@ -315,6 +327,7 @@ public final class NetworkManagerLink implements ManagerLink {
     attached = true;
     attachTimeout.reset();
     sentReport = null;
+    sentReplicaReport = null;
     if (self == null) {
       self = member;
       logStore.startIncarnation(member.incarnation());

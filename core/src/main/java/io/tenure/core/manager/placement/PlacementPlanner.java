@@ -58,6 +58,7 @@ public final class PlacementPlanner {
   private final NodeHistory history;
   private final IntPredicate isLinked;
   private final IntPredicate acceptsReplicas;
+  private final ReplicaReports reports;
   private final RandomGenerator random;
   private final PartitionWeights weights;
   private final JoinProgress joinProgress;
@@ -72,12 +73,14 @@ public final class PlacementPlanner {
       NodeHistory history,
       IntPredicate isLinked,
       IntPredicate acceptsReplicas,
+      ReplicaReports reports,
       RandomGenerator random) {
     this.state = state;
     this.settings = settings;
     this.history = history;
     this.isLinked = isLinked;
     this.acceptsReplicas = acceptsReplicas;
+    this.reports = reports;
     this.random = random;
     weights =
         new PartitionWeights(
@@ -192,7 +195,7 @@ public final class PlacementPlanner {
             state, plan, acceptsReplicas, Math.max(1, settings.maxRebuildsPerNode / slowdown));
     BitSet stalledNodeIds =
         joinProgress.findStalledNodes(slowdown * settings.rebuildDelay.toNanos(), nowNanos);
-    new RepairPlanner(state, plan, moves, leavingNodeIds, awaitedNodeIds, stalledNodeIds)
+    new RepairPlanner(state, plan, moves, reports, leavingNodeIds, awaitedNodeIds, stalledNodeIds)
         .planRepairs(random.nextInt(state.getPartitionCount()));
     weights.updateWeights(nowNanos);
     if (!history.isOutage(nowNanos)) {

@@ -2,6 +2,7 @@ package io.tenure.core.manager.placement;
 
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
+import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,6 +25,7 @@ final class RepairPlanner {
   private final ClusterState state;
   private final Plan plan;
   private final ReplicaMoves moves;
+  private final ReplicaReports reports;
   private final BitSet leavingNodeIds;
 
   /** The down nodes that are expected to return soon. */
@@ -40,6 +42,7 @@ final class RepairPlanner {
       ClusterState state,
       Plan plan,
       ReplicaMoves moves,
+      ReplicaReports reports,
       BitSet leavingNodeIds,
       BitSet awaitedNodeIds,
       BitSet stalledNodeIds) {
@@ -47,6 +50,7 @@ final class RepairPlanner {
     this.state = state;
     this.plan = plan;
     this.moves = moves;
+    this.reports = reports;
     this.leavingNodeIds = leavingNodeIds;
     this.awaitedNodeIds = awaitedNodeIds;
   }
@@ -73,8 +77,12 @@ final class RepairPlanner {
       }
     }
     for (PartitionConfig config : unblockedConfigs) {
-      if (Plan.hasSurplus(config) && isMoveComplete(config)) {
-        plan.addAssignment(config, Plan.getTargets(config), config.handoverTarget());
+      List<Integer> keptNodeIds =
+          Plan.hasSurplus(config) && isMoveComplete(config)
+              ? listNeededNodes(config)
+              : config.assigned();
+      if (keptNodeIds.size() < config.assigned().size()) {
+        plan.addAssignment(config, keptNodeIds, config.handoverTarget());
       } else {
         replaceTarget(config, false);
       }
@@ -102,6 +110,24 @@ final class RepairPlanner {
     return targets.contains(config.primary().nodeId())
         && targets.stream()
             .allMatch(nodeId -> plan.isAvailable(nodeId) && state.isHealthyInSync(config, nodeId));
+  }
+
+  /**
+   * Returns the targets. If none of them has the whole history, it adds the surplus nodes that run
+   * or can return, because one may have the last copy.
+   */
+  private List<Integer> listNeededNodes(PartitionConfig config) {
+    List<Integer> targets = Plan.getTargets(config);
+    List<HistoryState> states =
+        targets.stream()
+            .map(nodeId -> reports.getHistoryState(nodeId, config.partition()))
+            .toList();
+    if (states.contains(HistoryState.COMPLETE) || !states.contains(HistoryState.MISSING)) {
+      return targets;
+    }
+    return config.assigned().stream()
+        .filter(nodeId -> state.isUp(nodeId) || !state.isLostForGood(nodeId))
+        .toList();
   }
 
   private void replaceTarget(PartitionConfig config, boolean blocked) {

@@ -9,6 +9,7 @@ import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.LoadReport;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.PartitionConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +63,13 @@ final class PlannerFixture {
     history = new NodeHistory(state, settings, nowNanos);
     planner =
         new PlacementPlanner(
-            state, settings, history, state::isUp, nodeId -> !fullNodeIds.contains(nodeId), random);
+            state,
+            settings,
+            history,
+            state::isUp,
+            nodeId -> !fullNodeIds.contains(nodeId),
+            (_, _) -> HistoryState.COMPLETE,
+            random);
   }
 
   void addNodes(int count) {

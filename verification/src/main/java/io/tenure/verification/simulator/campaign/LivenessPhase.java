@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.campaign;
 
 import io.tenure.core.Counters;
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -101,6 +102,9 @@ final class LivenessPhase {
           .filter(this::hasOnlyDamagedPrimary)
           .forEach(this::recoverFromDamagedPrimary);
       declareDestroyedNodesLost();
+      partitions.stream()
+          .filter(this::lacksHistoryOnAllMembers)
+          .forEach(partition -> declareDestroyedNodesLost(cluster.getConfig(partition).assigned()));
       partitions.stream().filter(this::needsOperator).forEach(this::recoverPartition);
     }
   }
@@ -108,6 +112,17 @@ final class LivenessPhase {
   private boolean canCommit(int partition) {
     return cluster.isServing(partition)
         && cluster.getConfig(partition).inSync().stream().allMatch(cluster::isRunning);
+  }
+
+  /** The leader then keeps a replaced node assigned, because that may return with the history. */
+  private boolean lacksHistoryOnAllMembers(int partition) {
+    PartitionConfig config = cluster.getConfig(partition);
+    return config.inSync().size() >= ClusterSettings.REPLICA_COUNT
+        && config.inSync().stream()
+            .allMatch(
+                member ->
+                    cluster.isRunning(member)
+                        && cluster.getNode(member.nodeId()).mayLackHistory(partition));
   }
 
   private boolean isOnActiveNodes(int partition) {

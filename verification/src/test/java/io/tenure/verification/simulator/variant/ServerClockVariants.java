@@ -73,8 +73,8 @@ final class ServerClockVariants {
                 "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease")
             .replaceSource(
                 "core.rebuild.ReplicaRebuild",
-                "store.requestSync(() -> commitSnapshot(sink, sourceNodeId));",
-                "commitSnapshot(sink, sourceNodeId);"),
+                "store.requestSync(() -> commitSnapshot(sink));",
+                "commitSnapshot(sink);"),
         new BrokenVariant(
                 "A lease is flushed before the lowered time is synced",
                 "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedAfterFlushingLease")
@@ -88,7 +88,7 @@ final class ServerClockVariants {
             .replaceSource(
                 "core.rebuild.ReplicaRebuild",
                 "!secondary.isTimeCountedThrough(position.index())",
-                "map.findConfig(log.getPartition()).findInSync(self.nodeId()) == null"),
+                "!replica.isInSync()"),
         new BrokenVariant(
                 "A replica joins before its lowered time is synced",
                 "PartitionClockRulesTest.admitsNoLearnerUntilItsLoweredTimeIsDurable")

@@ -1,0 +1,251 @@
+package io.tenure.core.rebuild;
+
+import io.tenure.core.NodeContext;
+import io.tenure.core.replication.HistoryState;
+import io.tenure.core.replication.Replica;
+import io.tenure.core.replication.Secondary;
+import io.tenure.core.store.LogStore;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the history that a replica lacks after a rebuild, damage or a lack of disk space (R14). It
+ * continues until every other assigned node has answered that it has nothing older.
+ */
+final class HistoryRepair {
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A source may have obtained older records since its answer, so the sources are asked again. */
+  private static final long MIN_RECHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_RECHECK_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /**
+   * After one source has sent all it has, an unreachable second source delays a join only by this
+   * many attempts.
+   */
+  private static final int MAX_LATER_SOURCE_FAILURES = 3;
+
+  private final NodeContext node;
+  private final Member self;
+  private final ClusterMap map;
+  private final LogStore store;
+  private final Transfers transfers;
+  private final Replica replica;
+  private final LongSupplier checkedPrimaryEpoch;
+  private final int partition;
+
+  /** The incarnations that had no record before {@link #firstIndex}. */
+  private final Set<Member> exhaustedSources = new HashSet<>();
+
+  private List<Member> sources = List.of();
+  private @Nullable HistoryDownload download;
+
+  /** The log's first index when it was last examined. A higher one shows a new loss. */
+  private long firstIndex;
+
+  /** Whether all sources were exhausted. A later one counts only once it has sent a record. */
+  private boolean verified;
+
+  private boolean limitedBySpace;
+  private boolean delayingJoin = true;
+  private int failureCount;
+  private long retryNanos = Long.MIN_VALUE;
+  private long recheckNanos;
+  private long recheckIntervalNanos = MIN_RECHECK_NANOS;
+
+  HistoryRepair(
+      NodeContext node,
+      Member self,
+      ClusterMap map,
+      LogStore store,
+      Transfers transfers,
+      Replica replica,
+      LongSupplier checkedPrimaryEpoch) {
+    this.node = node;
+    this.self = self;
+    this.map = map;
+    this.store = store;
+    this.transfers = transfers;
+    this.replica = replica;
+    this.checkedPrimaryEpoch = checkedPrimaryEpoch;
+    this.partition = replica.getLog().getPartition();
+    this.firstIndex = store.getFirstIndex(partition);
+  }
+
+  long getCheckedPrimaryEpoch() {
+    return checkedPrimaryEpoch.getAsLong();
+  }
+
+  /** Returns whether the first attempt after a start, a snapshot or damage is in progress. */
+  boolean isDelayingJoin() {
+    return delayingJoin && mayLackHistory();
+  }
+
+  /** Returns whether {@code source} may hold history that this replica lacks and has room for. */
+  boolean isNeededSource(Member source) {
+    return mayLackHistory()
+        && !verified
+        && !isWaitingForSpace()
+        && !exhaustedSources.contains(source);
+  }
+
+  /** Starts a new search at once, even without capacity: it may displace older history. */
+  void restartSearch() {
+    resetSearch();
+    limitedBySpace = false;
+    delayingJoin = true;
+    continueSearch();
+  }
+
+  void cancelDownload() {
+    if (download != null) {
+      download.end();
+      download = null;
+    }
+  }
+
+  /** Starts the next download if one is due, and returns the state of the history. */
+  HistoryState continueSearch() {
+    if (replica.getTransfer().isReplacing()) {
+      return HistoryState.MISSING;
+    }
+    if (!mayLackHistory()) {
+      cancelDownload();
+      firstIndex = store.getFirstIndex(partition);
+      allowJoin();
+      return HistoryState.COMPLETE;
+    }
+    if (store.getFirstIndex(partition) > firstIndex) {
+      resetSearch();
+      limitedBySpace = true;
+    }
+    if (isWaitingForSpace()) {
+      allowJoin();
+      return HistoryState.LIMITED_BY_SPACE;
+    }
+    PartitionConfig config = map.findConfig(partition);
+    if (config == null) {
+      return HistoryState.MISSING;
+    }
+    updateSources(config);
+    List<Member> remaining =
+        sources.stream().filter(source -> !exhaustedSources.contains(source)).toList();
+    List<Member> running = remaining.stream().filter(map::isRunning).toList();
+    if (!exhaustedSources.isEmpty()
+        && (running.isEmpty() || failureCount >= MAX_LATER_SOURCE_FAILURES)) {
+      allowJoin();
+    }
+    if (download == null && node.loop().getNanos() >= retryNanos) {
+      startDownload(running.isEmpty() ? listSourcesToRecheck() : running, config.primary());
+    }
+    verified |= remaining.isEmpty();
+    return verified ? HistoryState.COMPLETE : HistoryState.MISSING;
+  }
+
+  void handleChunkStored(Member source) {
+    firstIndex = Math.min(firstIndex, store.getFirstIndex(partition));
+    exhaustedSources.remove(source);
+    verified = false;
+    limitedBySpace = false;
+  }
+
+  void handleChunkRefused() {
+    limitedBySpace = true;
+    endDownload(RETRY_NANOS);
+  }
+
+  void handleSourceExhausted(Member source) {
+    exhaustedSources.add(source);
+    recheckNanos = node.loop().getNanos() + recheckIntervalNanos;
+    endDownload(0);
+  }
+
+  void handleFailure() {
+    failureCount += exhaustedSources.isEmpty() ? 0 : 1;
+    endDownload(RETRY_NANOS);
+  }
+
+  private boolean mayLackHistory() {
+    if (!store.mayLackHistory(partition)) {
+      return false;
+    }
+    PartitionConfig config = map.findConfig(partition);
+    return config == null || store.getFirstIndex(partition) > config.generationIndex() + 1;
+  }
+
+  private boolean isWaitingForSpace() {
+    return limitedBySpace && !store.hasCapacityForHistory();
+  }
+
+  private void resetSearch() {
+    cancelDownload();
+    exhaustedSources.clear();
+    firstIndex = store.getFirstIndex(partition);
+    verified = false;
+    failureCount = 0;
+    retryNanos = Long.MIN_VALUE;
+    recheckIntervalNanos = MIN_RECHECK_NANOS;
+  }
+
+  private void updateSources(PartitionConfig config) {
+    for (Member source : sources) {
+      if (!verified
+          && !config.assigned().contains(source.nodeId())
+          && !exhaustedSources.contains(source)) {
+        // The others may have copied its history since they answered.
+        exhaustedSources.clear();
+      }
+    }
+    sources =
+        config.assigned().stream()
+            .filter(nodeId -> nodeId != self.nodeId())
+            .map(nodeId -> map.getNode(nodeId).toMember())
+            .toList();
+    exhaustedSources.retainAll(sources);
+  }
+
+  private List<Member> listSourcesToRecheck() {
+    if (node.loop().getNanos() < recheckNanos) {
+      return List.of();
+    }
+    recheckIntervalNanos = Math.min(MAX_RECHECK_NANOS, 2 * recheckIntervalNanos);
+    recheckNanos = node.loop().getNanos() + recheckIntervalNanos;
+    return sources.stream().filter(map::isRunning).toList();
+  }
+
+  /** The first attempt goes to the primary, which has just proved to be reachable. */
+  private void startDownload(List<Member> candidates, Member primary) {
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Member source =
+        retryNanos == Long.MIN_VALUE && candidates.contains(primary)
+            ? primary
+            : candidates.get(node.loop().getRandom().nextInt(candidates.size()));
+    download = new HistoryDownload(node, transfers, store, this, partition, source);
+    transfers.getDownloads().addDownload(download, /* urgent= */ false);
+  }
+
+  private void endDownload(long retryDelayNanos) {
+    download = null;
+    retryNanos = node.loop().getNanos() + retryDelayNanos;
+    continueSearch();
+  }
+
+  private void allowJoin() {
+    Secondary secondary = replica.getSecondary();
+    boolean wasDelaying = delayingJoin;
+    delayingJoin = false;
+    if (wasDelaying && secondary != null) {
+      secondary.acknowledgeRecords();
+    }
+  }
+}
