@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ManagerRunCommand.class,
       ManagerReplaceCommand.class,
+      ManagerDeclareLostCommand.class,
       ManagerRecoverCommand.class
     })
 public final class ManagerCommand {}

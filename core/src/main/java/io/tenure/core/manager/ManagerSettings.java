@@ -23,10 +23,7 @@ public final class ManagerSettings {
   /** The request rate below which a partition's load never moves a primary. */
   public long hotPartitionRequestsPerSecond = 1000;
 
-  /**
-   * How long a recovery waits for the remaining reports once enough have arrived to tolerate one
-   * old disk (R7, R17).
-   */
+  /** How long a starting manager waits for the others between warnings that name them (R17). */
   public Duration recoveryTimeout = Duration.ofSeconds(10);
 
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */

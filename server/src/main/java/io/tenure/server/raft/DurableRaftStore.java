@@ -130,6 +130,21 @@ final class DurableRaftStore implements RaftStore {
     }
   }
 
+  RaftProto.Position getCommittedPosition() {
+    return committedPosition;
+  }
+
+  /** Returns the position of the entry at {@code index}, or of the snapshot that covers it. */
+  RaftProto.Position getPosition(long index) {
+    RaftProto.Entry entry = entriesByIndex.get(index);
+    if (entry != null) {
+      return entry.getPosition();
+    }
+    return snapshot.isEmpty()
+        ? RaftProto.Position.getDefaultInstance()
+        : snapshot.getFirst().getPosition();
+  }
+
   List<RaftProto.Chunk> getSnapshot() {
     return snapshot;
   }

@@ -81,6 +81,24 @@ public final class GroupClient {
                 .thenApply(GroupClient::getManagerAddresses));
   }
 
+  /**
+   * States that the store of the manager at {@code lostAddress} will not return, so that the
+   * present cold start stops waiting for it.
+   *
+   * @param managers the address of at least one running manager of the group
+   */
+  public CompletableFuture<?> declareLost(
+      List<Address> managers, Address lostAddress, Duration timeout) {
+    return runOnLoop(
+        timeout,
+        calls ->
+            calls.callUntil(
+                managers,
+                GroupRequest.newBuilder().setLostAddress(lostAddress.toString()).build(),
+                GroupResponse::getLossDeclared,
+                "none of the managers %s waited for a cold start".formatted(managers)));
+  }
+
   private static CompletableFuture<GroupResponse> commitReplacement(
       GroupCalls calls,
       RaftProto.Replacement replacement,

@@ -52,13 +52,13 @@ import org.slf4j.LoggerFactory;
 final class GroupParticipant implements RaftReplica.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupParticipant.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int WAIT_WARNING_TICKS = 100;
+  private static final long MIN_WAIT_WARNING_TICKS = 10;
 
   private final EventLoop loop;
   private final RaftLogFile file;
   private final ConsensusStateMachine stateMachine;
   private final int snapshotInterval;
-  private final Duration recoveryTimeout;
+  private final long waitWarningTicks;
   private final Supplier<ServerReport> reportSupplier;
   private final Consumer<UUID> clusterListener;
   private final FailureLatch failureLatch = new FailureLatch();
@@ -94,7 +94,8 @@ final class GroupParticipant implements RaftReplica.Listener {
     this.file = new RaftLogFile(directory);
     this.stateMachine = stateMachine;
     this.snapshotInterval = snapshotInterval;
-    this.recoveryTimeout = recoveryTimeout;
+    this.waitWarningTicks =
+        Math.max(MIN_WAIT_WARNING_TICKS, recoveryTimeout.toNanos() / TICK_NANOS);
     this.reportSupplier = reportSupplier;
     this.clusterListener = clusterListener;
     this.peers = new PeerReports(loop.getRandom().nextLong());
@@ -211,6 +212,33 @@ final class GroupParticipant implements RaftReplica.Listener {
     }
   }
 
+  /**
+   * Ends a cold start's wait for the store at {@code address}. Returns false if this manager does
+   * not wait for a cold start.
+   *
+   * @throws GroupException if it does not wait for that store
+   */
+  boolean declareLost(Address address) {
+    if (recovery == null || getPhase() != Phase.WAITING) {
+      return false;
+    }
+    List<MemberReport> reports = collectReports();
+    if (!recovery.declareLost(address, reports)) {
+      throw new GroupException(
+          "manager %s runs with its store or is not a member; the group waits for %s"
+              .formatted(address, listAwaitedAddresses(recovery)));
+    }
+    // The peers may need the declaration, and this manager's start may end at its next step.
+    broadcastReport();
+    return true;
+  }
+
+  private List<String> listAwaitedAddresses(StartupRecovery activeRecovery) {
+    return activeRecovery.listAwaitedMembers(collectReports()).stream()
+        .map(RaftProto.Member::getAddress)
+        .toList();
+  }
+
   @Override
   public void sendRpc(GroupMember receiver, RaftProto.Rpc rpc) {
     if (isAllowedByRecovery(rpc)) {
@@ -243,13 +271,14 @@ final class GroupParticipant implements RaftReplica.Listener {
     peers.expireReports();
     advanceRecovery();
     requestBroadcast();
-    if (++tickCount % WAIT_WARNING_TICKS == 0 && getPhase() == Phase.WAITING) {
+    if (++tickCount % waitWarningTicks == 0 && recovery != null && getPhase() == Phase.WAITING) {
       LOGGER.warn(
-          "Manager {} needs a leader, or reports from all managers, or from a majority plus one for"
-              + " recovery_timeout ({} ms), to start. Of its peers {} it hears from {}",
+          "Manager {} needs a leader, or reports from the stores of all managers and of a majority,"
+              + " to start. It waits for {}. Start each with its data directory or, if that is"
+              + " gone, run `tenure manager declare-lost`; see docs/manager-group.md. It hears from"
+              + " {}",
           localMember,
-          recoveryTimeout.toMillis(),
-          reportTargets,
+          listAwaitedAddresses(recovery),
           peers.getReports().stream()
               .map(entry -> entry.member().address() + " " + entry.report().getPhase())
               .toList());
@@ -326,8 +355,7 @@ final class GroupParticipant implements RaftReplica.Listener {
         replica.observeTerm(sender, report.getTerm());
       }
       if (supervisor != null) {
-        supervisor.handleReport(
-            sender, envelope.getSenderNonce().getProcessId(), report.getPhase());
+        supervisor.handleReport(sender, envelope.getSenderNonce().getProcessId(), report);
       }
       advanceRecovery();
     }
@@ -342,6 +370,10 @@ final class GroupParticipant implements RaftReplica.Listener {
     RaftProto.BarrierResult result = envelope.getBarrierResult();
     if (store != null) {
       store.checkLeaderPosition(GroupMember.decode(envelope.getSender()), result.getPosition());
+      if (result.hasComparedPosition()) {
+        store.checkLeaderPosition(
+            GroupMember.decode(envelope.getSender()), result.getComparedPosition());
+      }
     }
     if (result.getReplaced() && store != null) {
       stopReplica();
@@ -371,7 +403,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private void startRecovery(DurableRaftStore activeStore) {
     RaftProto.Identity identity = activeStore.getIdentity();
     localMember = GroupMember.decode(identity.getMember());
-    recovery = new StartupRecovery(localMember, recoveryTimeout, loop.getNanos());
+    recovery = new StartupRecovery(localMember, loop.getNanos());
     if (replicatedState == null) {
       replicatedState = new ReplicatedState(stateMachine, identity.getDefinition(), failureLatch);
       clusterListener.accept(UUID.fromString(getClusterId()));
@@ -382,9 +414,7 @@ final class GroupParticipant implements RaftReplica.Listener {
     if (recovery == null || store == null) {
       return;
     }
-    List<MemberReport> reports = new ArrayList<>(peers.getReports());
-    reports.add(new MemberReport(Objects.requireNonNull(localMember), createReport().build()));
-    recovery.advanceColdStart(reports, loop.getNanos());
+    recovery.advanceColdStart(collectReports(), loop.getNanos());
     raiseTerm(recovery.getFenceTerm());
     if (replica == null && recovery.canRunRaft()) {
       // A sole voter elects itself without a vote request, so the vote floor would not stop it.
@@ -402,6 +432,12 @@ final class GroupParticipant implements RaftReplica.Listener {
               this);
     }
     finishRecoveryIfCaughtUp();
+  }
+
+  private List<MemberReport> collectReports() {
+    List<MemberReport> reports = new ArrayList<>(peers.getReports());
+    reports.add(new MemberReport(Objects.requireNonNull(localMember), createReport().build()));
+    return reports;
   }
 
   private static boolean isSoleVoter(DurableRaftStore store) {
@@ -444,7 +480,10 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   private void discardStore(String cause) {
     LOGGER.warn(
-        "Member {} {} and deletes its store. It rejoins under a new id", localMember, cause);
+        "Member {} {} and renames its store to {}. It rejoins under a new id",
+        localMember,
+        cause,
+        RaftLogFile.REMOVED_NAME);
     stopReplica();
     store = null;
     recovery = null;
@@ -452,7 +491,7 @@ final class GroupParticipant implements RaftReplica.Listener {
         new GroupMember(loop.getRandom().nextLong(), Objects.requireNonNull(localMember).address());
     reportTargets.clear();
     try {
-      file.deleteFile();
+      file.discardFile();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -519,12 +558,14 @@ final class GroupParticipant implements RaftReplica.Listener {
             .setAccessFileHash(reportSupplier.get().getSecurity().getAccessFileHash())
             .setSecurityError(reportSupplier.get().getSecurity().getError())
             .putAllSettings(reportSupplier.get().getSettingsMap())
-            .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm());
+            .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm())
+            .addAllLostMembers(recovery == null ? List.of() : recovery.getLostMembers());
     if (store != null && !closed) {
       store.flush();
       report
           .setTerm(store.getTerm())
           .setLastPosition(store.getLastPosition())
+          .setCommittedPosition(store.getCommittedPosition())
           .addAllMemberships(store.getLastMemberships());
     }
     GroupMember leader = replica == null ? null : replica.getLeader();

@@ -32,12 +32,18 @@ final class GroupRequestHandler implements ConnectionHandler {
           recordChange("init: activated cluster " + request.getActivateClusterId());
         }
         case REPLACEMENT -> replaceManager(request.getReplacement());
+        case LOST_ADDRESS -> response.setLossDeclared(declareLost(request.getLostAddress()));
         case KIND_NOT_SET -> {}
       }
     } catch (GroupException e) {
       response.setError(String.valueOf(e.getMessage()));
-      recordChange(
-          (request.hasReplacement() ? "manager replace" : "init") + ": refused: " + e.getMessage());
+      String command =
+          switch (request.getKindCase()) {
+            case REPLACEMENT -> "manager replace";
+            case LOST_ADDRESS -> "manager declare-lost";
+            default -> "init";
+          };
+      recordChange(command + ": refused: " + e.getMessage());
     }
     describeManager(response);
     connection.send(new ProtobufFrame(FrameTypes.GROUP_RESPONSE, response.build()));
@@ -62,6 +68,21 @@ final class GroupRequestHandler implements ConnectionHandler {
     }
     participant.prepareBootstrap(identity);
     recordChange("init: prepared cluster " + definition.getClusterId());
+  }
+
+  private boolean declareLost(String encodedAddress) {
+    Address address = GroupMember.decodeAddress(encodedAddress);
+    RaftReplica replica = participant.getReplica();
+    if (replica != null && replica.isLeader()) {
+      throw new GroupException(
+          "the group has a leader and waits for no manager; start an empty manager at %s, or use `tenure manager replace`"
+              .formatted(address));
+    }
+    boolean declared = participant.declareLost(address);
+    if (declared) {
+      recordChange("manager declare-lost: declared the store of %s lost".formatted(address));
+    }
+    return declared;
   }
 
   private void recordChange(String message) {

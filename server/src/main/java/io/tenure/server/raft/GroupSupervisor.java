@@ -42,7 +42,8 @@ final class GroupSupervisor {
     this.resultSender = resultSender;
   }
 
-  void handleReport(GroupMember sender, long processId, RaftProto.Phase phase) {
+  void handleReport(GroupMember sender, long processId, RaftProto.Report report) {
+    RaftProto.Phase phase = report.getPhase();
     // A removal is also announced after a barrier, because a deposed leader may not know a new
     // member.
     boolean barrierNeeded =
@@ -50,14 +51,14 @@ final class GroupSupervisor {
             ? phase == RaftProto.Phase.EMPTY || phase == RaftProto.Phase.WAITING
             : phase != RaftProto.Phase.EMPTY;
     if (barrierNeeded) {
-      answerWithBarrier(sender, processId);
+      answerWithBarrier(sender, processId, report.getCommittedPosition().getIndex());
     }
     if (!replica.isReconfiguring()) {
       reconcileMembership();
     }
   }
 
-  private void answerWithBarrier(GroupMember member, long processId) {
+  private void answerWithBarrier(GroupMember member, long processId, long comparedIndex) {
     Barrier barrier = barriersByAddress.get(member.address());
     if (barrier != null && barrier.member().equals(member) && barrier.processId() == processId) {
       RaftProto.BarrierResult result = barrier.result();
@@ -78,6 +79,8 @@ final class GroupSupervisor {
               RaftProto.BarrierResult.newBuilder()
                   .setProcessId(processId)
                   .setPosition(position)
+                  .setComparedPosition(
+                      replica.getPosition(Math.min(comparedIndex, position.getIndex())))
                   .setRemoved(isRemoved(member))
                   .setReplaced(isReplaced(member))
                   .setDefinition(replicatedState.getDefinition())

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class RaftLogFile implements Closeable {
   static final String NAME = "raft.log";
   static final String DAMAGED_NAME = "raft.log.damaged";
+  static final String REMOVED_NAME = "raft.log.removed";
   private static final String TEMPORARY_NAME = "raft.log.tmp";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFile.class);
   private static final int MAGIC = 0x544E5246;
@@ -107,9 +108,12 @@ final class RaftLogFile implements Closeable {
     directory.sync();
   }
 
-  void deleteFile() throws IOException {
+  /** Renames the file to {@link #REMOVED_NAME}, since it may have entries that the leader lost. */
+  void discardFile() throws IOException {
     close();
-    directory.deleteFile(NAME);
+    if (directory.listFiles().contains(NAME)) {
+      directory.renameFile(NAME, REMOVED_NAME);
+    }
     directory.sync();
   }
 

@@ -112,6 +112,11 @@ final class RaftReplica {
         .toList();
   }
 
+  /** See {@link DurableRaftStore#getPosition}. */
+  RaftProto.Position getPosition(long index) {
+    return store.getPosition(index);
+  }
+
   /** Returns whether a membership change or a leadership transfer is in progress. */
   boolean isReconfiguring() {
     return node.getStatus() != RaftNodeStatus.ACTIVE || state.leadershipTransferState() != null;
@@ -284,6 +289,19 @@ final class RaftReplica {
     }
   }
 
+  /**
+   * Returns the index of the uncommitted entry that makes {@code member} a voter: 0 if that is
+   * committed, and {@link Long#MAX_VALUE} for a learner.
+   */
+  private long getPromotionIndex(GroupMember member) {
+    if (!state.isVotingMember(member)) {
+      return Long.MAX_VALUE;
+    }
+    return state.committedGroupMembers().getVotingMembers().contains(member)
+        ? 0
+        : state.effectiveGroupMembers().getLogIndex();
+  }
+
   private final class FlushingTransport implements Transport {
     @Override
     public void send(@Nullable RaftEndpoint target, RaftMessage message) {
@@ -295,10 +313,7 @@ final class RaftReplica {
               if (!(message instanceof AppendEntriesRequest)) {
                 store.flush();
               }
-              // A learner cannot be elected, so its log must never be the newest in a cold start.
-              long maxEntryIndex =
-                  state.isVotingMember(receiver) ? Long.MAX_VALUE : state.commitIndex();
-              listener.sendRpc(receiver, RpcCodec.encode(message, maxEntryIndex));
+              listener.sendRpc(receiver, RpcCodec.encode(message, getPromotionIndex(receiver)));
             });
       }
     }

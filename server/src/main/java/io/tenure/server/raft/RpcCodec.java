@@ -16,7 +16,10 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Converts MicroRaft's messages to and from protobuf. */
 final class RpcCodec {
@@ -28,14 +31,21 @@ final class RpcCodec {
    */
   private static final int APPEND_TARGET_BYTES = 512 << 10;
 
+  /** Leaves room in a frame for one more command, and for the envelope. */
+  private static final int APPEND_MAX_BYTES =
+      Connection.MAX_FRAME_BYTES - RaftManager.MAX_COMMAND_BYTES - APPEND_TARGET_BYTES;
+
   private RpcCodec() {}
 
-  /** Encodes {@code message} without the entries above {@code maxEntryIndex}. */
-  static RaftProto.Rpc encode(RaftMessage message, long maxEntryIndex) {
+  /**
+   * Encodes {@code message} for a receiver that votes once its log has reached {@code
+   * promotionIndex}.
+   */
+  static RaftProto.Rpc encode(RaftMessage message, long promotionIndex) {
     var rpc = RaftProto.Rpc.newBuilder().setTerm(message.getTerm());
     switch (message) {
       case AppendEntriesRequest request ->
-          rpc.setAppend(encodeAppend(request, maxEntryIndex))
+          rpc.setAppend(encodeAppend(request, promotionIndex))
               .setQuerySequence(request.getQuerySequenceNumber())
               .setFlowControlSequence(request.getFlowControlSequenceNumber());
       case AppendEntriesSuccessResponse response ->
@@ -174,20 +184,30 @@ final class RpcCodec {
     };
   }
 
-  private static RaftProto.Append encodeAppend(AppendEntriesRequest request, long maxEntryIndex) {
+  /**
+   * A learner cannot be elected, so its log must never be the newest in a cold start. An append
+   * therefore ends at a committed entry, or includes the receiver's promotion.
+   */
+  private static RaftProto.Append encodeAppend(AppendEntriesRequest request, long promotionIndex) {
     var append =
         RaftProto.Append.newBuilder()
             .setPreviousPosition(
                 encodePosition(request.getPreviousLogTerm(), request.getPreviousLogIndex()))
             .setCommitIndex(request.getCommitIndex());
     int byteCount = 0;
+    List<RaftProto.Entry> withheldEntries = new ArrayList<>();
     for (LogEntry entry : request.getLogEntries()) {
-      if (byteCount >= APPEND_TARGET_BYTES || entry.getIndex() > maxEntryIndex) {
+      boolean canEndAppend =
+          entry.getIndex() <= request.getCommitIndex() || entry.getIndex() >= promotionIndex;
+      if (byteCount >= (withheldEntries.isEmpty() ? APPEND_TARGET_BYTES : APPEND_MAX_BYTES)) {
         break;
       }
-      RaftProto.Entry encoded = LogCodec.encodeEntry(entry);
-      append.addEntries(encoded);
-      byteCount += encoded.getSerializedSize();
+      withheldEntries.add(LogCodec.encodeEntry(entry));
+      byteCount += withheldEntries.getLast().getSerializedSize();
+      if (canEndAppend) {
+        append.addAllEntries(withheldEntries);
+        withheldEntries.clear();
+      }
     }
     return append.build();
   }

@@ -2,10 +2,10 @@ package io.tenure.server.raft;
 
 import static io.tenure.server.raft.LogCodec.POSITION_ORDER;
 
+import io.tenure.runtime.Address;
 import io.tenure.server.raft.PeerReports.MemberReport;
-import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Barrier.</b> The others commit a no-op without this member. It then runs Raft, and votes
  * once its log holds the no-op.
  *
- * <p><b>Cold start.</b> Without a leader, it waits for reports from every voter, so that old stores
- * on a minority cannot hide a term or a committed entry. After {@code recovery_timeout} a majority
- * plus one suffice, which tolerates one old store. It has them advance to a fence term above all of
- * theirs, so that no earlier leader can complete a commit with a forgotten acknowledgement. The
+ * <p><b>Cold start.</b> Without a leader, it waits for a report from the store of every voter, so
+ * that old stores on a minority cannot hide a term or a committed entry. An empty manager does not
+ * stand in for one: it may lack its volume, or run at an address that was replaced. Only an
+ * operator's declaration ends the wait for a store. It has them advance to a fence term above all
+ * of theirs, so that no earlier leader can complete a commit with a forgotten acknowledgement. The
  * newest log that they then report is the vote floor. The majority with the newest logs run Raft,
  * and vote only for a log that reaches the floor.
  */
@@ -35,17 +36,14 @@ final class StartupRecovery {
           .thenComparingLong(entry -> entry.member().id());
 
   private final GroupMember localMember;
-  private final long recoveryTimeoutNanos;
   private final long startNanos;
-  private final Set<String> reportedAddresses = new HashSet<>();
-  private long timeoutStartNanos;
+  private final Set<RaftProto.Member> lostMembers = new LinkedHashSet<>();
   private RaftProto.@Nullable Position barrierPosition;
   private RaftProto.@Nullable Position voteFloor;
   private int fenceTerm;
 
-  StartupRecovery(GroupMember localMember, Duration recoveryTimeout, long startNanos) {
+  StartupRecovery(GroupMember localMember, long startNanos) {
     this.localMember = localMember;
-    this.recoveryTimeoutNanos = recoveryTimeout.toNanos();
     this.startNanos = startNanos;
   }
 
@@ -82,12 +80,13 @@ final class StartupRecovery {
    * Takes the next step of a cold start that {@code reports}, which include this member's, allow.
    */
   void advanceColdStart(List<MemberReport> reports, long nowNanos) {
-    boolean timedOut = updateTimeout(reports, nowNanos);
+    reports.forEach(entry -> lostMembers.addAll(entry.report().getLostMembersList()));
+    lostMembers.removeIf(member -> hasStoreReport(member, reports));
     if (fenceTerm == 0) {
       boolean leaderExists = reports.stream().anyMatch(entry -> entry.report().hasLeader());
       boolean barrierTimedOut =
           barrierPosition == null && nowNanos - startNanos > BARRIER_TIMEOUT_NANOS;
-      if ((!leaderExists || barrierTimedOut) && findVoteFloor(reports, timedOut) != null) {
+      if ((!leaderExists || barrierTimedOut) && findVoteFloor(reports) != null) {
         fenceTerm =
             1 + reports.stream().mapToInt(entry -> entry.report().getTerm()).max().orElseThrow();
       }
@@ -97,37 +96,38 @@ final class StartupRecovery {
         findVoteFloor(
             reports.stream()
                 .filter(entry -> isEmpty(entry) || entry.report().getTerm() >= fenceTerm)
-                .toList(),
-            timedOut);
+                .toList());
     // Every floor is safe. The lowest stays reachable if an uncommitted newest log is lost.
     if (floor != null && !isAtLeast(floor, voteFloor)) {
       voteFloor = floor;
     }
   }
 
+  /** Returns the members that were declared lost, here or at a peer, and have not returned. */
+  List<RaftProto.Member> getLostMembers() {
+    return List.copyOf(lostMembers);
+  }
+
   /**
-   * Returns whether a majority plus one have reported for {@code recovery_timeout}. A manager that
-   * joins them restarts the timeout once, so that its report counts in both rounds.
+   * Stops waiting for the store at {@code address}. Returns false if it was neither awaited nor
+   * declared before.
    */
-  private boolean updateTimeout(List<MemberReport> reports, long nowNanos) {
-    if (!hasSufficientReports(reports, true)) {
-      reportedAddresses.clear();
-    }
-    if (reportedAddresses.addAll(getAddresses(reports))) {
-      timeoutStartNanos = nowNanos;
-    }
-    return nowNanos - timeoutStartNanos >= recoveryTimeoutNanos;
+  boolean declareLost(Address address, List<MemberReport> reports) {
+    listAwaitedMembers(reports).stream()
+        .filter(member -> member.getAddress().equals(address.toString()))
+        .forEach(lostMembers::add);
+    return lostMembers.stream().anyMatch(member -> member.getAddress().equals(address.toString()));
   }
 
   /**
    * Returns the newest reported position, if {@code reports} are sufficient and this member is in
    * the majority with the newest logs.
    */
-  private RaftProto.@Nullable Position findVoteFloor(List<MemberReport> reports, boolean timedOut) {
-    if (!hasSufficientReports(reports, timedOut)) {
+  private RaftProto.@Nullable Position findVoteFloor(List<MemberReport> reports) {
+    List<MemberReport> logReports = sortLogReports(reports);
+    if (logReports.isEmpty() || !listAwaitedMembers(reports).isEmpty()) {
       return null;
     }
-    List<MemberReport> logReports = sortLogReports(reports);
     RaftProto.Report newest = logReports.getFirst().report();
     List<RaftProto.Member> voters = newest.getMemberships(0).getVotersList();
     int majority = voters.size() / 2 + 1;
@@ -143,42 +143,61 @@ final class StartupRecovery {
   }
 
   /**
-   * Checks the newest log's last membership and, unless a reporter knows that it is committed, the
-   * one before it, in which another leader may have committed entries instead.
+   * Returns the members that a cold start still waits for. They belong to the newest log's last
+   * membership and, unless a reporter knows that it is committed, to the one before it, in which
+   * another leader may have committed entries instead.
    */
-  private static boolean hasSufficientReports(List<MemberReport> reports, boolean timedOut) {
+  List<RaftProto.Member> listAwaitedMembers(List<MemberReport> reports) {
     List<MemberReport> logReports = sortLogReports(reports);
     if (logReports.isEmpty()) {
-      return false;
+      return List.of();
     }
     List<RaftProto.Membership> memberships = logReports.getFirst().report().getMembershipsList();
     List<RaftProto.Membership> lastOnly = memberships.subList(0, 1);
     boolean lastCommitted =
         logReports.stream().anyMatch(entry -> entry.report().getMembershipsList().equals(lastOnly));
-    List<String> addresses = getAddresses(reports);
     return (lastCommitted ? lastOnly : memberships)
-        .stream().allMatch(membership -> hasReported(membership, addresses, timedOut));
+        .stream()
+            .flatMap(membership -> listSilentMembers(membership, reports).stream())
+            .filter(member -> !lostMembers.contains(member))
+            .distinct()
+            .toList();
+  }
+
+  /** Two voters have no third, so their learner, which may have been promoted, must report. */
+  private static List<RaftProto.Member> listSilentMembers(
+      RaftProto.Membership membership, List<MemberReport> reports) {
+    List<RaftProto.Member> members =
+        membership.getVotersCount() > 2 ? membership.getVotersList() : membership.getMembersList();
+    return members.stream()
+        .filter(member -> !hasStoreReport(member, reports))
+        .filter(member -> !isNewLearner(member, membership, reports))
+        .toList();
+  }
+
+  private static boolean hasStoreReport(RaftProto.Member member, List<MemberReport> reports) {
+    return reports.stream().anyMatch(entry -> !isEmpty(entry) && isFrom(entry, member));
   }
 
   /**
-   * Counts by address, so a manager that lost its store counts as a bad disk. Two voters have no
-   * third, so their learner, which may have been promoted, must report.
+   * Returns whether an empty manager may answer for {@code member}: it still has the member's id,
+   * and so has never had a store, or it joins a sole voter, as after {@link StoreRecovery}.
    */
-  private static boolean hasReported(
-      RaftProto.Membership membership, List<String> addresses, boolean timedOut) {
-    List<RaftProto.Member> members =
-        membership.getVotersCount() > 2 ? membership.getVotersList() : membership.getMembersList();
-    long reportCount =
-        members.stream().filter(member -> addresses.contains(member.getAddress())).count();
-    return reportCount == members.size() || (timedOut && reportCount >= members.size() / 2 + 2);
+  private static boolean isNewLearner(
+      RaftProto.Member member, RaftProto.Membership membership, List<MemberReport> reports) {
+    return !membership.getVotersList().contains(member)
+        && reports.stream()
+            .filter(entry -> isFrom(entry, member))
+            .anyMatch(
+                entry -> entry.member().id() == member.getId() || membership.getVotersCount() == 1);
+  }
+
+  private static boolean isFrom(MemberReport entry, RaftProto.Member member) {
+    return entry.member().address().toString().equals(member.getAddress());
   }
 
   private static List<MemberReport> sortLogReports(List<MemberReport> reports) {
     return reports.stream().filter(entry -> !isEmpty(entry)).sorted(NEWEST_FIRST).toList();
-  }
-
-  private static List<String> getAddresses(List<MemberReport> reports) {
-    return reports.stream().map(entry -> entry.member().address().toString()).toList();
   }
 
   private static boolean isEmpty(MemberReport entry) {

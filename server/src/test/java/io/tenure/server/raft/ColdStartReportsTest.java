@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.runtime.Address;
 import io.tenure.server.raft.PeerReports.MemberReport;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Which reports let manager A start cold during a membership change (R17). */
 final class ColdStartReportsTest {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
   private static final RaftProto.Membership THREE_VOTERS = createMembership("ABC", "ABC");
   private static final RaftProto.Membership TWO_VOTERS = createMembership("AB", "AB");
   private static final RaftProto.Membership TWO_VOTERS_AND_LEARNER = createMembership("ABC", "AB");
@@ -44,15 +42,23 @@ final class ColdStartReportsTest {
   @Test
   void waitsForAMajorityOfVotersWithAStore() {
     MemberReport first = createReport('A', 1, THREE_VOTERS);
-    assertThat(canStart(first, createReport('B', 0), createReport('C', 0))).isFalse();
-    assertThat(canStart(first, createReport('B', 1, THREE_VOTERS), createReport('C', 0))).isTrue();
+    assertThat(canStartWithout("BC", first, createReport('B', 0), createReport('C', 0))).isFalse();
+    MemberReport second = createReport('B', 1, THREE_VOTERS);
+    assertThat(canStart(first, second, createReport('C', 0))).isFalse();
+    assertThat(canStartWithout("C", first, second, createReport('C', 0))).isTrue();
   }
 
-  /** Returns whether A sets a fence term, at the latest after the timeout. */
   private static boolean canStart(MemberReport... reports) {
-    StartupRecovery recovery = new StartupRecovery(createMember('A'), RECOVERY_TIMEOUT, 0);
+    return canStartWithout("", reports);
+  }
+
+  /** Returns whether A sets a fence term after {@code lostNames} were declared lost. */
+  private static boolean canStartWithout(String lostNames, MemberReport... reports) {
+    StartupRecovery recovery = new StartupRecovery(createMember('A'), 0);
+    lostNames
+        .chars()
+        .forEach(name -> recovery.declareLost(createMember(name).address(), List.of(reports)));
     recovery.advanceColdStart(List.of(reports), 0);
-    recovery.advanceColdStart(List.of(reports), RECOVERY_TIMEOUT.toNanos());
     return recovery.getFenceTerm() > 0;
   }
 

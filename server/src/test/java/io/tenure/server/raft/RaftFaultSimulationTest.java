@@ -88,7 +88,6 @@ final class RaftFaultSimulationTest {
     FaultSchedule(long seed) {
       maxFaultyCount = seed % 4 == 3 ? 2 : 1;
       ManagerSettings settings = new ManagerSettings();
-      settings.recoveryTimeout = maxFaultyCount == 2 ? Duration.ofHours(1) : Duration.ofMillis(500);
       group =
           SimulatedGroup.createBootstrapped(
               seed, seed % 2 == 0 ? 3 : 5, seed % 3 == 0 ? 512 : 20, settings);
@@ -112,13 +111,20 @@ final class RaftFaultSimulationTest {
         }
         injectFault();
         simulation.runFor(drawDuration());
+        declareFaultyStoresLost();
       }
       stopFaults();
+      declareFaultyStoresLost();
       if (oldManager != null) {
         group.awaitResult(group.startReplacement(oldManager.getAddress(), newManager.getAddress()));
       }
       group.awaitConvergence();
       assertThat(group.history).startsWith(SimulatedGroup.FIRST_COMMAND).doesNotHaveDuplicates();
+    }
+
+    /** Acts as an operator who knows which disks are bad. An unneeded declaration is refused. */
+    private void declareFaultyStoresLost() {
+      faultyManagers.forEach(group::declareLost);
     }
 
     private void proposeCommands() {

@@ -102,6 +102,14 @@ final class SimulatedGroup {
         .replaceManager(getAddresses(), oldAddress, newAddress, TIMEOUT);
   }
 
+  /** Declares the store of {@code manager} lost. The result is false if that was refused. */
+  boolean declareLost(Manager manager) {
+    return awaitResult(
+        createClient(startOperator())
+            .declareLost(getAddresses(), manager.getAddress(), Duration.ofSeconds(1))
+            .handle((_, failure) -> failure == null));
+  }
+
   /** Replaces {@code oldManager} by a new one, which it returns. */
   Manager replaceManager(Manager oldManager) {
     Manager newManager = startEmptyManager();

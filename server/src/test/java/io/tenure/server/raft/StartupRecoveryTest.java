@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,25 +75,44 @@ final class StartupRecoveryTest {
     lagging.start();
     assertNoLeader(group, faulty, lagging);
     intact.start();
+    if (fault == DiskFault.WIPE || fault == DiskFault.DAMAGE) {
+      assertNoLeader(group, intact, faulty, lagging);
+      assertThat(group.declareLost(lagging)).isFalse();
+      assertThat(group.declareLost(faulty)).isTrue();
+    }
     group.awaitConvergence();
   }
 
   @Test
-  void waitsBeyondRecoveryTimeoutForAMajorityPlusOne() {
+  void waitsForTheOnlyIntactCopyBesideAnOldOne() {
     waitsForTheOnlyIntactCopyAfterATotalPowerLoss(DiskFault.ROLLBACK);
   }
 
   @Test
   void countsNoReportFromAReplacedManager() {
-    checkReplacedManagerIsNotCounted(false);
+    checkReplacedManagerIsNotCounted(_ -> {});
   }
 
   @Test
   void countsNoReportFromAReplacedManagerAfterItsRestart() {
-    checkReplacedManagerIsNotCounted(true);
+    checkReplacedManagerIsNotCounted(
+        replaced -> {
+          replaced.machine.losePower();
+          replaced.start();
+        });
   }
 
-  private static void checkReplacedManagerIsNotCounted(boolean restart) {
+  @Test
+  void countsNoReportFromAnEmptyManagerAtAReplacedAddress() {
+    checkReplacedManagerIsNotCounted(
+        replaced -> {
+          replaced.process.kill();
+          replaced.getDirectory().wipe();
+          replaced.start();
+        });
+  }
+
+  private static void checkReplacedManagerIsNotCounted(Consumer<Manager> restart) {
     SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 512);
     Manager faulty = group.awaitLeader();
     Manager lagging = group.getFollowers().getFirst();
@@ -103,12 +123,10 @@ final class StartupRecoveryTest {
     Manager intact = group.replaceManager(replaced);
     group.commitCommands(10);
     group.simulation.runFor(ofSeconds(2));
+    assertThat(replaced.getDirectory().listFiles()).containsExactly(RaftLogFile.NAME);
     intact.process.pause();
     faulty.process.kill();
-    if (restart) {
-      replaced.machine.losePower();
-      replaced.start();
-    }
+    restart.accept(replaced);
     DiskFault.ROLLBACK.applyTo(faulty, oldImage);
     faulty.start();
     lagging.start();
@@ -153,11 +171,8 @@ final class StartupRecoveryTest {
     Manager intact = group.awaitLeader();
     List<Manager> others = loseCommandsOnAllFollowers(group);
     intact.machine.losePower();
-    // The timeout counts from the fourth report, not from a manager's start.
-    others.subList(0, 3).forEach(Manager::start);
-    group.simulation.runFor(group.settings.recoveryTimeout.multipliedBy(2));
-    others.getLast().start();
-    group.simulation.runFor(group.settings.recoveryTimeout.minusMillis(500));
+    others.forEach(Manager::start);
+    assertNoLeader(group, others.toArray(Manager[]::new));
     intact.start();
     group.awaitConvergence();
   }
@@ -170,6 +185,8 @@ final class StartupRecoveryTest {
     intact.process.pause();
     RaftProto.Position lastPosition = intact.readLastPosition();
     others.forEach(Manager::start);
+    group.simulation.runFor(ofSeconds(1));
+    assertThat(group.declareLost(intact)).isTrue();
     group.awaitLeader();
     for (Runnable resumption : List.<Runnable>of(intact.process::resume, intact::start)) {
       List<Throwable> failures = new ArrayList<>();
@@ -182,6 +199,27 @@ final class StartupRecoveryTest {
       assertThat(intact.readLastPosition().getIndex())
           .isGreaterThanOrEqualTo(lastPosition.getIndex());
     }
+  }
+
+  /** The other history is longer, has a higher term, and has no member at the intact address. */
+  @Test
+  void haltsAtTheBarrierOfALongerHistoryThatReplacesIt() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
+    Manager intact = group.awaitLeader();
+    List<Manager> others = loseCommandsOnAllFollowers(group);
+    intact.machine.losePower();
+    group.history.subList(group.history.size() - 10, group.history.size()).clear();
+    others.forEach(Manager::start);
+    group.simulation.runFor(ofSeconds(1));
+    assertThat(group.declareLost(intact)).isTrue();
+    group.commitCommands(30);
+    group.replaceManager(intact);
+
+    List<Throwable> failures = new ArrayList<>();
+    group.simulation.setFailureHandler((_, failure) -> failures.add(failure));
+    intact.start();
+    group.simulation.runUntil(() -> !failures.isEmpty(), SimulatedGroup.TIMEOUT);
+    assertThat(failures.getFirst()).hasMessageContaining("lost committed entries (R17)");
   }
 
   /** Commits on the leader and two followers, rolls those two back, and returns all four, dead. */
@@ -218,8 +256,7 @@ final class StartupRecoveryTest {
   private static void assertNoLeader(SimulatedGroup group, Manager... managers) {
     assertThat(
             group.simulation.tryRunUntil(
-                () -> Stream.of(managers).anyMatch(Manager::isLeader),
-                group.settings.recoveryTimeout.multipliedBy(3)))
+                () -> Stream.of(managers).anyMatch(Manager::isLeader), ofSeconds(30)))
         .as("a manager without the committed entries leads")
         .isFalse();
   }
@@ -265,6 +302,8 @@ final class StartupRecoveryTest {
     restarted.forEach(manager -> manager.process.kill());
     DiskFault.ROLLBACK.applyTo(faulty, oldImage);
     restarted.forEach(Manager::start);
+    group.simulation.runFor(ofSeconds(2));
+    assertThat(group.declareLost(leader)).isTrue();
     group.simulation.runUntil(
         () -> restarted.stream().allMatch(manager -> manager.raft.getReplica() != null),
         SimulatedGroup.TIMEOUT);
@@ -329,11 +368,16 @@ final class StartupRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5, 7})
-  void startsColdWithAMajorityPlusOne(int managerCount) {
+  void startsColdWithAMajorityOnceTheOthersAreDeclaredLost(int managerCount) {
     SimulatedGroup group = SimulatedGroup.createBootstrapped(1, managerCount, 20);
     group.commitCommands(50);
     group.managers.forEach(manager -> manager.machine.losePower());
-    group.managers.stream().limit(managerCount / 2 + 2).forEach(Manager::start);
+    int majority = managerCount / 2 + 1;
+    group.managers.subList(0, majority).forEach(Manager::start);
+    for (Manager absent : group.managers.subList(majority, managerCount)) {
+      assertNoLeader(group, group.managers.subList(0, majority).toArray(Manager[]::new));
+      assertThat(group.declareLost(absent)).isTrue();
+    }
     group.commitCommands(1);
     assertThat(group.awaitLeader().state.commands).isEqualTo(group.history).hasSizeGreaterThan(51);
   }

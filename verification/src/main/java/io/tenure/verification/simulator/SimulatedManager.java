@@ -52,6 +52,11 @@ public final class SimulatedManager extends SimulatedServer {
     return isAlive() && raft != null && raft.isCurrent();
   }
 
+  /** Returns false if the store was wiped, or was renamed as damaged or removed. */
+  public boolean hasStore() {
+    return getDirectory().listFiles().contains("raft.log");
+  }
+
   @Override
   public Backup takeBackup() {
     SimulatedDisk.Image image = getDisk().copyImage();

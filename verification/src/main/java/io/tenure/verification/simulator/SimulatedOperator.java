@@ -18,6 +18,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.server.raft.GroupClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,14 @@ public final class SimulatedOperator extends SimulatedHost {
     cluster.addTraceLine("the operator declares %s lost", node);
     declaredNodes.add(node);
     return sendRequest(AdminRequest.newBuilder().setDeclareLost(node.getName()).build());
+  }
+
+  /** States that the store of {@code manager} is gone (R17). The result is false if refused. */
+  public CompletableFuture<Boolean> declareLost(SimulatedManager manager) {
+    cluster.addTraceLine("the operator declares the store of %s lost", manager);
+    return createGroupClient()
+        .declareLost(cluster.getManagerAddresses(), manager.getAddress(), Duration.ofSeconds(1))
+        .handle((_, failure) -> failure == null);
   }
 
   /** States that the stores which {@code node} used before its present one will not return (R7). */

@@ -29,7 +29,8 @@ final class ServerProblems {
           new Problem(
               Kind.NO_MANAGER_LEADER,
               "no manager leader answers, so no partition can fail over",
-              "start the managers, or repair the network to them, and restart no node meanwhile",
+              "start the managers, or repair the network to them, and restart no node meanwhile. If"
+                  + " they wait for one whose disk is gone, run `tenure manager declare-lost`",
               List.of(),
               List.of()));
       return finder.problems;

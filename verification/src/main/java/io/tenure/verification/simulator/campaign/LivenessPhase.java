@@ -101,11 +101,25 @@ final class LivenessPhase {
       partitions.stream()
           .filter(this::hasOnlyDamagedPrimary)
           .forEach(this::recoverFromDamagedPrimary);
+      declareEmptyManagersLost();
       declareDestroyedNodesLost();
       partitions.stream()
           .filter(this::lacksHistoryOnAllMembers)
           .forEach(partition -> declareDestroyedNodesLost(cluster.getConfig(partition).assigned()));
       partitions.stream().filter(this::needsOperator).forEach(this::recoverPartition);
+    }
+  }
+
+  /** A cold start waits for the store of a manager that runs without one (R17). */
+  private void declareEmptyManagersLost() {
+    if (cluster.getManagers().stream().noneMatch(SimulatedManager::isLeader)) {
+      for (SimulatedManager manager : cluster.getManagers()) {
+        if (manager.isAlive()
+            && !manager.hasStore()
+            && cluster.awaitResult(cluster.getOperator().declareLost(manager))) {
+          cluster.getCoverage().increment("operator.managers_declared_lost");
+        }
+      }
     }
   }
 

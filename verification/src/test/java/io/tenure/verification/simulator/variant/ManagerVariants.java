@@ -18,7 +18,7 @@ final class ManagerVariants {
     return List.of(
         new BrokenVariant(
                 "Starting manager votes at once",
-                GROUP_TEST + "waitsBeyondRecoveryTimeoutForAMajorityPlusOne")
+                GROUP_TEST + "waitsForTheOnlyIntactCopyBesideAnOldOne")
             .replaceSource(
                 RECOVERY,
                 "private RaftProto.@Nullable Position voteFloor;",
@@ -33,16 +33,23 @@ final class ManagerVariants {
         new BrokenVariant(
                 "Cold start does not wait for every voter",
                 GROUP_TEST + "waitsForTheFifthReportAfterTwoRollbacks")
-            .replaceSource(RECOVERY, "(timedOut && reportCount", "(reportCount"),
-        new BrokenVariant(
-                "Recovery timeout counts from the manager's start",
-                GROUP_TEST + "waitsForTheFifthReportAfterTwoRollbacks")
             .replaceSource(
-                RECOVERY, "timeoutStartNanos = nowNanos;", "timeoutStartNanos = startNanos;"),
+                RECOVERY,
+                "!listAwaitedMembers(reports).isEmpty()",
+                "listAwaitedMembers(reports).size() > 1"),
+        new BrokenVariant(
+                "Empty manager stands in for a store",
+                GROUP_TEST + "countsNoReportFromAnEmptyManagerAtAReplacedAddress")
+            .replaceSource(
+                RECOVERY, "!isEmpty(entry) && isFrom(entry, member)", "isFrom(entry, member)"),
         new BrokenVariant(
                 "Reports of a majority suffice",
-                GROUP_TEST + "waitsBeyondRecoveryTimeoutForAMajorityPlusOne")
-            .replaceSource(RECOVERY, "members.size() / 2 + 2", "members.size() / 2 + 1"),
+                GROUP_TEST + "waitsForTheOnlyIntactCopyBesideAnOldOne")
+            .replaceSource(RECOVERY, "|| !listAwaitedMembers(reports).isEmpty()", ""),
+        new BrokenVariant(
+                "Barrier of a longer history is obeyed",
+                GROUP_TEST + "haltsAtTheBarrierOfALongerHistoryThatReplacesIt")
+            .replaceSource(PARTICIPANT, "result.hasComparedPosition()", "false"),
         new BrokenVariant(
                 "Only the last membership reports",
                 REPORTS_TEST + "waitsForThePreviousMembershipWhileTheLastMayBeUncommitted")
@@ -82,7 +89,8 @@ final class ManagerVariants {
         new BrokenVariant(
                 "Follower overwrites committed entries",
                 GROUP_TEST + "keepsTheLastCopyOfEntriesThatTheOtherManagersLost")
-            .replaceSource(REPLICA, "rpc.getTerm() >= state.term() && rpc.hasAppend()", "false"),
+            .replaceSource(REPLICA, "rpc.getTerm() >= state.term() && rpc.hasAppend()", "false")
+            .replaceSource(PARTICIPANT, "result.hasComparedPosition()", "false"),
         new BrokenVariant("Recovered store starts alone", ROLLBACK_AFTER_RECOVERY_TEST)
             .replaceSource("server.raft.StoreRecovery", "RaftGroupMembers.MAX_LEARNER_COUNT", "0"),
         new BrokenVariant("Sole voter runs on an old store", ROLLBACK_AFTER_RECOVERY_TEST)
@@ -94,7 +102,8 @@ final class ManagerVariants {
                 PARTICIPANT,
                 "store.checkLeaderPosition(GroupMember.decode(envelope.getSender()),"
                     + " result.getPosition());",
-                ""),
+                "")
+            .replaceSource(PARTICIPANT, "result.hasComparedPosition()", "false"),
         new BrokenVariant(
                 "Node's map is checked by version only",
                 "core.manager.MapHistoryTest.haltsWhenANewHistoryHasReachedTheVersionOfARestartedNode")
