@@ -18,9 +18,11 @@ public final class NodeSettings {
 
   /**
    * How long a secondary's answer lets the primary read locally. Zero confirms every batch of
-   * reads.
+   * reads. A lease saves a read one round trip, but is off because a caller that is frozen with the
+   * primary can then read a stale value. Set it only where no machine is ever frozen
+   * (journal/frozen_gateway_and_primary_read_stale.md).
    */
-  public Duration readLease = Duration.ofMillis(100);
+  public Duration readLease = Duration.ZERO;
 
   /** How long a peer may be silent before it gets a heartbeat. */
   public Duration heartbeatInterval = Duration.ofMillis(100);

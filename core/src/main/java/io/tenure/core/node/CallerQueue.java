@@ -229,6 +229,9 @@ final class CallerQueue {
         return false;
       }
     }
+    if (isBufferRefusal(result)) {
+      queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
+    }
     addCharges(call, -1);
     sendResponse(call.getRequest(), result);
     return true;
@@ -320,9 +323,12 @@ final class CallerQueue {
     }
     expectedResponseBytes /= 2;
     call.knownResponseBytes = 0;
-    return !(result instanceof Result.Failure failure
-        && failure.limitName().equals(MemoryBudget.BUFFER_LIMIT_NAME)
-        && !call.isExpired());
+    return !isBufferRefusal(result) || call.isExpired();
+  }
+
+  private static boolean isBufferRefusal(Result result) {
+    return result instanceof Result.Failure failure
+        && failure.limitName().equals(MemoryBudget.BUFFER_LIMIT_NAME);
   }
 
   static int estimateBytes(Result result) {

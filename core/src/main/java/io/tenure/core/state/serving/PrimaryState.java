@@ -53,7 +53,7 @@ public final class PrimaryState {
     lifecycle = new LeaseLifecycle(state, log);
     unclaimedGrants = new UnclaimedGrants(state, lifecycle, log, resources.loop);
     announcer = new HoldAnnouncer(state, lifecycle, unclaimedGrants, log);
-    responder = new Responder(resources, log, announcer);
+    responder = new Responder(log, announcer);
     admission = new WriteAdmission(resources, state, log, responder);
     fenceQueue =
         new FenceQueue(state, log, admission, resources.getGrantChecker(), this::evaluateCall);

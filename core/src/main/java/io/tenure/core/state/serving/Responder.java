@@ -1,9 +1,7 @@
 package io.tenure.core.state.serving;
 
-import io.tenure.core.Counters;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
-import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.rows.RowCache;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.ClockRange;
@@ -75,13 +73,11 @@ final class Responder {
 
   private final PrimaryLog log;
   private final HoldAnnouncer announcer;
-  private final StateResources resources;
   private @Nullable Continuation newest;
   private boolean stopped;
 
-  Responder(StateResources resources, PrimaryLog log, HoldAnnouncer announcer) {
+  Responder(PrimaryLog log, HoldAnnouncer announcer) {
     this.announcer = announcer;
-    this.resources = resources;
     this.log = log;
   }
 
@@ -102,7 +98,6 @@ final class Responder {
     }
     long byteCount = estimateBytes(result);
     if (byteCount > 0 && !call.getCaller().buffers().tryCharge(byteCount)) {
-      resources.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
       call.sendResult(call.getCaller().buffers().createRefusal("an unconfirmed read result"));
       return;
     }

@@ -32,7 +32,8 @@ class ClientClockTest {
   private static final String KEY = "key";
   private static final int READ_COUNT = 2000;
 
-  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, spec -> spec.nodeSettings.readLease = ofMillis(100));
   private final SimulatedNode primary = cluster.getPrimary(0);
   private final SimulatedClient host = cluster.connectClient();
   private final TenureClient client = host.getApi();

@@ -50,6 +50,7 @@ abstract class ScriptedPartition {
       SimulatedCluster.startCluster(
           1,
           spec -> {
+            spec.nodeSettings.readLease = Duration.ofMillis(100);
             spec.nodeSettings.failureTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.replicaTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.joinProbation = Duration.ZERO;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.KeyValue;
 import io.tenure.client.TenureClient;
+import io.tenure.core.NodeSettings;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.shedlock.SimulatedScheduler;
 import io.tenure.verification.simulator.FrameRules;
@@ -37,6 +38,7 @@ class ShedLockTest {
   private static final int SEED_COUNT = Integer.getInteger("tenure.shedlock.seeds", 10);
   private static final Duration CALL_TIMEOUT = ofSeconds(2);
 
+  private Duration readLease = new NodeSettings().readLease;
   private SimulatedCluster cluster;
   private TenureClient observer;
 
@@ -166,6 +168,7 @@ class ShedLockTest {
 
   @Test
   void keepsTheLockThroughFreezesWithinTheReadLease() {
+    readLease = ofMillis(100);
     runScheduler(
         scheduler -> {
           // The count varies the read lease's age at the freeze.
@@ -408,7 +411,7 @@ class ShedLockTest {
   }
 
   private void startCluster(long seed) {
-    cluster = SimulatedCluster.startCluster(seed);
+    cluster = SimulatedCluster.startCluster(seed, spec -> spec.nodeSettings.readLease = readLease);
     observer = cluster.connectClient().getApi();
   }
 
