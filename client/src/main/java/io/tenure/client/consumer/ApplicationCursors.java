@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,6 +22,13 @@ final class ApplicationCursors {
   private final ShardListener listener;
   private final Map<AssignedShard, FeedCursor> savedCursors = new LinkedHashMap<>();
   private Map<AssignedShard, FeedCursor> dueCursors = Map.of();
+
+  /**
+   * The shards whose saved cursor is inside a snapshot or short of the target. The consumer
+   * completes neither until the application has stored that, so each of their advances is due.
+   */
+  private final Set<AssignedShard> incompleteShards = ConcurrentHashMap.newKeySet();
+
   private long nextIdleSaveNanos;
 
   ApplicationCursors(ConsumerInstance instance, ShardListener listener, long nowNanos) {
@@ -41,12 +49,15 @@ final class ApplicationCursors {
     List<AssignedShard> owned = instance.getShards();
     for (AssignedShard shard : List.copyOf(savedCursors.keySet())) {
       if (!owned.contains(shard)) {
+        instance.restartProcessingTimeout();
         listener.onRevoked(shard);
         savedCursors.remove(shard);
+        incompleteShards.remove(shard);
       }
     }
     for (AssignedShard shard : owned) {
       if (!savedCursors.containsKey(shard)) {
+        instance.restartProcessingTimeout();
         FeedCursor cursor = listener.onAssigned(shard).orElseGet(() -> instance.getStart(shard));
         if (!cursor.partitions().equals(shard.partitions())) {
           throw new IllegalArgumentException(
@@ -54,7 +65,7 @@ final class ApplicationCursors {
                   + shard.index());
         }
         instance.resumeShard(shard, cursor);
-        savedCursors.put(shard, cursor);
+        recordCursor(shard, cursor);
       }
     }
   }
@@ -70,7 +81,8 @@ final class ApplicationCursors {
     Map<AssignedShard, FeedCursor> selected = new LinkedHashMap<>(dueCursors);
     savedCursors.forEach(
         (shard, saved) -> {
-          if (!Collections.disjoint(duePartitions, shard.partitions())) {
+          if (incompleteShards.contains(shard)
+              || !Collections.disjoint(duePartitions, shard.partitions())) {
             FeedCursor next = cursor.selectPartitions(shard.partitions());
             if (!next.equals(saved)) {
               selected.put(shard, next);
@@ -85,6 +97,21 @@ final class ApplicationCursors {
   }
 
   void markSaved() {
-    savedCursors.putAll(dueCursors);
+    dueCursors.forEach(this::recordCursor);
+    instance.recordApplicationCursors(dueCursors);
+  }
+
+  /** Returns whether a poll without changes may have cursors that should not wait. Thread-safe. */
+  boolean hasIncompleteShards() {
+    return !incompleteShards.isEmpty();
+  }
+
+  private void recordCursor(AssignedShard shard, FeedCursor cursor) {
+    savedCursors.put(shard, cursor);
+    if (instance.isComplete(cursor)) {
+      incompleteShards.remove(shard);
+    } else {
+      incompleteShards.add(shard);
+    }
   }
 }

@@ -12,9 +12,11 @@ import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -111,6 +113,25 @@ final class ConsumerInstance {
               Optional.ofNullable(session).ifPresent(current -> current.resumeShard(shard, cursor));
               return completedFuture(true);
             });
+  }
+
+  /** Notes the cursors that the application has stored, which the next commit copies. */
+  void recordApplicationCursors(Map<AssignedShard, FeedCursor> cursors) {
+    Optional.ofNullable(session).ifPresent(current -> current.recordApplicationCursors(cursors));
+  }
+
+  /** Returns whether a shard's {@code cursor} has passed its snapshot and the target, if any. */
+  boolean isComplete(FeedCursor cursor) {
+    PositionCursor position = PositionCursor.of(cursor);
+    return position.isSnapshotComplete()
+        && (target == null
+            || (position.getClusterId().equals(client.getClusterId()) // Or the reader refuses it.
+                && position.hasReached(target.selectPartitions(position.partitions()))));
+  }
+
+  /** The timeout applies to each call of the application, not to all those of a poll together. */
+  void restartProcessingTimeout() {
+    lastPollNanos = getNanos();
   }
 
   /** Releases the shards before the next step. A later poll gets shards under new tokens. */

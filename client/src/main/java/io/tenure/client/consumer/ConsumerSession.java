@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,8 +47,8 @@ final class ConsumerSession {
   private final NavigableMap<Integer, OwnedShard> ownedShards = new ConcurrentSkipListMap<>();
   private @Nullable FeedReader reader;
 
-  /** By shard, the fencing token under which the application last supplied its cursor. */
-  private final Map<Integer, Long> resumedTokens = new ConcurrentHashMap<>();
+  /** The cursor that the application has stored for each grant of a shard. */
+  private final Map<AssignedShard, FeedCursor> cursorsOfApplication = new ConcurrentHashMap<>();
 
   /** The reader's last batch. All earlier ones are acknowledged. */
   private volatile @Nullable PendingBatch batch;
@@ -123,8 +124,12 @@ final class ConsumerSession {
 
   /** Returns whether the application has supplied the cursor of every owned shard. Thread-safe. */
   boolean isResumed() {
-    return getShards().stream()
-        .allMatch(shard -> resumedTokens.getOrDefault(shard.index(), 0L) == shard.fencingToken());
+    return cursorsOfApplication.keySet().containsAll(getShards());
+  }
+
+  /** Thread-safe. */
+  void recordApplicationCursors(Map<AssignedShard, FeedCursor> cursors) {
+    cursors.forEach(cursorsOfApplication::replace);
   }
 
   /** Makes the next reader start {@code shard} at the application's {@code cursor}. */
@@ -133,7 +138,8 @@ final class ConsumerSession {
     if (owned != null && owned.lock.fencingToken() == shard.fencingToken()) {
       closeReader();
       ownedShards.put(shard.index(), new OwnedShard(owned.lock, owned.storedCursor, cursor));
-      resumedTokens.put(shard.index(), shard.fencingToken());
+      cursorsOfApplication.keySet().retainAll(getShards());
+      cursorsOfApplication.put(shard, cursor);
       rewriteDue = true;
     }
   }
@@ -168,6 +174,12 @@ final class ConsumerSession {
         .thenCompose(
             opened -> {
               reader = opened;
+              FeedCursor start = opened.cursor();
+              getShards()
+                  .forEach(
+                      shard ->
+                          cursorsOfApplication.replace(
+                              shard, start.selectPartitions(shard.partitions())));
               return saveCursor(opened.cursor()).thenApply(saved -> opened);
             });
   }
@@ -214,8 +226,21 @@ final class ConsumerSession {
       return reader == null ? completedFuture(true) : saveCursor(mergeCommittedCursors());
     }
     int acknowledgedCount = batch.getAcknowledgedCount();
-    return saveCursor(batch.getCursorAfter(acknowledgedCount))
+    return saveCursor(getCommittableCursor(batch, acknowledgedCount))
         .thenRun(() -> committedChangeCount = earlierChangeCount + acknowledgedCount);
+  }
+
+  /**
+   * The next owner resumes from the application's cursors. A copy that was ahead of them would
+   * report a snapshot, a target or a lag that they have not reached.
+   */
+  private FeedCursor getCommittableCursor(PendingBatch pending, int acknowledgedCount) {
+    return applicationCursors
+        ? FeedCursor.merge(
+            getShards().stream()
+                .map(shard -> Objects.requireNonNull(cursorsOfApplication.get(shard)))
+                .toList())
+        : pending.getCursorAfter(acknowledgedCount);
   }
 
   /**
@@ -225,7 +250,8 @@ final class ConsumerSession {
     if (batch == null) {
       return completedFuture(true);
     }
-    PositionCursor cursor = PositionCursor.of(batch.getCursorAfter(batch.getAcknowledgedCount()));
+    PositionCursor cursor =
+        PositionCursor.of(getCommittableCursor(batch, batch.getAcknowledgedCount()));
     PositionCursor stored =
         PositionCursor.mergeCursors(
             ownedShards.values().stream().map(OwnedShard::storedCursor).toList());

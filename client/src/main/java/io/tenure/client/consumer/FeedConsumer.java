@@ -43,9 +43,10 @@ public final class FeedConsumer implements AutoCloseable {
 
   /**
    * Returns the changes after the last acknowledged one, or an empty list if {@code timeout}
-   * passes, the consumer is finished or the thread is interrupted. An instance that has lost its
-   * lease joins again. While the consumer's own partition is unavailable, this may exceed {@code
-   * timeout} by the client's call timeout.
+   * passes, the consumer is finished, the thread is interrupted, or {@link #getCursorsToStore} may
+   * have cursors that complete a snapshot or {@link FeedOptions#untilCaughtUp}. An instance that
+   * has lost its lease joins again. While the consumer's own partition is unavailable, this may
+   * exceed {@code timeout} by the client's call timeout.
    *
    * @throws RefusedException if the consumer cannot continue, such as {@code CURSOR_EXPIRED}. The
    *     instance has then released its partitions
@@ -239,6 +240,7 @@ public final class FeedConsumer implements AutoCloseable {
       if (batch.isEmpty()
           && !instance.isFinished()
           && !instance.needsApplicationCursor()
+          && (applicationCursors == null || !applicationCursors.hasIncompleteShards())
           && endNanos - startNanos < timeoutNanos) {
         pollBatch();
         return;

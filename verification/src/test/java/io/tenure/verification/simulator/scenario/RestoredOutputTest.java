@@ -139,11 +139,65 @@ class RestoredOutputTest {
         .isEqualTo(version);
   }
 
+  @Test
+  void finishesOnlyOnceTheApplicationHasStoredTheEndOfItsSnapshot() {
+    FeedOptions filtered = FeedOptions.fromSnapshot().prefix("order/7").untilCaughtUp();
+    runUntilFinished(openInstance("filtered", filtered));
+
+    assertThat(storedKeys.size()).isEqualTo(keys.contains("order/7") ? 1 : 0);
+    assertThat(storedCursors).hasSize(4);
+    assertThat(storedCursors.values()).allMatch(FeedCursor::isSnapshotComplete);
+  }
+
+  @Test
+  void finishesOnlyOnceTheApplicationHasStoredTheTarget() {
+    FeedOptions filtered = FeedOptions.fromEarliest().prefix("parcel/").untilCaughtUp();
+    FeedCursor latest;
+    try (var reader = cluster.awaitResult(client.openFeedAsync(FeedOptions.fromLatest()))) {
+      latest = reader.cursor();
+    }
+    runUntilFinished(openInstance("filtered", filtered));
+
+    assertThat(storedCursors).hasSize(4);
+    assertThat(FeedCursor.merge(storedCursors.values()).hasReached(latest)).isTrue();
+  }
+
+  @Test
+  void keepsItsShardsWhileTheirClaimsTogetherExceedTheProcessingTimeout() {
+    List<Integer> claimedShards = new ArrayList<>();
+    ConsumerOptions options =
+        ConsumerOptions.of(fromEarliest)
+            .ttl(Duration.ofSeconds(1))
+            .processingTimeout(Duration.ofSeconds(3))
+            .applicationCursors(
+                shard -> {
+                  claimedShards.add(shard.index());
+                  cluster.runFor(Duration.ofSeconds(2));
+                  return Optional.empty();
+                });
+    copyBatches(cluster.awaitResult(new Consumers(client).openInstanceAsync("mirror", options)));
+
+    assertThat(claimedShards).containsExactly(0, 1, 2);
+    assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  /** The first poll with a cursor returns before the reader has advanced in every partition. */
+  private void runUntilFinished(FeedConsumer consumer) {
+    for (int round = 0; round < 10_000 && !consumer.isFinished(); round++) {
+      copyBatch(consumer, storedCursors.isEmpty() ? Duration.ZERO : Duration.ofMillis(300));
+    }
+    assertThat(consumer.isFinished()).isTrue();
+  }
+
   private FeedConsumer openInstance(FeedOptions feed) {
+    return openInstance("mirror", feed);
+  }
+
+  private FeedConsumer openInstance(String name, FeedOptions feed) {
     ConsumerOptions options =
         ConsumerOptions.of(feed)
             .applicationCursors(shard -> Optional.ofNullable(storedCursors.get(shard.index())));
-    return cluster.awaitResult(new Consumers(client).openInstanceAsync("mirror", options));
+    return cluster.awaitResult(new Consumers(client).openInstanceAsync(name, options));
   }
 
   private void copyBatches(FeedConsumer... consumers) {
@@ -153,7 +207,11 @@ class RestoredOutputTest {
   }
 
   private void copyBatch(FeedConsumer consumer) {
-    List<Change> changes = cluster.awaitResult(consumer.pollAsync(Duration.ofMillis(300)));
+    copyBatch(consumer, Duration.ofMillis(300));
+  }
+
+  private void copyBatch(FeedConsumer consumer, Duration timeout) {
+    List<Change> changes = cluster.awaitResult(consumer.pollAsync(timeout));
     changes.forEach(change -> storedKeys.add(change.key()));
     consumer
         .getCursorsToStore()
