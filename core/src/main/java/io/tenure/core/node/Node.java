@@ -26,6 +26,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,10 @@ public final class Node {
    * @throws IOException if {@code listenAddress} cannot be bound
    */
   public void start(Address listenAddress) throws IOException {
+    // Until the registration no peer can be asked, so damaged history is kept for a later repair.
+    logs.getStore()
+        .setHistorySource(
+            (_, _, _, callback) -> context.loop().execute(() -> callback.accept(Optional.empty())));
     context.network().listen(listenAddress, acceptor::startHandshake);
     LogReplay.replayLogs(context.loop(), logs, () -> manager.start(new ManagerListener()));
   }

@@ -8,11 +8,16 @@ import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.ReplicaTransfer;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +45,7 @@ public final class Transfers {
     this.logs = logs;
     this.rebuildLimiter = rebuildLimiter;
     this.replicas = replicas;
+    logs.getStore().setHistorySource(this::fetchRecords);
   }
 
   public ReplicaTransfer createTransfer(Replica replica) {
@@ -48,6 +54,23 @@ public final class Transfers {
 
   public ConnectionHandler acceptConnection(Connection connection) {
     return new UploadSession(node, map, logs.getStore(), uploads, replicas, connection);
+  }
+
+  private void fetchRecords(
+      int partition, long fromIndex, long toIndex, Consumer<Optional<List<LogRecord>>> callback) {
+    PartitionConfig config = map.findConfig(partition);
+    List<Integer> otherIds =
+        config == null
+            ? List.of()
+            : config.assigned().stream().filter(nodeId -> nodeId != self.nodeId()).toList();
+    List<Integer> runningIds =
+        otherIds.stream().filter(nodeId -> map.isRunning(map.getNode(nodeId).toMember())).toList();
+    RecordDownload.startDownload(
+        node.loop(),
+        this,
+        new RecordDownload.Request(partition, fromIndex, toIndex, callback),
+        runningIds,
+        config != null && runningIds.size() == otherIds.size());
   }
 
   DownloadScheduler getDownloads() {

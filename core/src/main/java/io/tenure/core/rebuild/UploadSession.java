@@ -202,7 +202,7 @@ final class UploadSession implements ConnectionHandler {
       close();
       return;
     }
-    store.readBackward(
+    store.readIntactBackward(
         request.partition(),
         Math.min(request.toIndex(), historyToIndex),
         CHUNK_BYTES,

@@ -97,8 +97,9 @@ public interface LogStore {
    * Reads consecutive durable records from {@code fromIndex}, up to {@code toIndex} inclusive or
    * about {@code maxBytes}.
    *
-   * <p>The result is empty only if {@code fromIndex} is not retained. The records up to a damaged
-   * part of the history stop being retained when the damage is found.
+   * <p>The result is empty only if {@code fromIndex} is not retained. A read that finds damage
+   * waits up to 3 s for its repair. The records up to the damage are then not retained until the
+   * repair succeeds.
    */
   void read(
       int partition,
@@ -112,6 +113,16 @@ public interface LogStore {
    * ascending order. The result is empty only if {@code toIndex} is not retained.
    */
   void readBackward(int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback);
+
+  /**
+   * Like {@link #readBackward}, for another replica. It ends at damage instead of waiting, and also
+   * reads the intact records before damage that awaits its repair.
+   */
+  void readIntactBackward(
+      int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback);
+
+  /** Enables repairs. Without a source, the history up to any damage is dropped at once. */
+  void setHistorySource(HistorySource source);
 
   /**
    * Adds committed {@code records} that end just before the first index. A crash may lose them. The

@@ -13,9 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits damage in the archive to the history of the affected logs (R16). Used on the event loop.
+ * Limits damage that {@link BlockRepairs} cannot repair to the history of the affected logs (R16).
+ * Used on the event loop.
  *
- * <p>A log's records up to the damage stop being retained at once. They are dropped durably only
+ * <p>A log's records up to such damage stop being retained at once. They are dropped durably only
  * when flushed state covers them, and can then be copied from a peer.
  */
 final class ArchiveDamage {
@@ -32,31 +33,6 @@ final class ArchiveDamage {
     this.table = table;
   }
 
-  /**
-   * Reports a block whose damage makes the records of {@code log} up to {@code lastIndex} unusable.
-   */
-  void reportBlock(PartitionLog log, long lastIndex, @Nullable String reason) {
-    if (lastIndex >= log.getFirstIndex()) {
-      counters.increment(Counters.Event.ARCHIVE_CORRUPTIONS);
-      LOGGER.error(
-          "The archive is damaged; partition {} drops its history up to index {} and copies it from"
-              + " peers: {}",
-          log.partition,
-          lastIndex,
-          reason);
-      markDamaged(log, lastIndex);
-    }
-  }
-
-  /** Reports a block from a file's index, which no log may be using any more. */
-  void reportBlock(ArchiveBlock block, DataDamagedException failure) {
-    PartitionLog log = table.getLog(block.partition());
-    ArchiveIndex.Extent extent = log.findDependentExtent(block);
-    if (extent != null) {
-      reportBlock(log, Math.min(extent.lastIndex(), block.getLastIndex()), failure.getMessage());
-    }
-  }
-
   /** Reports a file whose index cannot be read. */
   void reportFile(ArchiveFile file, DataDamagedException failure) {
     counters.increment(Counters.Event.ARCHIVE_CORRUPTIONS);
@@ -70,8 +46,9 @@ final class ArchiveDamage {
   }
 
   void markDamaged(PartitionLog log, long lastIndex) {
-    if (lastIndex > Math.max(log.base.index(), log.damagedIndex)) {
-      log.damagedIndex = lastIndex;
+    if (lastIndex > Math.max(log.base.index(), log.lostIndex)) {
+      log.lostIndex = lastIndex;
+      log.damagedIndex = Math.max(log.damagedIndex, lastIndex);
       log.removalCount++;
       damagedPartitions.set(log.partition);
     }
@@ -86,9 +63,7 @@ final class ArchiveDamage {
         && damagedPartitions.stream()
             .mapToObj(table::getLog)
             .anyMatch(
-                log ->
-                    log.checkpointedIndex < log.damagedIndex
-                        && log.damagedIndex <= log.commitIndex);
+                log -> log.checkpointedIndex < log.lostIndex && log.lostIndex <= log.commitIndex);
   }
 
   /** Drops the damaged history that flushed state covers, and returns whether there was any. */
@@ -96,14 +71,13 @@ final class ArchiveDamage {
     boolean dropped = false;
     for (int partition : damagedPartitions.stream().toArray()) {
       PartitionLog log = table.getLog(partition);
-      if (log.damagedIndex > 0 && log.damagedIndex <= log.checkpointedIndex) {
+      if (log.lostIndex > 0 && log.lostIndex <= log.checkpointedIndex) {
         // See LogStore.mayLackHistory.
-        log.advanceBase(
-            new LogPosition(0, log.damagedIndex), table.clock.getElapsedNanos(nowNanos));
+        log.advanceBase(new LogPosition(0, log.lostIndex), table.clock.getElapsedNanos(nowNanos));
         droppedPartitions.add(partition);
         dropped = true;
       }
-      damagedPartitions.set(partition, log.damagedIndex > 0);
+      damagedPartitions.set(partition, log.lostIndex > 0);
     }
     return dropped;
   }

@@ -71,15 +71,28 @@ final class ArchiveReader implements Closeable {
         location = header.previousLocation();
         lastIndex = Math.min(lastIndex, header.firstIndex() - 1);
       }
-      for (ChainBlock block : collector.toReadOrder(blocks.reversed())) {
-        if (!collector.isFull()) {
-          lastIndex = block.lastIndex;
-          collector.addRecords(
-              decodeRecords(block.header, readPayload(block.header), fromIndex, toIndex));
-        }
-      }
     } catch (DataDamagedException failure) {
-      throw new DamagedBlockException(lastIndex, failure);
+      if (collector.isBackward()) {
+        readBlocks(blocks, fromIndex, toIndex, collector); // They follow the damage.
+      }
+      throw new DamagedBlockException(location, lastIndex, failure);
+    }
+    readBlocks(blocks, fromIndex, toIndex, collector);
+  }
+
+  private void readBlocks(
+      List<ChainBlock> descendingBlocks, long fromIndex, long toIndex, RecordCollector collector)
+      throws IOException {
+    for (ChainBlock block : collector.toReadOrder(descendingBlocks.reversed())) {
+      if (collector.isFull()) {
+        return;
+      }
+      try {
+        collector.addRecords(
+            decodeRecords(block.header, readPayload(block.header), fromIndex, toIndex));
+      } catch (DataDamagedException failure) {
+        throw new DamagedBlockException(block.header.location(), block.lastIndex, failure);
+      }
     }
   }
 

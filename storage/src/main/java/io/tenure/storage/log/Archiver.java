@@ -8,6 +8,7 @@ import io.tenure.storage.FileHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -16,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Runs the archive's jobs one at a time and in rotation: archive a segment, write prepended
- * history, delete a file, verify a file, drop damaged history. Used on the event loop.
+ * history, delete a file, verify a file, repair a file, drop damaged history. Used on the event
+ * loop.
  *
  * <p>A job creates its files, changes the {@link LogTable}, saves the manifest, and only then
  * deletes or recycles a file.
@@ -34,6 +36,7 @@ final class Archiver {
   private final LogReader reader;
   private final Retention retention;
   private final HistoryBuffer history;
+  private final BlockRepairs repairs;
   private final Worker worker;
 
   /** Each starts its job and returns true, or returns false if there is nothing to do. */
@@ -43,6 +46,7 @@ final class Archiver {
           this::deleteExpiredFile,
           this::flushHistory,
           this::verifyNextFile,
+          this::repairFile,
           this::dropDamagedHistory);
 
   private int nextJobIndex;
@@ -70,7 +74,8 @@ final class Archiver {
       Journal journal,
       LogReader reader,
       Retention retention,
-      HistoryBuffer history) {
+      HistoryBuffer history,
+      BlockRepairs repairs) {
     this.context = context;
     this.directory = recovery.directory;
     this.manifestFiles = recovery.manifestFiles;
@@ -81,6 +86,7 @@ final class Archiver {
     this.reader = reader;
     this.retention = retention;
     this.history = history;
+    this.repairs = repairs;
     this.worker = context.workers().createWorker("archive-write");
     if (!retention.getFilesById().isEmpty()) {
       lastFileId = retention.getFilesById().lastKey();
@@ -348,15 +354,53 @@ final class Archiver {
     if (damage.isDamaged(file)) {
       return false;
     }
+    verifyFile(file);
+    return true;
+  }
+
+  private void verifyFile(ArchiveFile file) {
     readIndex(
         file,
         blocks ->
             worker.submit(
                 () -> ArchiveReader.findDamagedBlocks(directory, blocks),
                 failures -> {
-                  failures.forEach(damage::reportBlock);
+                  repairs.reportFile(file, blocks, failures);
                   finishJob();
                 }));
+  }
+
+  /** Verifies a file in which a read has found damage, or writes its blocks that were fetched. */
+  private boolean repairFile() {
+    repairs.removeObsoleteRepairs(
+        fileId -> {
+          ArchiveFile file = retention.getFilesById().get(fileId);
+          return file == null || damage.isDamaged(file);
+        });
+    ArchiveFile unverified = retention.getFilesById().get(repairs.findUnverifiedFileId());
+    if (unverified != null) {
+      verifyFile(unverified);
+      return true;
+    }
+    ArchiveFile file = retention.getFilesById().get(repairs.findRepairableFileId());
+    if (file == null || space.isFull()) {
+      return false;
+    }
+    Map<Long, byte[]> blocksByLocation = repairs.getReplacements(file.id());
+    space.submitWrite(
+        worker,
+        () -> {
+          ArchiveRewriter.replaceBlocks(directory, file, blocksByLocation);
+          return blocksByLocation.keySet();
+        },
+        locations ->
+            reader.releaseFile(
+                file.id(),
+                () -> {
+                  repairs.completeRepairs(locations);
+                  finishJob();
+                }),
+        this::abortJob);
     return true;
   }
 

@@ -7,10 +7,12 @@ import java.io.IOException;
 final class DamagedBlockException extends IOException {
   private static final long serialVersionUID = 1;
 
+  final long location;
   final long lastIndex;
 
-  DamagedBlockException(long lastIndex, DataDamagedException cause) {
+  DamagedBlockException(long location, long lastIndex, DataDamagedException cause) {
     super(cause.getMessage(), cause);
+    this.location = location;
     this.lastIndex = lastIndex;
   }
 }

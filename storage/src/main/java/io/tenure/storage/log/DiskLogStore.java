@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.store.ClockSample;
+import io.tenure.core.store.HistorySource;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
 import io.tenure.core.store.StoreCounter;
@@ -33,6 +34,7 @@ public final class DiskLogStore implements LogStore, Closeable {
   private final LogTable table;
   private final DiskSpace space;
   private final ArchiveDamage damage;
+  private final BlockRepairs repairs;
   private final Journal journal;
   private final LogReader reader;
   private final Retention retention;
@@ -66,10 +68,11 @@ public final class DiskLogStore implements LogStore, Closeable {
         new SegmentPool(context, recovery.directory, space, recovery.segments.getLast());
     journal = new Journal(context, space, pool, recovery.segments, new JournalListener());
     lostRecordFiles = new LostRecordFiles(context, recovery.directory, space);
-    reader = new LogReader(context, recovery.directory, journal, damage);
+    repairs = new BlockRepairs(context, table, damage, this::startArchiveJob);
+    reader = new LogReader(context, recovery.directory, journal, repairs);
     retention = new Retention(context, table, space, damage, recovery.archiveFiles);
     history = new HistoryBuffer(context, table, retention);
-    archiver = new Archiver(context, recovery, space, journal, reader, retention, history);
+    archiver = new Archiver(context, recovery, space, journal, reader, retention, history, repairs);
     tick = context.loop().schedule(TICK_NANOS, this::onTick);
     segmentStartNanos = context.loop().getNanos();
     changedSinceTick = !table.getLogs().isEmpty();
@@ -226,13 +229,25 @@ public final class DiskLogStore implements LogStore, Closeable {
       int maxBytes,
       Consumer<List<LogRecord>> callback) {
     reader.read(
-        table.getLog(partition), fromIndex, toIndex, /* backward= */ false, maxBytes, callback);
+        table.getLog(partition), fromIndex, toIndex, LogReader.Mode.FORWARD, maxBytes, callback);
   }
 
   @Override
   public void readBackward(
       int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback) {
-    reader.read(table.getLog(partition), 0, toIndex, /* backward= */ true, maxBytes, callback);
+    reader.read(table.getLog(partition), 0, toIndex, LogReader.Mode.BACKWARD, maxBytes, callback);
+  }
+
+  @Override
+  public void readIntactBackward(
+      int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback) {
+    reader.read(
+        table.getLog(partition), 0, toIndex, LogReader.Mode.INTACT_BACKWARD, maxBytes, callback);
+  }
+
+  @Override
+  public void setHistorySource(HistorySource source) {
+    repairs.setSource(source);
   }
 
   @Override
@@ -362,6 +377,10 @@ public final class DiskLogStore implements LogStore, Closeable {
     return buffer;
   }
 
+  private void startArchiveJob() {
+    archiver.startNextJob();
+  }
+
   private void addDirtyLog(PartitionLog log) {
     if (!log.commitIndexDirty && !log.clockSampleDirty) {
       dirtyLogs.add(log);
@@ -393,6 +412,7 @@ public final class DiskLogStore implements LogStore, Closeable {
       // A segment that fills slowly is archived early, so that its records expire.
       journal.requestRotation();
     }
+    repairs.onTick();
     archiver.onTick();
     lostRecordFiles.onTick();
   }

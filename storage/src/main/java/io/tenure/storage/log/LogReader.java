@@ -16,19 +16,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReader implements Closeable {
   private final Journal journal;
-  private final ArchiveDamage damage;
+  private final BlockRepairs repairs;
   private final ArchiveReader archiveReader;
   private final Worker journalWorker;
   private final Worker archiveWorker;
+
+  /** Where a read starts, and how it treats damage. */
+  enum Mode {
+    FORWARD,
+    BACKWARD,
+    /** See {@link io.tenure.core.store.LogStore#readIntactBackward}. */
+    INTACT_BACKWARD
+  }
 
   /** Blocking work that reads consecutive records. */
   private interface Step {
     void readInto(RecordCollector collector) throws IOException;
   }
 
-  LogReader(NodeContext context, LogDirectory directory, Journal journal, ArchiveDamage damage) {
+  LogReader(NodeContext context, LogDirectory directory, Journal journal, BlockRepairs repairs) {
     this.journal = journal;
-    this.damage = damage;
+    this.repairs = repairs;
     this.archiveReader = new ArchiveReader(directory);
     this.journalWorker = context.workers().createWorker("journal-read");
     this.archiveWorker = context.workers().createWorker("archive-read");
@@ -36,16 +44,17 @@ final class LogReader implements Closeable {
 
   /**
    * Reads about {@code maxBytes} of the records from {@code fromIndex} to {@code toIndex}, starting
-   * at {@code toIndex} if {@code backward}.
+   * at {@code toIndex} unless {@code mode} is forward.
    */
   void read(
       PartitionLog log,
       long fromIndex,
       long toIndex,
-      boolean backward,
+      Mode mode,
       int maxBytes,
       Consumer<List<LogRecord>> callback) {
-    Runnable retry = () -> read(log, fromIndex, toIndex, backward, maxBytes, callback);
+    Runnable retry = () -> read(log, fromIndex, toIndex, mode, maxBytes, callback);
+    boolean backward = mode != Mode.FORWARD;
     long startIndex = backward ? toIndex : fromIndex;
     long durableIndex =
         log.toLastIndex(log.journalRecords.countBefore(journal.getDurablePosition()));
@@ -56,7 +65,9 @@ final class LogReader implements Closeable {
     Plan plan =
         new Plan(
             log,
-            Math.max(fromIndex, log.getFirstIndex()),
+            Math.max(
+                fromIndex,
+                mode == Mode.INTACT_BACKWARD ? log.getFirstStoredIndex() : log.getFirstIndex()),
             Math.min(toIndex, durableIndex),
             backward,
             maxBytes);
@@ -70,11 +81,16 @@ final class LogReader implements Closeable {
           // The result describes the log at the time of the callback.
           if (log.removalCount != removalCount || log.isRetained(startIndex) != retained) {
             retry.run();
-          } else if (plan.failure != null) {
-            damage.reportBlock(log, plan.failure.lastIndex, plan.failure.getMessage());
-            retry.run();
-          } else {
+          } else if (plan.failure == null) {
             callback.accept(records);
+          } else {
+            repairs.reportBlock(
+                log, plan.failure.location, plan.failure.lastIndex, plan.failure.getMessage());
+            if (mode == Mode.INTACT_BACKWARD) {
+              callback.accept(records);
+            } else {
+              repairs.awaitRepair(plan.failure.location, retry);
+            }
           }
         });
   }

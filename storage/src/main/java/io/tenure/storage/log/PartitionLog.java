@@ -46,6 +46,9 @@ final class PartitionLog {
    */
   long damagedIndex;
 
+  /** The part of {@link #damagedIndex} that cannot be repaired and will be dropped, or 0. */
+  long lostIndex;
+
   long archivedIndex;
   long commitIndex;
   long checkpointedIndex;
@@ -62,6 +65,14 @@ final class PartitionLog {
   long getFirstIndex() {
     if (damagedIndex > 0) {
       return damagedIndex + 1;
+    }
+    return getFirstStoredIndex();
+  }
+
+  /** Like {@link #getFirstIndex}, but includes the records before damage that may be repaired. */
+  long getFirstStoredIndex() {
+    if (lostIndex > 0) {
+      return lostIndex + 1;
     }
     return (pendingHistory.isEmpty() ? base.index() : pendingHistory.getLast().getPreviousIndex())
         + 1;
@@ -139,6 +150,7 @@ final class PartitionLog {
 
   void truncate(long fromIndex) {
     damagedIndex = fromIndex - 1 > base.index() ? Math.min(damagedIndex, fromIndex - 1) : 0;
+    lostIndex = Math.min(lostIndex, damagedIndex);
     journalRecords.truncate(
         fromIndex <= archivedIndex ? 0 : toJournalIndex(Math.min(fromIndex, getLastIndex() + 1)));
     journalGaps.removeFrom(fromIndex);
@@ -168,6 +180,9 @@ final class PartitionLog {
     archiveIndex.removeThrough(newBase.index());
     if (damagedIndex <= newBase.index()) {
       damagedIndex = 0;
+    }
+    if (lostIndex <= newBase.index()) {
+      lostIndex = 0;
     }
     base = newBase;
     baseNanos = newBaseNanos;

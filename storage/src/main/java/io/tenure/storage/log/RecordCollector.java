@@ -22,6 +22,10 @@ final class RecordCollector {
     return backward ? ascendingElements.reversed() : ascendingElements;
   }
 
+  boolean isBackward() {
+    return backward;
+  }
+
   boolean isFull() {
     return remainingBytes <= 0;
   }

@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator;
 
 import io.tenure.core.store.ClockSample;
+import io.tenure.core.store.HistorySource;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
 import io.tenure.core.store.StoreCounter;
@@ -97,6 +98,18 @@ final class ObservedLogStore implements LogStore {
       int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback) {
     store.readBackward(
         partition, toIndex, maxBytes, createReadObserver(partition).andThen(callback));
+  }
+
+  @Override
+  public void readIntactBackward(
+      int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback) {
+    store.readIntactBackward(
+        partition, toIndex, maxBytes, createReadObserver(partition).andThen(callback));
+  }
+
+  @Override
+  public void setHistorySource(HistorySource source) {
+    store.setHistorySource(source);
   }
 
   @Override

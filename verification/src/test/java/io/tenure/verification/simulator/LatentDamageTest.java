@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -67,6 +68,48 @@ class LatentDamageTest {
     assertKeysAreReadable();
     assertThat(cluster.getCount(Counters.Event.ARCHIVE_CORRUPTIONS)).isPositive();
     assertHistoryIsComplete();
+  }
+
+  /** The reader or the scrub finds the damage, while all nodes run or before the third returns. */
+  @ParameterizedTest
+  @CsvSource({"1, reader", "50, reader", "1, scrub", "50, scrub", "50, outage"})
+  void repairsDifferentBlocksOnAllReplicasOfPartition(int offset, String trigger) {
+    writeKeys(1, trigger.equals("reader") ? Duration.ofHours(24) : Duration.ofSeconds(2));
+    // A restart empties the caches of recent records.
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      SimulatedDirectory directory = getLogDirectory(cluster.getNodes().get(nodeIndex));
+      List<String> names =
+          directory.listFiles().stream().filter(name -> name.startsWith("archive-")).toList();
+      directory.flipBit(names.get(nodeIndex), FILE_HEADER_BYTES + offset);
+      if (trigger.equals("outage") && nodeIndex == 0) {
+        directory.flipBit(names.get(1), FILE_HEADER_BYTES + offset);
+      }
+    }
+    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+    if (trigger.equals("outage")) {
+      cluster.runFor(SETTLE_TIME.multipliedBy(3));
+    }
+    cluster.getNodes().get(2).start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(readFeed()).containsExactlyElementsOf(keys);
+    cluster.runFor(SETTLE_TIME);
+    assertThat(readFeed()).containsExactlyElementsOf(keys);
+    assertThat(cluster.getCount(Counters.Event.ARCHIVE_CORRUPTIONS)).isPositive();
+    cluster.getNodes().forEach(node -> assertThat(node.getFirstRetainedIndex(0)).isOne());
+  }
+
+  @Test
+  void dropsHistoryUpToBlockThatIsDamagedOnAllReplicas() {
+    writeKeys(1, Duration.ofSeconds(2));
+    for (SimulatedNode node : cluster.getNodes()) {
+      getLogDirectory(node).flipBit("archive-0000000001", FILE_HEADER_BYTES + 1);
+    }
+    cluster.runFor(SETTLE_TIME.multipliedBy(2));
+    assertKeysAreReadable();
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertThat(node.getFirstRetainedIndex(0)).isBetween(2L, (long) KEYS_PER_PARTITION);
+    }
   }
 
   @Test
@@ -263,11 +306,15 @@ class LatentDamageTest {
   }
 
   private void writeKeys(Duration scrubInterval) {
+    writeKeys(PARTITION_COUNT, scrubInterval);
+  }
+
+  private void writeKeys(int partitionCount, Duration scrubInterval) {
     cluster =
         SimulatedCluster.startCluster(
             1,
             spec -> {
-              spec.partitionCount = PARTITION_COUNT;
+              spec.partitionCount = partitionCount;
               spec.nodeSettings.scrubInterval = scrubInterval;
               spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
             });
