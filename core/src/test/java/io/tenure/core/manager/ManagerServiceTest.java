@@ -446,6 +446,20 @@ final class ManagerServiceTest {
         .isEqualTo("UNAVAILABLE");
   }
 
+  @Test
+  void keepsLearnedManagersWhenRestartedOnesAnnounceOutdatedMembers() {
+    extraNode.startProcess(List.of(group.getAddresses().getFirst()));
+    simulation.runUntil(() -> extraNode.self != null, TIMEOUT);
+    group.leader.process.kill();
+    group.outdatedAddresses = List.of(group.getAddresses().getFirst());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    group.outdatedAddresses = null;
+    group.electLeader(1);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(group.leader.service.findStatus().getUnlinkedNodeIdsList()).isEmpty();
+  }
+
   private void startNode(ModelNode node) {
     node.startProcess(group.getAddresses());
   }

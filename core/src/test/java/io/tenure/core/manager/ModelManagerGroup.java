@@ -25,6 +25,9 @@ final class ModelManagerGroup {
   Manager leader;
   int commonFeatureLevel;
 
+  /** If not null, the members that managers announce, as before they have applied their logs. */
+  List<Address> outdatedAddresses;
+
   ModelManagerGroup(Simulation simulation, ClusterSettings settings) {
     log.add(settings.toBootstrapCommand());
     for (int i = 0; i < 3; i++) {
@@ -79,7 +82,7 @@ final class ModelManagerGroup {
 
     @Override
     public List<Address> getMemberAddresses() {
-      return getAddresses();
+      return outdatedAddresses == null ? getAddresses() : outdatedAddresses;
     }
 
     @Override

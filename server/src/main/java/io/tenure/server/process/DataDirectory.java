@@ -1,6 +1,5 @@
 package io.tenure.server.process;
 
-import io.tenure.runtime.Directory;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.Closeable;
@@ -18,10 +17,10 @@ public final class DataDirectory implements Closeable {
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
-  private final Directory directory;
+  private final FileSystemDirectory directory;
   private final LockFile lock;
 
-  private DataDirectory(Path path, Directory directory, LockFile lock) {
+  private DataDirectory(Path path, FileSystemDirectory directory, LockFile lock) {
     this.path = path;
     this.directory = directory;
     this.lock = lock;
@@ -37,7 +36,7 @@ public final class DataDirectory implements Closeable {
     if (Files.exists(path) && !Files.isDirectory(path)) {
       throw new ConfigurationException("data directory %s is not a directory".formatted(path));
     }
-    Directory directory = FileSystemDirectory.open(path);
+    FileSystemDirectory directory = FileSystemDirectory.open(path);
     Path realPath = path.toRealPath();
     LockFile lock = LockFile.tryLock(path);
     if (lock == null) {
@@ -68,8 +67,14 @@ public final class DataDirectory implements Closeable {
     return path;
   }
 
+  /** See {@link FileSystemDirectory#checkPath}. Thread-safe. */
+  void checkPath() throws IOException {
+    directory.checkPath();
+  }
+
   /** Creates or replaces the file {@code name} atomically and durably. */
   public void replaceFile(String name, byte[] content) throws IOException {
+    checkPath();
     FileOperations.replaceFile(path.resolve(name), name + ".tmp", content);
   }
 

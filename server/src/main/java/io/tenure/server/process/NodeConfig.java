@@ -33,6 +33,11 @@ public record NodeConfig(
     var _ = new NodeDescriptor(name, advertisedAddress, host, zone, new UUID(0, 0));
   }
 
+  NodeConfig withManagers(List<Address> newManagers) {
+    return new NodeConfig(
+        name, dataDirectory, listenAddress, advertisedAddress, host, zone, newManagers, settings);
+  }
+
   NodeDescriptor createDescriptor(UUID storeId) {
     return new NodeDescriptor(name, advertisedAddress, host, zone, storeId);
   }

@@ -74,6 +74,11 @@ final class NodeDirectory implements NodeStorage, Closeable {
     }
   }
 
+  /** See {@link FileSystemDirectory#checkPath}. Thread-safe. */
+  void checkPath() throws IOException {
+    dataDirectory.checkPath();
+  }
+
   Path getJournalPath() {
     return resolvePath(JOURNAL_DIRECTORY);
   }
@@ -84,6 +89,7 @@ final class NodeDirectory implements NodeStorage, Closeable {
 
   @Override
   public LogStore openLogStore(NodeContext context, List<Closeable> resources) throws IOException {
+    checkPath();
     DiskLogStore store =
         DiskLogStore.open(
             context, FileSystemDirectory.open(getJournalPath()), BootClock.readBootId());
@@ -122,6 +128,7 @@ final class NodeDirectory implements NodeStorage, Closeable {
    */
   @Override
   public void resetStores() throws IOException {
+    checkPath();
     for (StoreVolume volume : volumes) {
       volume.lockDirectory();
       volume.deleteIncompleteStore();

@@ -88,8 +88,10 @@ public final class NodeProcess extends ServerProcess {
       throws IOException {
     NettyEventLoop loop = runtime.getLoop();
     Network network = runtime.createNetwork(findSecurity());
+    ManagerAddressFile managers = new ManagerAddressFile(config.dataDirectory(), config.managers());
+    NodeConfig startConfig = config.withManagers(managers.getAddresses());
     ClusterDiscovery discovery =
-        new ClusterDiscovery(loop, network, config.managers(), directory.getClusterId());
+        new ClusterDiscovery(loop, network, startConfig.managers(), directory.getClusterId());
     CompletableFuture<UUID> clusterId = discovery.discoverClusterId();
     runtime.awaitAny(clusterId, stopRequest);
     if (stopRequest.isDone()) {
@@ -102,7 +104,8 @@ public final class NodeProcess extends ServerProcess {
     CompletableFuture<NodeAssembly> assembly =
         loop.submit(
             () -> {
-              NodeAssembly node = NodeAssembly.startNode(context, config, directory, resources);
+              NodeAssembly node =
+                  NodeAssembly.startNode(context, startConfig, directory, resources);
               updateReport();
               node.managerLink().setReportSupplier(() -> addSecurityStatus(report));
               return node;
@@ -122,7 +125,9 @@ public final class NodeProcess extends ServerProcess {
       runtime.awaitAny(
           stopRequest,
           new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS));
+      directory.checkPath();
       loop.execute(eventLog::logNewEvents);
+      managers.saveAddresses(assembly.join().managerLink().getManagerAddresses());
       updateReport();
       if (directory.needsSpaceOfDamagedCopies(config.settings())) {
         CompletableFuture<Optional<ClusterMap>> map =

@@ -15,9 +15,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,72 @@ class NodeProcessTest {
           .isInstanceOf(ConfigurationException.class)
           .hasMessageContaining("cluster id is " + otherClusterId);
     }
+  }
+
+  /** The renames have the effect of a mount: the path leads to another directory. */
+  @Test
+  void stopsWithoutChangingVolumeThatIsMountedOverItsDirectory(@TempDir Path parent)
+      throws Exception {
+    runUntilStoreIdDiffers(null);
+    Path volume = Files.move(nodePath, parent.resolve("volume"));
+    Map<Path, FileTime> expectedTimes = readModificationTimes(volume);
+    try (NodeProcess node = NodeProcess.start(config)) {
+      awaitRegistration(node);
+      Files.move(nodePath, parent.resolve("mount-point"));
+      Files.move(volume, nodePath);
+      assertThatThrownBy(() -> node.getTermination().get()).hasCauseInstanceOf(IOException.class);
+    }
+    assertThat(readModificationTimes(nodePath)).isEqualTo(expectedTimes);
+  }
+
+  @Test
+  void rejoinsThroughLearnedAddressAfterItsOnlyManagerWasReplaced(@TempDir Path successorPath)
+      throws Exception {
+    Address successorAddress = findFreeAddress();
+    try (ManagerProcess _ =
+            ManagerProcess.start(
+                new ManagerConfig(successorPath, successorAddress, new ManagerSettings()));
+        NettyEventLoop loop = NettyEventLoop.start("replace")) {
+      try (NodeProcess node = NodeProcess.start(config)) {
+        awaitRegistration(node);
+        new GroupClient(loop, loop.getNetwork())
+            .replaceManager(
+                config.managers(),
+                config.managers().getFirst(),
+                successorAddress,
+                Duration.ofSeconds(60))
+            .get();
+        while (!Files.exists(nodePath.resolve(ManagerAddressFile.NAME))) {
+          Thread.sleep(20);
+        }
+      }
+      manager.close();
+      try (NodeProcess node = NodeProcess.start(config)) {
+        awaitRegistration(node);
+      }
+    }
+    List<Address> otherManagers = List.of(new Address("other", 7800));
+    assertThat(new ManagerAddressFile(nodePath, otherManagers).getAddresses())
+        .isEqualTo(otherManagers);
+  }
+
+  private static void awaitRegistration(NodeProcess node) throws Exception {
+    NodeProcess.Parts parts;
+    while ((parts = node.findParts()) == null
+        || !parts.loop().submit(parts.assembly().managerLink()::isAttached).get()) {
+      assertThat(node.getTermination()).isNotDone();
+      Thread.sleep(20);
+    }
+  }
+
+  private static Map<Path, FileTime> readModificationTimes(Path directory) throws IOException {
+    Map<Path, FileTime> timesByPath = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        timesByPath.put(directory.relativize(path), Files.getLastModifiedTime(path));
+      }
+    }
+    return timesByPath;
   }
 
   private UUID runUntilStoreIdDiffers(UUID oldStoreId) throws Exception {

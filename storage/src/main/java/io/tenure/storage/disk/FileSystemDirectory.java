@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -25,10 +27,12 @@ public final class FileSystemDirectory implements Directory {
 
   private final Path path;
   private final FileStore fileStore;
+  private final Object fileKey;
 
   private FileSystemDirectory(Path path) throws IOException {
     this.path = path;
     this.fileStore = Files.getFileStore(path);
+    this.fileKey = readFileKey(path);
   }
 
   /** Opens {@code path}, and durably creates it and its parents if they are absent. */
@@ -38,8 +42,25 @@ public final class FileSystemDirectory implements Directory {
     return new FileSystemDirectory(absolutePath);
   }
 
+  /**
+   * Fails if the path no longer leads to the directory that was opened, as after a volume was
+   * mounted over it. A file operation would then damage the store on that volume.
+   */
+  public void checkPath() throws IOException {
+    if (!fileKey.equals(readFileKey(path))) {
+      throw new IOException(
+          "%s is no longer the directory that this process opened; a volume was mounted over it, or it was replaced"
+              .formatted(path));
+    }
+  }
+
+  private static Object readFileKey(Path path) throws IOException {
+    return Objects.requireNonNull(Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+  }
+
   @Override
   public List<String> listFiles() throws IOException {
+    checkPath();
     try (Stream<Path> entries = Files.list(path)) {
       return entries
           .filter(Files::isRegularFile)
@@ -51,22 +72,26 @@ public final class FileSystemDirectory implements Directory {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
+    checkPath();
     return new FileSystemFile(path.resolve(name));
   }
 
   @Override
   public void renameFile(String source, String target) throws IOException {
+    checkPath();
     Files.move(path.resolve(source), path.resolve(target), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
+    checkPath();
     Files.deleteIfExists(path.resolve(name));
   }
 
   /** Frees the blocks in steps, because a device serves no sync while it discards them. */
   @Override
   public void deleteUnusedFile(String name) throws IOException {
+    checkPath();
     Path filePath = path.resolve(name);
     try (FileChannel channel = FileChannel.open(filePath, StandardOpenOption.WRITE)) {
       // An operator's copy may be a link to the same blocks.

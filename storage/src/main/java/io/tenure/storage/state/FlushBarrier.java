@@ -1,6 +1,7 @@
 package io.tenure.storage.state;
 
 import io.tenure.storage.ProcessHalt;
+import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.IOException;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.FlushJobInfo;
@@ -18,17 +19,21 @@ final class FlushBarrier extends AbstractEventListener {
 
   volatile Action action = () -> {};
 
-  FlushBarrier() {
+  private final FileSystemDirectory directory;
+
+  FlushBarrier(FileSystemDirectory directory) {
     super(EnabledEventCallback.ON_FLUSH_BEGIN);
+    this.directory = directory;
   }
 
   /** RocksDB has selected the write buffers by now. A listener cannot make their flush fail. */
   @Override
   public void onFlushBegin(RocksDB database, FlushJobInfo job) {
     try {
+      directory.checkPath();
       action.run();
     } catch (IOException | RuntimeException | Error failure) {
-      LOGGER.error("The process ends, because the state store cannot sync its values", failure);
+      LOGGER.error("The process ends, because the state store cannot flush safely", failure);
       ProcessHalt.haltProcess();
     }
   }

@@ -2,7 +2,6 @@ package io.tenure.storage.state;
 
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.ByteWriter;
-import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.DiskErrors;
@@ -109,7 +108,7 @@ final class RocksStateStore implements StateStore {
    * @throws IOException if the store has another cluster id or format version
    */
   static RocksStateStore open(Path path, UUID clusterId, long memoryBytes) throws IOException {
-    Directory directory = FileSystemDirectory.open(path);
+    FileSystemDirectory directory = FileSystemDirectory.open(path);
     List<String> names = directory.listFiles();
     Path headerPath = path.resolve(HEADER_FILE_NAME);
     boolean exists =
@@ -128,7 +127,7 @@ final class RocksStateStore implements StateStore {
     loadNativeLibrary(path);
     AsciiPath databasePath = AsciiPath.open(path);
     RateLimiter rateLimiter = new RateLimiter(UNLIMITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
-    FlushBarrier flushBarrier = new FlushBarrier();
+    FlushBarrier flushBarrier = new FlushBarrier(directory);
     Options options =
         createOptions(memoryBytes)
             .setRateLimiter(rateLimiter)

@@ -64,7 +64,8 @@ final class LeaderConnector {
   private final Map<Address, ManagerConnection> candidates = new LinkedHashMap<>();
   private final Map<Address, GrowingTimeout> handshakeTimeouts = new HashMap<>();
   private final Set<Address> incompatibleSeeds = new HashSet<>();
-  private List<Address> memberAddresses = List.of();
+  private final Set<Address> memberAddresses = new LinkedHashSet<>();
+  private volatile List<Address> confirmedAddresses = List.of();
   private @Nullable ManagerConnection leader;
   private @Nullable ScheduledTask retryTask;
   private long retryNanos = MIN_RETRY_NANOS;
@@ -91,6 +92,11 @@ final class LeaderConnector {
     nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
     cancelRetry();
     retryTask = loop.schedule(Math.max(0, nextSearchNanos - nowNanos), this::connectCandidates);
+  }
+
+  /** Returns the members that a leader last announced, or none. Thread-safe. */
+  List<Address> getConfirmedAddresses() {
+    return confirmedAddresses;
   }
 
   /** Sends {@code message} if a leader is connected. */
@@ -137,6 +143,17 @@ final class LeaderConnector {
     candidates.clear();
     cancelRetry();
     listener.onLeaderConnected();
+  }
+
+  /** Only a leader has applied its log. Another manager may list the members of long ago. */
+  private void recordMembers(Leadership leadership) {
+    List<Address> addresses =
+        leadership.getMemberAddressesList().stream().map(Address::parse).toList();
+    if (leadership.getLeader()) {
+      memberAddresses.clear();
+      confirmedAddresses = addresses;
+    }
+    memberAddresses.addAll(addresses);
   }
 
   private void cancelRetry() {
@@ -196,8 +213,7 @@ final class LeaderConnector {
       Leadership leadership = message.getLeadership();
       if (leadership.getMemberAddressesCount() > 0) {
         try {
-          memberAddresses =
-              leadership.getMemberAddressesList().stream().map(Address::parse).toList();
+          recordMembers(leadership);
         } catch (IllegalArgumentException e) {
           throw new MalformedDataException(
               "manager %s sent an invalid member: %s".formatted(address, e.getMessage()));

@@ -198,6 +198,11 @@ public final class NetworkManagerLink implements ManagerLink {
     return attached;
   }
 
+  /** Returns the managers that a leader last announced, or none. Thread-safe. */
+  public List<Address> getManagerAddresses() {
+    return connector.getConfirmedAddresses();
+  }
+
   /** Sets the source of what this node reports about itself. */
   public void setReportSupplier(Supplier<ServerReport> reportSupplier) {
     this.reportSupplier = reportSupplier;
