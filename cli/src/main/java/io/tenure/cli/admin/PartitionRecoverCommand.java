@@ -12,6 +12,7 @@ import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
+import io.tenure.protocol.map.ClockIndex;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -2,10 +2,14 @@ package io.tenure.cli.backup;
 
 import io.tenure.client.FeedCursor;
 import io.tenure.client.system.Backups;
+import io.tenure.protocol.map.ClockIndex;
+import io.tenure.protocol.map.PartitionConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint) {
   static final String NAME_PATTERN = "chain-\\d{9}";
+
+  private static final int SKIPPED_GENERATIONS = 16;
+
+  /** Exceeds the 77 s by which a restored cluster of an earlier release can pass the clock. */
+  private static final Duration MAX_CLOCK_WAIT = Duration.ofMinutes(2);
 
   /** Returns the chains of any backup, oldest first. There is at least one. */
   static List<Chain> readChains(Path directory) throws IOException {
@@ -51,13 +60,16 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return chains;
   }
 
-  /** A log shows that the snapshot was complete, so that a lost manifest counts as damage. */
+  /**
+   * A log shows that the snapshot was complete, so that a lost manifest counts as damage. An I/O
+   * error is no absence, since a directory without a snapshot is deleted.
+   */
   static boolean hasSnapshot(Path directory) {
-    return Files.exists(directory.resolve(Manifest.FILE_NAME)) || hasLog(directory);
+    return !Files.notExists(directory.resolve(Manifest.FILE_NAME)) || hasLog(directory);
   }
 
   private static boolean hasLog(Path directory) {
-    return Files.exists(ChangeFile.getSegmentPath(directory, 0));
+    return !Files.notExists(ChangeFile.getSegmentPath(directory, 0));
   }
 
   static List<Path> listDirectories(Path parent) throws IOException {
@@ -92,6 +104,13 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return chains.stream().map(Chain::getEndTime).max(Instant::compareTo).orElseThrow();
   }
 
+  /** Returns the earliest time at which the log can be cut. */
+  Instant getFirstRestoreTime() {
+    return Instant.ofEpochMilli(
+        Math.max(
+            getStartTime().toEpochMilli(), checkpoint == null ? 0 : checkpoint.undatedMillis()));
+  }
+
   boolean coversTime(Instant time) {
     return !time.isBefore(getStartTime()) && !time.isAfter(getEndTime());
   }
@@ -105,11 +124,48 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return Math.max(manifest.highestIndex(), checkpoint == null ? 0 : checkpoint.highestIndex());
   }
 
-  long selectBaseIndex(Instant now) {
-    return Manifest.selectBaseIndex(
-        getHighestIndex(),
-        checkpoint == null ? getStartTime() : Instant.ofEpochMilli(checkpoint.savedMillis()),
-        now);
+  private Instant getSavedTime() {
+    return checkpoint == null ? getStartTime() : Instant.ofEpochMilli(checkpoint.savedMillis());
+  }
+
+  /** Returns how far the source's index was ahead of the {@link ClockIndex}, or zero. */
+  private Duration getIndexLead() {
+    return Duration.of(
+        Math.max(0, getHighestIndex() + 1 - ClockIndex.toIndex(getSavedTime())), ChronoUnit.MICROS);
+  }
+
+  /**
+   * Returns the first time from {@code now} on at which a restore can start at the {@link
+   * ClockIndex}. Clusters that were restored from the same backups know nothing of each other, so
+   * only that index orders them (R15).
+   */
+  Instant selectRestoreTime(Instant now, boolean ignoresBackupTime) {
+    Duration clockLag = Duration.between(now, getSavedTime());
+    if (clockLag.compareTo(MAX_CLOCK_WAIT) > 0) {
+      if (ignoresBackupTime) {
+        return now;
+      }
+      throw new IllegalArgumentException(
+          "the time is %s, but backup %s was written at %s, so fencing tokens could fall; correct the clocks, or pass --ignore-backup-time if the backup's clock was wrong"
+              .formatted(now, directory, getSavedTime()));
+    }
+    Instant time = clockLag.isPositive() ? getSavedTime() : now;
+    return getIndexLead().compareTo(MAX_CLOCK_WAIT) > 0 ? time : time.plus(getIndexLead());
+  }
+
+  /**
+   * Returns a base index above whatever the source, or an earlier restore of it, can have issued.
+   * If the source's index was too far ahead of the clock to wait for, whole generations are
+   * skipped.
+   */
+  long selectBaseIndex(Instant restoreTime) {
+    long clockIndex = ClockIndex.toIndex(restoreTime);
+    if (getHighestIndex() < clockIndex && getIndexLead().compareTo(MAX_CLOCK_WAIT) <= 0) {
+      return clockIndex;
+    }
+    return getHighestIndex()
+        + SKIPPED_GENERATIONS * PartitionConfig.GENERATION_INDEX_COUNT
+        + Math.max(0, clockIndex - ClockIndex.toIndex(getSavedTime()));
   }
 
   List<ChangeFile> listParts() {

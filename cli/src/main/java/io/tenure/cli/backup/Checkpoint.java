@@ -1,5 +1,6 @@
 package io.tenure.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.storage.disk.FileOperations;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.List;
  * backup's machine.
  *
  * @param completeMillis the snapshot and the log hold every write acknowledged before this time
+ * @param undatedMillis when the last change without a time was received, or 0. The log cannot be
+ *     cut before it
  * @param highestIndex the highest log index that any partition had reached at {@code savedMillis}
  * @param cursor the feed's position after the last change of {@code segments}
  */
@@ -19,6 +22,7 @@ record Checkpoint(
     int formatVersion,
     long savedMillis,
     long completeMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long undatedMillis,
     long highestIndex,
     String cursor,
     List<Segment> segments) {

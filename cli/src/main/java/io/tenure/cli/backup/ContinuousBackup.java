@@ -177,7 +177,7 @@ final class ContinuousBackup {
     FileSystemDirectory.syncDirectory(directory);
     while (true) {
       long startMillis = System.currentTimeMillis() - 1;
-      try (LogWriter log = new LogWriter(chainDirectory, List.of())) {
+      try (LogWriter log = new LogWriter(chainDirectory, List.of(), 0)) {
         SnapshotWriter.Snapshot written = snapshotWriter.writeParts(client, chainDirectory);
         Checkpoint checkpoint =
             log.saveCheckpoint(written.cursor(), startMillis, System.currentTimeMillis());

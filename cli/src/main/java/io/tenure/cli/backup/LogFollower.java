@@ -61,7 +61,7 @@ final class LogFollower {
       file.verifySize();
     }
     Checkpoint start = Objects.requireNonNull(chain.checkpoint());
-    try (LogWriter log = new LogWriter(chain.directory(), start.segments());
+    try (LogWriter log = new LogWriter(chain.directory(), start.segments(), start.undatedMillis());
         FeedReader reader =
             client.openFeed(
                 FeedOptions.from(FeedCursor.parse(start.cursor())).kinds(SnapshotWriter.KINDS))) {
@@ -95,7 +95,9 @@ final class LogFollower {
       List<Change> changes = reader.poll(POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of());
       long receivedMillis = System.currentTimeMillis();
       for (Change change : changes) {
-        log.appendChange(TimedChange.fromChange(change, completeMillis, receivedMillis));
+        log.appendChange(
+            TimedChange.fromChange(change, completeMillis, receivedMillis),
+            change.time().isPresent());
       }
     }
   }

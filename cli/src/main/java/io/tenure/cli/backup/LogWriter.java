@@ -21,13 +21,19 @@ final class LogWriter implements Closeable {
   private final List<Checkpoint.Segment> closedSegments;
   private @Nullable ChangeFileWriter segment;
   private long firstMillis;
+  private long undatedMillis;
 
-  LogWriter(Path directory, List<Checkpoint.Segment> segments) {
+  LogWriter(Path directory, List<Checkpoint.Segment> segments, long undatedMillis) {
+    this.undatedMillis = undatedMillis;
     this.directory = directory;
     this.closedSegments = new ArrayList<>(segments);
   }
 
-  void appendChange(TimedChange change) throws IOException {
+  /** {@code dated} is false if the change's time is only that of its receipt. */
+  void appendChange(TimedChange change, boolean dated) throws IOException {
+    if (!dated) {
+      undatedMillis = Math.max(undatedMillis, change.timeMillis());
+    }
     if (segment == null) {
       segment = new ChangeFileWriter(ChangeFile.getSegmentPath(directory, closedSegments.size()));
       firstMillis = Long.MAX_VALUE;
@@ -56,6 +62,7 @@ final class LogWriter implements Closeable {
             Checkpoint.FORMAT_VERSION,
             nowMillis,
             completeMillis,
+            undatedMillis,
             Backups.getHighestIndex(cursor),
             cursor.toString(),
             segments);

@@ -1,12 +1,9 @@
 package io.tenure.cli.backup;
 
-import io.tenure.cli.admin.ClockIndex;
-import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.storage.disk.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -26,8 +23,6 @@ record Manifest(
     Map<String, String> consumers) {
   static final int FORMAT_VERSION = 2;
   static final String FILE_NAME = "manifest.json";
-
-  private static final int SKIPPED_GENERATIONS = 16;
 
   /** One file of changes. Its name follows from its position in the list. */
   record Part(long bytes, long changes, String sha256) {}
@@ -52,24 +47,5 @@ record Manifest(
 
   long countBytes() {
     return parts.stream().mapToLong(Part::bytes).sum();
-  }
-
-  /**
-   * Returns a base index above whatever the source, or an earlier restore of it, can have issued
-   * (R15), if it had reached {@code highestIndex} at {@code backupTime}.
-   *
-   * <p>Clusters that were restored from the same backups know nothing of each other, so only time
-   * can order them. If the source's index was ahead of the {@link ClockIndex}, or the clock is
-   * behind the backup's, whole generations are skipped instead.
-   */
-  static long selectBaseIndex(long highestIndex, Instant backupTime, Instant now) {
-    long indexAtBackup = ClockIndex.toIndex(backupTime);
-    long indexNow = ClockIndex.toIndex(now);
-    if (highestIndex < indexAtBackup && indexAtBackup <= indexNow) {
-      return indexNow;
-    }
-    return highestIndex
-        + SKIPPED_GENERATIONS * PartitionConfig.GENERATION_INDEX_COUNT
-        + Math.max(0, indexNow - indexAtBackup);
   }
 }

@@ -125,7 +125,7 @@ public final class RestoreCommand implements Callable<Integer> {
       rows.add(
           List.of(
               chain.directory(),
-              chain.getStartTime(),
+              chain.getFirstRestoreTime(),
               chain.coversTime(chain.getEndTime()) ? chain.getEndTime() : "not caught up",
               age.toSeconds(),
               byteCount));
@@ -133,7 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
         out.println(
             JsonLines.createObject()
                 .put("directory", chain.directory().toString())
-                .put("from", chain.getStartTime().toString())
+                .put("from", chain.getFirstRestoreTime().toString())
                 .put("to", chain.getEndTime().toString())
                 .put("age_ms", age.toMillis())
                 .put("bytes", byteCount));
@@ -164,7 +164,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     verifyFiles(point);
     long restoreId = previousId + new SecureRandom().nextLong(1, 1L << 32);
-    changeRestoreId(point, previousId, restoreId);
+    byte[] hash = point.computeHash();
+    changeRestoreId(hash, previousId, restoreId);
     try (TenureClient client = Backups.connectForRestore(arguments.createOptions(), restoreId)) {
       new Consumers(client).importDefinitions(point.getNewestChain().manifest().consumers());
     }
@@ -173,11 +174,11 @@ public final class RestoreCommand implements Callable<Integer> {
             point,
             "restored",
             (partIndex, progress) -> loadPart(point, partIndex, restoreId, progress));
-    changeRestoreId(point, restoreId, 0);
+    changeRestoreId(hash, restoreId, 0);
     return changeCount;
   }
 
-  void changeRestoreId(RestorePoint point, long expectedId, long nextId)
+  void changeRestoreId(byte[] hash, long expectedId, long nextId)
       throws IOException, InterruptedException {
     try (AdminClient admin = AdminClient.connect(arguments)) {
       admin.sendQuery(
@@ -186,7 +187,7 @@ public final class RestoreCommand implements Callable<Integer> {
                   RestoreChange.newBuilder()
                       .setExpectedId(expectedId)
                       .setNextId(nextId)
-                      .setManifestHash(ByteString.copyFrom(point.computeHash()))));
+                      .setManifestHash(ByteString.copyFrom(hash))));
     }
   }
 

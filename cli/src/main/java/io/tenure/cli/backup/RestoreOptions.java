@@ -3,8 +3,13 @@ package io.tenure.cli.backup;
 import io.tenure.core.manager.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /**
@@ -12,6 +17,8 @@ import picocli.CommandLine.Option;
  * {@code @Mixin}.
  */
 public final class RestoreOptions {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreOptions.class);
+
   @Option(
       names = "--for-restore",
       paramLabel = "DIR",
@@ -27,15 +34,39 @@ public final class RestoreOptions {
               + " restore grants no lock for an hour.")
   boolean holdersStopped;
 
+  @Option(
+      names = "--ignore-backup-time",
+      description = "Confirm that the backup's time is wrong, if this clock is behind it.")
+  boolean ignoresBackupTime;
+
+  /** Returns the settings of a cluster that runs on this machine. */
   public ClusterSettings createSettings(int partitionCount, int nodeCount, int scatterWidth)
-      throws IOException {
-    long baseIndex =
-        backupDirectory == null
-            ? 0
-            : Chain.readChains(backupDirectory).stream()
-                .mapToLong(chain -> chain.selectBaseIndex(Instant.now()))
-                .max()
-                .orElseThrow();
+      throws IOException, InterruptedException {
+    return createSettings(partitionCount, nodeCount, scatterWidth, () -> Duration.ZERO);
+  }
+
+  /** {@code clockOffset} tells how far the cluster's wall clock is ahead of this machine's. */
+  public ClusterSettings createSettings(
+      int partitionCount, int nodeCount, int scatterWidth, Supplier<Duration> clockOffset)
+      throws IOException, InterruptedException {
+    long baseIndex = 0;
+    if (backupDirectory != null) {
+      List<Chain> chains = Chain.readChains(backupDirectory);
+      Duration offset = clockOffset.get();
+      Instant now = Instant.now().plus(offset);
+      Instant startTime =
+          chains.stream()
+              .map(chain -> chain.selectRestoreTime(now, ignoresBackupTime))
+              .max(Instant::compareTo)
+              .orElseThrow();
+      Duration delay = Duration.between(now, startTime);
+      if (delay.toSeconds() > 0) {
+        LOG.warn("Waiting {} s for the clock to pass the backup's indexes", delay.toSeconds());
+      }
+      Thread.sleep(delay);
+      baseIndex =
+          chains.stream().mapToLong(chain -> chain.selectBaseIndex(startTime)).max().orElseThrow();
+    }
     return new ClusterSettings(partitionCount, nodeCount, scatterWidth, baseIndex, holdersStopped);
   }
 }

@@ -10,7 +10,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -24,6 +27,10 @@ import java.util.stream.Collectors;
 record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
   interface ChangeHandler {
     void handleChange(KeyChange change) throws InterruptedException;
+  }
+
+  private interface EntryHandler {
+    void handleEntry(TimedChange entry) throws InterruptedException;
   }
 
   /** A chain, without the partitions that other sources supply. */
@@ -80,7 +87,7 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
               .formatted(chains.getFirst().directory()));
     }
     return chains.reversed().stream()
-        .filter(chain -> chain.coversTime(time))
+        .filter(chain -> chain.coversTime(time) && !time.isBefore(chain.getFirstRestoreTime()))
         .findFirst()
         .map(
             chain ->
@@ -93,8 +100,10 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
                         .formatted(
                             time,
                             chains.stream()
-                                .filter(chain -> chain.coversTime(chain.getStartTime()))
-                                .map(chain -> chain.getStartTime() + " to " + chain.getEndTime())
+                                .filter(chain -> chain.coversTime(chain.getFirstRestoreTime()))
+                                .map(
+                                    chain ->
+                                        chain.getFirstRestoreTime() + " to " + chain.getEndTime())
                                 .collect(Collectors.joining(", ")))));
   }
 
@@ -106,8 +115,8 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
     return sources.stream().flatMap(source -> source.chain.listFiles(lastMillis).stream()).toList();
   }
 
-  /** Returns what every run of one restore has in common. */
-  byte[] computeHash() throws IOException {
+  /** Returns what every run of one restore has in common. With a time, it reads the log. */
+  byte[] computeHash() throws IOException, InterruptedException {
     MessageDigest digest = Sha256.createDigest();
     for (Source source : sources) {
       digest.update(ChecksummedJson.toBytes(source.chain.manifest()));
@@ -119,6 +128,15 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
     if (lastMillis == Long.MAX_VALUE && getNewestChain().checkpoint() != null) {
       // A run from a shorter log would keep the keys that only an earlier run's log has.
       digest.update(Long.toString(countEntries()).getBytes(StandardCharsets.UTF_8));
+    } else if (lastMillis != Long.MAX_VALUE) {
+      // A change is dated before its commit, so a longer copy can have more before the same time.
+      Map<Integer, Long> countsByPartition = new TreeMap<>();
+      readLog(
+          sources.getFirst(),
+          _ -> true,
+          new LongAdder(),
+          entry -> countsByPartition.merge(entry.partition(), 1L, Long::sum));
+      digest.update(countsByPartition.toString().getBytes(StandardCharsets.UTF_8));
     }
     return digest.digest();
   }
@@ -139,7 +157,15 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
     long changeCount = 0;
     for (Source source : sources) {
       changeCount += readPart(source, partIndex, progress, handler);
-      changeCount += readLog(source, partIndex, progress, handler);
+      int partCount = source.chain.manifest().parts().size();
+      changeCount +=
+          readLog(
+              source,
+              partition -> SnapshotWriter.getPartIndex(partition, partCount) == partIndex,
+              progress,
+              entry ->
+                  handler.handleChange(
+                      entry.change().reduceTtl(time.toEpochMilli() - entry.timeMillis())));
     }
     return changeCount;
   }
@@ -169,24 +195,23 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
     return changeCount;
   }
 
-  private long readLog(Source source, int partIndex, LongAdder progress, ChangeHandler handler)
+  private long readLog(
+      Source source, IntPredicate partitionFilter, LongAdder progress, EntryHandler handler)
       throws IOException, InterruptedException {
-    int partCount = source.chain.manifest().parts().size();
     BitSet endedPartitions = (BitSet) source.omittedPartitions.clone();
     long changeCount = 0;
     for (ChangeFile segment : source.chain.listSegments(lastMillis)) {
       try (DataInputStream input = segment.openChanges()) {
         for (long i = 0; i < segment.content().changes(); i++) {
           TimedChange entry = TimedChange.readChange(input);
-          if (SnapshotWriter.getPartIndex(entry.partition(), partCount) != partIndex) {
+          if (!partitionFilter.test(entry.partition())) {
             continue;
           }
           if (entry.timeMillis() > lastMillis) {
             endedPartitions.set(entry.partition());
           }
           if (!endedPartitions.get(entry.partition())) {
-            handler.handleChange(
-                entry.change().reduceTtl(time.toEpochMilli() - entry.timeMillis()));
+            handler.handleEntry(entry);
             changeCount++;
           }
           progress.increment();

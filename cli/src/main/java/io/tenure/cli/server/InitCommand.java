@@ -77,7 +77,7 @@ public final class InitCommand implements Callable<Integer> {
   @Mixin RestoreOptions restoreOptions;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (clusterFile != null) {
       for (String option : List.of("--managers", "--partitions", "--nodes", "--scatter-width")) {
         if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
@@ -97,15 +97,19 @@ public final class InitCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private void createCluster(List<Address> addresses) throws IOException {
-    byte[] command =
-        restoreOptions.createSettings(partitionCount, nodeCount, scatterWidth).toBootstrapCommand();
+  private void createCluster(List<Address> addresses) throws IOException, InterruptedException {
     UUID clusterId;
     try (NettyEventLoop loop = NettyEventLoop.start("tenure-init")) {
-      clusterId =
-          new GroupClient(loop, credentialArguments.createNetwork(loop))
-              .bootstrap(addresses, _ -> command, timeout)
-              .join();
+      GroupClient group = new GroupClient(loop, credentialArguments.createNetwork(loop));
+      byte[] command =
+          restoreOptions
+              .createSettings(
+                  partitionCount,
+                  nodeCount,
+                  scatterWidth,
+                  () -> group.fetchClockOffset(addresses, timeout).join())
+              .toBootstrapCommand();
+      clusterId = group.bootstrap(addresses, _ -> command, timeout).join();
     }
     if (json) {
       spec.commandLine()

@@ -298,7 +298,8 @@ class BackupCommandsTest {
   private static TenureClient startRestore(LocalCluster cluster, Path backup) throws Exception {
     RestoreCommand command = new RestoreCommand();
     command.arguments = createArguments(cluster);
-    command.changeRestoreId(RestorePoint.selectLatest(Chain.readChains(backup)), 1, 2);
+    command.changeRestoreId(
+        RestorePoint.selectLatest(Chain.readChains(backup)).computeHash(), 1, 2);
     return Backups.connectForRestore(command.arguments.createOptions(), 2);
   }
 
@@ -324,7 +325,8 @@ class BackupCommandsTest {
   }
 
   private LocalCluster startCluster(
-      String name, int nodeCount, int partitionCount, RestoreOptions options) throws IOException {
+      String name, int nodeCount, int partitionCount, RestoreOptions options)
+      throws IOException, InterruptedException {
     LocalCluster cluster =
         LocalCluster.open(
             directory.resolve(name),

@@ -1,7 +1,9 @@
 package io.tenure.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tenure.protocol.map.ClockIndex;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +24,28 @@ class ManifestTest {
     long second = createChain(1_000, MONDAY).selectBaseIndex(MONDAY.plus(Duration.ofHours(49)));
     assertThat(first).isGreaterThan(5_000 + 24 * MAX_RECORDS_PER_HOUR);
     assertThat(second).isGreaterThanOrEqualTo(first + MAX_RECORDS_PER_HOUR);
+  }
+
+  @Test
+  void refusesAClockThatIsFarBehindTheBackup() {
+    Instant now = MONDAY.minus(Duration.ofMinutes(10));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createChain(1_000, MONDAY).selectRestoreTime(now, false))
+        .withMessageContaining("--ignore-backup-time");
+    assertThat(createChain(1_000, MONDAY).selectRestoreTime(now, true)).isEqualTo(now);
+  }
+
+  @Test
+  void waitsForAClockThatIsJustBehindTheBackupOrItsIndex() {
+    Chain chain = createChain(ClockIndex.toIndex(MONDAY.plusSeconds(17)) - 1, MONDAY);
+
+    assertThat(chain.selectRestoreTime(MONDAY.minusSeconds(5), false))
+        .isEqualTo(MONDAY.plusSeconds(17));
+    assertThat(chain.selectRestoreTime(MONDAY.plusSeconds(60), false))
+        .isEqualTo(MONDAY.plusSeconds(77));
+    assertThat(chain.selectBaseIndex(MONDAY.plusSeconds(17)))
+        .isEqualTo(ClockIndex.toIndex(MONDAY.plusSeconds(17)));
   }
 
   @Test

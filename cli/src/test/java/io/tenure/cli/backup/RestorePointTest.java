@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.client.FeedCursor;
 import io.tenure.protocol.Slots;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
@@ -63,7 +64,7 @@ class RestorePointTest {
         written.add(new Checkpoint.Segment(changes.getFirst().timeMillis(), log.syncChanges()));
       }
     }
-    new Checkpoint(Checkpoint.FORMAT_VERSION, 9_000, 9_000, 0, "", written).writeFile(chain);
+    new Checkpoint(Checkpoint.FORMAT_VERSION, 9_000, 9_000, 0, 0, "", written).writeFile(chain);
     assertThat(readKeys(selectTime(5_000))).containsExactly("row 6000", "a 0", "b 0");
     assertThat(selectTime(5_000).listFiles()).hasSize(4);
   }
@@ -119,6 +120,30 @@ class RestorePointTest {
         .isNotEqualTo(RestorePoint.selectLatest(later).computeHash());
     assertThat(RestorePoint.selectTime(earlier, time).computeHash())
         .isEqualTo(RestorePoint.selectTime(later, time).computeHash());
+  }
+
+  /** The second change was dated before the time, and committed after the earlier copy. */
+  @Test
+  void distinguishesCopiesThatDifferBeforeTheTime() throws Exception {
+    TimedChange first = createPut(2_000, 0, "a", 0);
+    List<Chain> earlier = Chain.readChains(writeChain(1_000, 5_000, first));
+    List<Chain> later =
+        Chain.readChains(writeChain(1_000, 9_000, first, createPut(3_900, 1, "b", 0)));
+    Instant time = Instant.ofEpochMilli(4_000);
+
+    assertThat(RestorePoint.selectTime(earlier, time).computeHash())
+        .isNotEqualTo(RestorePoint.selectTime(later, time).computeHash());
+  }
+
+  @Test
+  void refusesTimesBeforeTheReceiptOfAnUndatedChange() throws Exception {
+    try (LogWriter log = new LogWriter(writeChain(1_000, 2_000), List.of(), 0)) {
+      log.appendChange(createPut(6_000, 0, "undated", 0), /* dated= */ false);
+      log.saveCheckpoint(FeedCursor.parse(encodeCursor()), 9_000, 9_000);
+    }
+
+    assertThatThrownBy(() -> selectTime(5_999)).hasMessageContaining("00:00:06Z to ");
+    assertThat(readKeys(selectTime(6_000))).contains("undated 0");
   }
 
   @Test
@@ -238,7 +263,13 @@ class RestorePointTest {
               ? List.of()
               : List.of(new Checkpoint.Segment(changes[0].timeMillis(), log.syncChanges()));
       new Checkpoint(
-              Checkpoint.FORMAT_VERSION, endMillis, endMillis, 0, encodeCursor(changes), segments)
+              Checkpoint.FORMAT_VERSION,
+              endMillis,
+              endMillis,
+              0,
+              0,
+              encodeCursor(changes),
+              segments)
           .writeFile(chain);
       new Manifest(
               Manifest.FORMAT_VERSION,

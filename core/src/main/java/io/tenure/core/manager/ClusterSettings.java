@@ -55,7 +55,8 @@ public record ClusterSettings(
             .setScatterWidth(scatterWidth)
             .setBaseIndex(baseIndex)
             .setHoldersStopped(holdersStopped)
-            .setAwaitsRestore(baseIndex > 0);
+            .setAwaitsRestore(baseIndex > 0)
+            .setFollowsClockIndex(baseIndex > 0);
     return Command.newBuilder()
         .addChanges(Change.newBuilder().setBootstrap(bootstrap))
         .build()

@@ -9,7 +9,6 @@ import io.tenure.core.state.PrimaryLog;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordMetadata;
-import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.ClockRange;
@@ -193,9 +192,7 @@ public final class Primary implements PrimaryLog {
   @Override
   public ByteWriter beginRecord(long timeMicros, String principal) {
     ByteWriter writer = writeHeader(LogRecord.Kind.EFFECTS, timeMicros);
-    if (replica.getFeatureLevel() >= ClusterMode.RECORD_METADATA_LEVEL) {
-      RecordMetadata.encode(writer, node.loop().getWallMillis(), principal);
-    }
+    RecordMetadata.encode(writer, node.loop().getWallMillis(), principal);
     return writer;
   }
 

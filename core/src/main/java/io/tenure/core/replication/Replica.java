@@ -256,10 +256,6 @@ public final class Replica implements ReplicaLog.Listener {
     return listener;
   }
 
-  int getFeatureLevel() {
-    return map.getMode().featureLevel();
-  }
-
   int getPartitionCount() {
     return map.getPartitionCount();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.Proposal;
 import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.log.RecordMetadata;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.request.ClockRange;
 import java.util.Arrays;
@@ -162,5 +163,14 @@ class PrimaryTest {
     Arrays.stream(inSyncIds).skip(1).forEach(nodeId -> node.acknowledgeIndex(nodeId, 1));
     assertThat(node.takeCalls()).contains("startServing");
     return node.getPrimary().getMembership();
+  }
+
+  /** A node that has been down since the upgrade keeps the cluster at that level. */
+  @Test
+  void datesRecordsAtFeatureLevelZero() {
+    startServing(0, 1, 2);
+    node.getPrimary().beginRecord(node.getPrimary().getTimeMicros(), "");
+
+    assertThat(RecordMetadata.findWallMillis(node.getPrimary().appendRecord())).isPositive();
   }
 }

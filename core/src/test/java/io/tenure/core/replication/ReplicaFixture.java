@@ -206,6 +206,7 @@ final class ReplicaFixture {
         (name, arguments) ->
             switch (name) {
               case "defer" -> deferredTasks.add((Runnable) arguments[0]);
+              case "getWallMillis" -> 1_000L;
               case "getRandom" -> new SplittableRandom(1);
               default -> null;
             });

@@ -12,9 +12,6 @@ import io.tenure.runtime.ByteWriter;
  *     name this id are served. It rises with each run of a restore, which fences the earlier runs
  */
 public record ClusterMode(int featureLevel, long restoreId) {
-  /** From this level on, a log record has its wall-clock time and its principal. */
-  public static final int RECORD_METADATA_LEVEL = 2;
-
   /** Level 1 states that every server has run a release after 0.1.0. */
   public static final int MAX_FEATURE_LEVEL = 2;
 

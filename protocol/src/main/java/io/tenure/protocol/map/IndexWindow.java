@@ -37,6 +37,12 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
         generationIndex, generationIndex + getMinSize(generationIndex), List.of());
   }
 
+  /** Returns a first window that a restart can skip without passing the clock index. */
+  public static IndexWindow createSmall(long generationIndex) {
+    return new IndexWindow(
+        generationIndex, generationIndex + RESTART_SIZE_AFTER_RESTORE, List.of());
+  }
+
   public static long getMinSize(long generationIndex) {
     return generationIndex == 0 ? MIN_SIZE : MIN_SIZE_AFTER_RESTORE;
   }

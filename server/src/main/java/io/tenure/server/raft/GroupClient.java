@@ -6,6 +6,7 @@ import io.tenure.runtime.Network;
 import io.tenure.server.raft.RaftProto.GroupRequest;
 import io.tenure.server.raft.RaftProto.GroupResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,37 @@ public final class GroupClient {
                     new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
                     firstCommand)
                 .createGroup());
+  }
+
+  /**
+   * Returns how far the median of the wall clocks of {@code managers} and this process is ahead of
+   * this process's. Of two middle clocks, the later one counts.
+   */
+  public CompletableFuture<Duration> fetchClockOffset(List<Address> managers, Duration timeout) {
+    return runOnLoop(
+        timeout,
+        calls -> {
+          List<Long> offsetsMillis = new ArrayList<>(List.of(0L));
+          return CompletableFuture.allOf(
+                  managers.stream()
+                      .map(
+                          address ->
+                              calls
+                                  .callManager(address, GroupCalls.QUERY)
+                                  .thenAccept(
+                                      response -> {
+                                        if (response.getWallMillis()
+                                            != 0) { // An earlier release sends none.
+                                          offsetsMillis.add(
+                                              response.getWallMillis() - loop.getWallMillis());
+                                        }
+                                      }))
+                      .toArray(CompletableFuture[]::new))
+              .thenApply(
+                  _ ->
+                      Duration.ofMillis(
+                          offsetsMillis.stream().sorted().toList().get(offsetsMillis.size() / 2)));
+        });
   }
 
   /**

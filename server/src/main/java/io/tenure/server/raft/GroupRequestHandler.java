@@ -7,14 +7,17 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
 import java.util.List;
 
 /** Answers the requests of a {@link GroupClient} on one connection. */
 final class GroupRequestHandler implements ConnectionHandler {
+  private final EventLoop loop;
   private final Connection connection;
   private final GroupParticipant participant;
 
-  GroupRequestHandler(Connection connection, GroupParticipant participant) {
+  GroupRequestHandler(EventLoop loop, Connection connection, GroupParticipant participant) {
+    this.loop = loop;
     this.connection = connection;
     this.participant = participant;
   }
@@ -118,6 +121,7 @@ final class GroupRequestHandler implements ConnectionHandler {
 
   private void describeManager(RaftProto.GroupResponse.Builder response) {
     response
+        .setWallMillis(loop.getWallMillis())
         .setPhase(participant.getPhase())
         .setProcessId(participant.getProcessId())
         .setClusterId(participant.getClusterId());

@@ -90,7 +90,8 @@ public final class RaftManager implements Consensus, Closeable {
     participant = newParticipant;
     acceptor.addService(Role.MANAGER, newParticipant.getPeerService());
     acceptor.addService(
-        Role.BOOTSTRAP, (connection, _) -> new GroupRequestHandler(connection, newParticipant));
+        Role.BOOTSTRAP,
+        (connection, _) -> new GroupRequestHandler(loop, connection, newParticipant));
     listener = network.listen(listenAddress, acceptor::startHandshake);
     newParticipant.start();
   }

@@ -15,11 +15,13 @@ import io.tenure.server.raft.SimulatedGroup.Manager;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.SimulatedProcess;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -175,5 +177,23 @@ final class GroupClientTest {
                         newAddress,
                         SimulatedGroup.TIMEOUT)))
         .containsExactly(newAddress);
+  }
+
+  @Test
+  void outvotesOneWrongWallClock() {
+    SimulatedGroup group = new SimulatedGroup(1, 3, 512);
+    SimulatedProcess operator = group.startOperator();
+    Supplier<Duration> offset =
+        () ->
+            group.awaitResult(
+                SimulatedGroup.createClient(operator)
+                    .fetchClockOffset(group.getAddresses(), ofSeconds(5)));
+
+    operator.getMachine().setWallOffset(ofSeconds(-600));
+    assertThat(offset.get()).isCloseTo(ofSeconds(600), ofSeconds(1));
+
+    operator.getMachine().setWallOffset(Duration.ZERO);
+    group.managers.getFirst().machine.setWallOffset(ofSeconds(600));
+    assertThat(offset.get()).isCloseTo(Duration.ZERO, ofSeconds(1));
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import io.tenure.runtime.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class SimulatedMachine {
   private UUID bootId;
   private double clockDrift;
   private long baseClockNanos;
+  private long wallOffsetMillis;
   private long baseTrueNanos;
   private long earlierFrozenNanos;
 
@@ -104,9 +106,13 @@ public final class SimulatedMachine {
     return baseClockNanos + elapsedNanos + (long) (elapsedNanos * clockDrift);
   }
 
-  /** Returns the wall clock, which shows the true time from the start of 2020. */
+  /** Returns the wall clock, which shows the true time from the start of 2020, plus its offset. */
   public long getWallMillis() {
-    return 1_577_836_800_000L + simulation.getNanos() / 1_000_000;
+    return 1_577_836_800_000L + simulation.getNanos() / 1_000_000 + wallOffsetMillis;
+  }
+
+  public void setWallOffset(Duration offset) {
+    wallOffsetMillis = offset.toMillis();
   }
 
   /** Makes the boot clock advance at {@code 1 + clockDrift} times the true rate from now on. */

@@ -87,7 +87,6 @@ final class ConfigBuilder {
   ConfigBuilder startGeneration(long generationIndex, boolean holdersStopped) {
     this.generationIndex = generationIndex;
     forciblyRecovered = true;
-    window = IndexWindow.create(generationIndex);
     this.holdersStopped = holdersStopped;
     return this;
   }

@@ -55,7 +55,7 @@ final class ConfigRules {
     if (assignment.getBaseEpoch() == 0 && state.findConfig(assignment.getPartition()) == null) {
       List<Member> members = nodeIds.stream().map(state::getMember).toList();
       Bootstrap settings = state.getSettings();
-      state.putConfig(
+      PartitionConfig first =
           new PartitionConfig(
               assignment.getPartition(),
               1,
@@ -66,7 +66,11 @@ final class ConfigRules {
               PartitionConfig.NO_NODE,
               false,
               settings.getBaseIndex(),
-              settings.getHoldersStopped()));
+              settings.getHoldersStopped());
+      state.putConfig(
+          settings.getFollowsClockIndex()
+              ? first.withRecoveryState(false, IndexWindow.createSmall(first.generationIndex()))
+              : first);
       return;
     }
     PartitionConfig config =

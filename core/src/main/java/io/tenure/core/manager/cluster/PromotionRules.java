@@ -7,6 +7,7 @@ import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.Promotion;
 import io.tenure.core.manager.proto.RestartPromotion;
 import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
@@ -126,13 +127,16 @@ public final class PromotionRules {
             .filter(nodeId -> nodeId != primary.nodeId())
             .max(Comparator.comparing(state::isUp))
             .orElseThrow();
+    long baseIndex = Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex());
     state.putConfig(
         new ConfigBuilder(config)
             .setInSync(List.of(primary, new Member(placeholderNodeId, 0)))
             .promoteMember(primary)
-            .startGeneration(
-                Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex()),
-                recovery.getHoldersStopped())
+            .startGeneration(baseIndex, recovery.getHoldersStopped())
+            .setWindow(
+                state.getSettings().getFollowsClockIndex()
+                    ? IndexWindow.createSmall(baseIndex)
+                    : IndexWindow.create(baseIndex))
             .build());
     state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.FORCED_RECOVERY);
   }

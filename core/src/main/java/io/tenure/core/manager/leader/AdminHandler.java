@@ -19,9 +19,11 @@ import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Slots;
+import io.tenure.protocol.map.ClockIndex;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -346,6 +348,11 @@ final class AdminHandler {
         Change.newBuilder()
             .setForcedRecovery(
                 request.toBuilder()
+                    // One slow clock would skip a generation, and so pass a later restore.
+                    .setClockIndex(
+                        Math.max(
+                            request.getClockIndex(),
+                            ClockIndex.toIndex(Instant.ofEpochMilli(loop.getWallMillis()))))
                     .setLimitIndex(state.getConfig(partition).window().limitIndex())
                     .setPrimaryDamaged(recovery.isLastMemberDamaged(state.getConfig(partition)))),
         () ->

@@ -5,26 +5,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.TenureClient;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.RestoreChange;
+import io.tenure.protocol.map.ClockIndex;
+import io.tenure.simulation.SimulatedMachine;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * A later restore starts one index higher for each microsecond, and at least a minute later (R15).
- */
+/** A later restore starts one index higher for each microsecond (R15). */
 class RestoredClusterIndexTest {
   private static final long RESTORE_INDEX = 32_000_000_000_000L;
 
-  @Test
-  void staysBelowLaterRestoreThroughManyRestarts() {
-    SimulatedCluster cluster =
-        SimulatedCluster.startCluster(1, spec -> spec.baseIndex = RESTORE_INDEX);
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, spec -> spec.baseIndex = RESTORE_INDEX);
+
+  @BeforeEach
+  void completeRestore() {
     cluster.commitChanges(
         Change.newBuilder()
             .setRestore(
                 RestoreChange.newBuilder().setExpectedId(cluster.getMap().getMode().restoreId()))
             .build());
+  }
+
+  /** The simulated operator sends the clock index 0. */
+  @Test
+  void staysBelowLaterRestoreAfterForcedRecoveryOnSlowClock() {
+    long clockIndex = RESTORE_INDEX + 3_600_000_000L;
+    for (SimulatedMachine machine : cluster.getSimulation().getMachines()) {
+      long lagMicros =
+          clockIndex - ClockIndex.toIndex(Instant.ofEpochMilli(machine.getWallMillis()));
+      machine.setWallOffset(Duration.of(lagMicros, ChronoUnit.MICROS));
+    }
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.awaitResult(cluster.getOperator().recoverPartition(0, true)).hasError())
+        .isFalse();
+
+    assertThat(cluster.getConfig(0).window().limitIndex())
+        .isBetween(clockIndex, clockIndex + 31_000_000);
+  }
+
+  @Test
+  void staysBelowLaterRestoreThroughManyRestarts() {
     TenureClient client = cluster.connectClient().getApi();
     long previousVersion = RESTORE_INDEX;
 
@@ -34,8 +62,7 @@ class RestoredClusterIndexTest {
       cluster.awaitHealthy();
       long version = cluster.awaitResult(client.putAsync("key", "value"));
 
-      long laterRestoreIndex =
-          RESTORE_INDEX + Math.max(cluster.getNanos() / 1000, TimeUnit.MINUTES.toMicros(1));
+      long laterRestoreIndex = RESTORE_INDEX + cluster.getNanos() / 1000;
       assertThat(version).isGreaterThan(previousVersion).isLessThan(laterRestoreIndex);
       previousVersion = version;
     }

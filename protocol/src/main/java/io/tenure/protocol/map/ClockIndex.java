@@ -1,4 +1,4 @@
-package io.tenure.cli.admin;
+package io.tenure.protocol.map;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,0 +1,21 @@
+# Tokens fell at the second restore of a backup
+
+`tokens_fall_after_second_restore` was found by an earlier review (KB13), and reproduced by a model tester in three ways: a slow clock at `init`, a slow clock
+at a forced recovery, and a restart of the first restored cluster within 16 s.
+
+**Cause.** Only the clock index orders restores. A slow clock made `init` start below the earlier restore, or made a recovery skip 2^40 ahead of the later one. A restart skipped the
+first window of 2^24 indexes, which is 17 s of the clock index.
+
+**Fix.** No single clock decides: `init` takes the median with the managers' clocks, and the leader raises a recovery's clock index to its own. A time far behind the backup's is refused.
+A restored cluster's first window is 2^18 indexes, by the new field `follows_clock_index` of its first Raft entry.
+
+| Option | Verdict |
+| --- | --- |
+| Record each base index in the backup's directory | Fails for a read-only directory and for another copy, and a step above the record puts the cluster ahead of the clock |
+| Start a constant ahead of the clock | Both restores add it |
+| Serve only once the clock has passed the window | Right, but delays every small restore by 17 s |
+
+**Limit.** If most clocks are wrong together and still later than the backup, two restores have inputs that no rule can order. A forced recovery keeps its margin of 2^24 above the highest
+reported index, so it can be 17 s ahead of the clock.
+
+**Test.** `ManifestTest.refusesAClockThatIsFarBehindTheBackup`, `GroupClientTest.outvotesOneWrongWallClock` and `RestoredClusterIndexTest`, whose bound lost its allowance of a minute.
