@@ -29,7 +29,7 @@ final class TimeSearch {
   private final LogStore store;
   private final HistoryChecks history;
   private final Consumer<FeedNotice> listener;
-  private final Queue<FeedConfirm> requests = new ArrayDeque<>();
+  private final Queue<Runnable> steps = new ArrayDeque<>();
   private boolean reading;
 
   TimeSearch(
@@ -46,22 +46,30 @@ final class TimeSearch {
   }
 
   void addRequest(FeedConfirm request) {
-    requests.add(request);
-    startNextSearch();
+    addStep(
+        request.partition(),
+        () -> new Search(request.partition(), request.beforeWallMillis()).probeOrAnswer());
   }
 
   void cancelRequests() {
-    requests.clear();
+    steps.clear();
   }
 
-  private void startNextSearch() {
-    while (!reading && !requests.isEmpty()) {
-      FeedConfirm request = requests.remove();
-      if (history.isCurrent(request.partition())) {
-        new Search(request.partition(), request.beforeWallMillis()).probeOrAnswer();
-      } else {
-        refuseRequest(request.partition());
-      }
+  private void addStep(int partition, Runnable step) {
+    steps.add(
+        () -> {
+          if (history.isCurrent(partition)) {
+            step.run();
+          } else {
+            refuseRequest(partition);
+          }
+        });
+    runSteps();
+  }
+
+  private void runSteps() {
+    while (!reading && !steps.isEmpty()) {
+      steps.remove().run();
     }
   }
 
@@ -83,6 +91,11 @@ final class TimeSearch {
     /** Whether the history that this replica lacks is known to precede the time. */
     private boolean covered;
 
+    /**
+     * Whether no later commit can move the answer: a change follows it, or the end is confirmed.
+     */
+    private boolean bounded;
+
     Search(int partition, long wallMillis) {
       this.partition = partition;
       this.wallMillis = wallMillis;
@@ -99,14 +112,37 @@ final class TimeSearch {
     }
 
     void probeOrAnswer() {
-      if (lowIndex >= highIndex) {
+      if (lowIndex < highIndex) {
+        long probeIndex = lowIndex + (highIndex - lowIndex + 1) / 2;
+        readProbe(probeIndex, probeIndex);
+      } else if (bounded || !covered) {
         listener.accept(createAnswer());
-        return;
+      } else {
+        confirmEnd();
       }
+    }
+
+    /** A lagging secondary or a deposed primary lacks changes that precede the time (R8). */
+    private void confirmEnd() {
+      history.confirmCommitIndex(
+          partition,
+          notice -> {
+            if (notice.kind() != FeedNotice.Kind.CONFIRMED) {
+              listener.accept(notice);
+              return;
+            }
+            bounded = true;
+            highIndex = logs.getAppliedIndex(partition);
+            loop.defer(() -> addStep(partition, this::probeOrAnswer));
+          });
+    }
+
+    /** The records from {@code probeIndex} to before {@code readIndex} have no change. */
+    private void readProbe(long probeIndex, long readIndex) {
       reading = true;
       store.read(
           partition,
-          lowIndex + (highIndex - lowIndex + 1) / 2,
+          readIndex,
           highIndex,
           PROBE_BYTES,
           records -> {
@@ -114,37 +150,52 @@ final class TimeSearch {
             if (records.isEmpty() || !history.isCurrent(partition)) {
               refuseRequest(partition);
             } else {
-              narrowRange(records);
-              probeOrAnswer();
+              // An epoch-start record covers the indexes before it.
+              narrowRange(
+                  Math.clamp(records.getFirst().getPreviousIndex() + 1, lowIndex + 1, probeIndex),
+                  records);
             }
-            startNextSearch();
+            runSteps();
           });
     }
 
-    private void narrowRange(List<LogRecord> records) {
-      long previousIndex = records.getFirst().getPreviousIndex();
+    /** Only a record of effects has a time, so the others decide nothing. */
+    private void narrowRange(long probeIndex, List<LogRecord> records) {
       for (LogRecord record : records) {
         boolean earlier = getWallMillis(record) < wallMillis;
         covered |= earlier;
-        if (earlier) {
-          lowIndex = record.getIndex();
-          lowEpoch = record.getPrimaryEpoch();
-          previousIndex = lowIndex;
-        } else if (record.getKind() == LogRecord.Kind.EFFECTS) {
-          break;
+        if (record.getKind() != LogRecord.Kind.EFFECTS) {
+          continue;
         }
+        if (!earlier) {
+          bounded = true;
+          highIndex = Math.max(lowIndex, probeIndex - 1);
+          probeOrAnswer();
+          return;
+        }
+        lowIndex = record.getIndex();
+        lowEpoch = record.getPrimaryEpoch();
       }
-      if (lowIndex < records.getLast().getIndex()) {
-        highIndex = previousIndex;
+      long lastIndex = records.getLast().getIndex();
+      if (lastIndex >= highIndex) {
+        highIndex = Math.max(lowIndex, probeIndex - 1);
+      } else if (lowIndex < probeIndex) {
+        readProbe(probeIndex, lastIndex + 1);
+        return;
       }
+      probeOrAnswer();
     }
 
-    /** Partition time omits power failures, so an estimate from it is late, and skips no change. */
+    /**
+     * An estimate from partition time is late: that omits power failures, and is discounted for
+     * drift.
+     */
     private long getWallMillis(LogRecord record) {
       long recordedMillis = RecordMetadata.findWallMillis(record);
       return recordedMillis != 0
           ? recordedMillis
-          : loop.getWallMillis() - (logs.getTimeMicros(partition) - record.getTimeMicros()) / 1000;
+          : loop.getWallMillis()
+              - Limits.discountDrift(logs.getTimeMicros(partition) - record.getTimeMicros()) / 1000;
     }
 
     private FeedNotice createAnswer() {

@@ -8,7 +8,8 @@ import io.tenure.runtime.Message;
 /**
  * Asks a primary for an index that covers every acknowledged change. A {@link FeedNotice} answers.
  *
- * @param beforeWallMillis unless 0, asks any replica for the last index before this time instead
+ * @param beforeWallMillis unless 0, asks for the last index before this time instead. Only a
+ *     primary answers with the end of its log
  */
 public record FeedConfirm(int partition, long beforeWallMillis) implements Message {
   public FeedConfirm(int partition) {

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The wall-clock time of changes, and starts at a time. */
@@ -81,6 +84,52 @@ class FeedTimeTest extends FeedScenario {
     }
 
     assertExpired(FeedOptions.fromTime(deletedTime));
+  }
+
+  /** Partition time follows the fastest replica, so it cannot date the epoch-start record. */
+  @Test
+  void startsJustBeforeFailoverLongAfterItOnDriftingClocks() {
+    cluster.getSpec().nodeSettings.retention = Duration.ofDays(1);
+    cluster.getNodes().forEach(node -> node.getMachine().setClockDrift(0.001));
+    for (int index = 0; index < 16; index++) {
+      cluster.awaitResult(client.putAsync("order/" + index, "v".repeat(20_000)));
+      cluster.runFor(Duration.ofMillis(2));
+      if (index % 4 == 3) {
+        cluster.getPrimary(0).restart();
+        cluster.awaitHealthy();
+      }
+    }
+    List<Change> changes = readChanges(FeedOptions.fromEarliest());
+    List<String> keys = changes.stream().map(Change::key).toList();
+    cluster.runFor(Duration.ofMinutes(10));
+
+    for (int index = 0; index < keys.size(); index++) {
+      assertThat(readKeys(changes.get(index).time().orElseThrow()))
+          .isEqualTo(keys.subList(index, keys.size()));
+    }
+  }
+
+  @Test
+  void deliversNoEarlierChangeIfDeposedPrimaryIsAskedForTheStart() {
+    SimulatedNode primary = cluster.getPrimary(0);
+    SimulatedClient reader = cluster.connectClient();
+    cluster.awaitResult(reader.getApi().putAsync("first", "value"));
+    primary.getProcess().pause();
+    cluster.partitionNetwork(
+        List.of(primary, reader),
+        cluster.getServers().stream().filter(server -> !server.equals(primary)).toList());
+    cluster.runUntil(() -> !cluster.getPrimary(0).equals(primary) && cluster.isServing(0));
+    putOrders(3);
+    cluster.runFor(Duration.ofMillis(100));
+    Instant time = Instant.ofEpochMilli(primary.getMachine().getWallMillis());
+
+    primary.getProcess().resume();
+    CompletableFuture<FeedReader> opening =
+        reader.getApi().openFeedAsync(FeedOptions.fromTime(time));
+    cluster.runFor(Duration.ofMillis(100));
+    cluster.healNetwork();
+
+    assertThat(readChanges(FeedOptions.from(cluster.awaitResult(opening).cursor()))).isEmpty();
   }
 
   private List<String> readKeys(Instant time) {
