@@ -29,6 +29,9 @@ public final class HealthMonitor {
   private final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
   private long nextReviewNanos;
 
+  /** When no failover was last expected, or a review last ran. */
+  private long undeferredNanos;
+
   public HealthMonitor(
       NodeContext node, RunningClock clock, DiskLoad diskLoad, Peers peers, ManagerLink manager) {
     this.node = node;
@@ -87,10 +90,17 @@ public final class HealthMonitor {
     return minDelayNanos;
   }
 
-  /** Returns whether every primary should review its membership now. */
+  /**
+   * Returns whether every primary should review its membership now. An expected failover defers
+   * that by at most {@code replica_timeout}, however many peers fail in turn.
+   */
   public boolean startReviewIfDue(long nowNanos) {
     if (peers.isFailoverExpected()
-        || !(localHealth.takeReviewRequest() || nowNanos >= nextReviewNanos)) {
+        && clock.getNanos() - undeferredNanos < node.settings().replicaTimeout.toNanos()) {
+      return false;
+    }
+    undeferredNanos = clock.getNanos();
+    if (!localHealth.takeReviewRequest() && nowNanos < nextReviewNanos) {
       return false;
     }
     nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;

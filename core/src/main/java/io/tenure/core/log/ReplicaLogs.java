@@ -2,6 +2,7 @@ package io.tenure.core.log;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.ProgressTimer;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogRecord;
@@ -61,6 +62,11 @@ public final class ReplicaLogs {
 
   public long getUnsyncedBytes() {
     return unsyncedBytes;
+  }
+
+  /** Returns an id of the oldest record that awaits its sync, or {@link ProgressTimer#IDLE}. */
+  public long getOldestUnsyncedId() {
+    return unsyncedRecords.isEmpty() ? ProgressTimer.IDLE : unsyncedRecords.element().sequence + 1;
   }
 
   /** Returns the size of all records that this process has applied. */

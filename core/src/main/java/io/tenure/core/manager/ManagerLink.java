@@ -20,6 +20,11 @@ public interface ManagerLink {
    */
   void submitProposal(Proposal proposal);
 
+  /**
+   * Returns whether a manager leader has accepted this node on a connection that is still in use.
+   */
+  boolean isAttached();
+
   /** Replaces the list of peers that this node reports as failed. */
   void reportSuspects(List<Member> suspects);
 

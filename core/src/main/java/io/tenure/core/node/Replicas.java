@@ -5,6 +5,7 @@ import io.tenure.core.RunningClock;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.feed.CommittedLogs;
 import io.tenure.core.health.HealthMonitor;
+import io.tenure.core.health.StallDetector;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
@@ -62,6 +63,7 @@ public final class Replicas implements CommittedLogs {
   private final Peers peers;
   private final Transfers transfers;
   private final HealthMonitor health;
+  private final StallDetector stalls;
   private final Primaries primaries;
   private final @Nullable Replica[] replicasByPartition;
   private final List<Replica> replicas = new ArrayList<>();
@@ -89,6 +91,7 @@ public final class Replicas implements CommittedLogs {
     this.peers = new Peers(node, self, map, runningClock, diskLoad, rebuildLimiter, events);
     this.transfers = new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica);
     this.health = new HealthMonitor(node, runningClock, diskLoad, peers, manager);
+    this.stalls = new StallDetector(runningClock, logs, peers);
     this.primaries =
         new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);
   }
@@ -138,7 +141,7 @@ public final class Replicas implements CommittedLogs {
     primaries.handleTick(nowNanos);
     if (nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      reportReplicas();
+      reviewReplicas();
     }
     peers.resumeThrottledSecondaries();
     health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
@@ -152,10 +155,19 @@ public final class Replicas implements CommittedLogs {
     }
   }
 
-  private void reportReplicas() {
-    ReplicaReport.Builder report = ReplicaReport.newBuilder();
+  private void reviewReplicas() {
+    stalls.sampleStorage();
+    ReplicaReport.Builder report = ReplicaReport.newBuilder().setImpaired(stalls.isImpaired());
     for (Replica replica : replicas) {
       int partition = replica.getLog().getPartition();
+      Primary primary = replica.getPrimary();
+      if (primary != null) {
+        primary.setSuspended(mayHaveMissedPromotion(partition));
+      }
+      PartitionConfig config = map.findConfig(partition);
+      if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
+        report.addStalledPartitions(partition);
+      }
       switch (replica.getTransfer().reviewHistory()) {
         case COMPLETE -> {}
         case MISSING -> report.addMissingHistoryPartitions(partition);
@@ -239,7 +251,9 @@ public final class Replicas implements CommittedLogs {
   @Override
   public boolean isCurrent(int partition) {
     Replica replica = replicasByPartition[partition];
-    if (replica == null || replica.getTransfer().isReplacing()) {
+    if (replica == null
+        || replica.getTransfer().isReplacing()
+        || mayHaveMissedPromotion(partition)) {
       return false;
     }
     Primary primary = replica.getPrimary();
@@ -267,6 +281,14 @@ public final class Replicas implements CommittedLogs {
     } else {
       primary.readCommitIndex(clockRange, callback);
     }
+  }
+
+  /** A member that this node cannot hear may have been promoted, which only the map would show. */
+  private boolean mayHaveMissedPromotion(int partition) {
+    PartitionConfig config = map.findConfig(partition);
+    return !manager.isAttached()
+        && config != null
+        && config.inSync().stream().anyMatch(peers::isLost);
   }
 
   private boolean isRunningPeer(Member member) {

@@ -64,6 +64,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private boolean pingDeferred;
   private long lastActivityRunningNanos;
   private long lastHeardRunningNanos;
+  private long lastAnswerRunningNanos;
+  private long lastUnsuspectedRunningNanos;
   private long lastProgressRunningNanos;
   private boolean refused;
   private long lastPingSequence;
@@ -98,6 +100,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     this.timeouts = peers.getTimeouts();
     this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
     this.lastHeardRunningNanos = runningClock.getNanos();
+    this.lastAnswerRunningNanos = runningClock.getNanos();
+    this.lastUnsuspectedRunningNanos = runningClock.getNanos();
   }
 
   @Override
@@ -107,6 +111,15 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   public long getSilenceNanos() {
     return runningClock.getNanos() - lastHeardRunningNanos;
+  }
+
+  /** Returns how long ago a frame last arrived on this connection, rather than on the peer's. */
+  public long getAnswerAgeNanos() {
+    return runningClock.getNanos() - lastAnswerRunningNanos;
+  }
+
+  long getSuspectedNanos() {
+    return isSuspected() ? runningClock.getNanos() - lastUnsuspectedRunningNanos : 0;
   }
 
   /** Returns how long ago the peer last synced further records of any partition. */
@@ -253,6 +266,9 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   }
 
   void handleTick(long nowNanos) {
+    if (!isSuspected()) {
+      lastUnsuspectedRunningNanos = runningClock.getNanos();
+    }
     long heartbeatNanos = node.settings().heartbeatInterval.toNanos();
     long inactiveNanos = runningClock.getNanos() - lastActivityRunningNanos;
     long silenceTimeoutNanos =
@@ -285,6 +301,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       completeHandshake(type == FrameTypes.WELCOME && Welcome.decode(body).sender().equals(member));
       return;
     }
+    lastAnswerRunningNanos = runningClock.getNanos();
     recordActivity();
     switch (type) {
       case FrameTypes.ACKNOWLEDGEMENT -> {

@@ -165,11 +165,18 @@ public final class Peers implements FollowerLink.Pool {
     for (PeerLink link : linksByNodeId.values()) {
       if (link.isSuspected()
           && link.isUp()
-          && link.getSilenceNanos() < node.settings().replicaTimeout.toNanos()) {
+          && Math.max(link.getSilenceNanos(), link.getSuspectedNanos())
+              < node.settings().replicaTimeout.toNanos()) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code member} has been suspected for longer than a failover takes. */
+  public boolean isLost(Member member) {
+    PeerLink link = findLink(member);
+    return link != null && link.getSuspectedNanos() >= 2 * timeouts.getFailureTimeoutNanos();
   }
 
   void reportSuspects() {

@@ -36,7 +36,7 @@ public final class SilenceTimeout {
   }
 
   /** Returns how long a peer may send nothing before it is reported to the manager. */
-  long getFailureTimeoutNanos() {
+  public long getFailureTimeoutNanos() {
     return Math.max(settings.failureTimeout.toNanos(), 2 * toleratedNanos);
   }
 }

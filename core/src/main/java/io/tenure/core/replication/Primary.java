@@ -1,6 +1,7 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.ProgressTimer;
 import io.tenure.core.RunningClock;
 import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.log.ReplicaLog;
@@ -43,13 +44,16 @@ public final class Primary implements PrimaryLog {
   private final Scrub scrub;
   private final CommitWindow.PartitionShare windowShare;
   private final LagTimer commitTimer = new LagTimer();
+  private final ProgressTimer commitProgressTimer = new ProgressTimer();
   private final List<LongConsumer> commitIndexCallbacks = new ArrayList<>();
   private final List<Runnable> timeJumpListeners = new ArrayList<>();
   private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
   private long startNanos;
   private long lastRound;
+  private long stallNanos;
   private boolean serving;
+  private boolean suspended;
   private boolean stalled;
   private boolean closed;
   private boolean active;
@@ -144,6 +148,11 @@ public final class Primary implements PrimaryLog {
   /** Returns whether a commit or a read has been waiting for longer than an eviction takes. */
   public boolean isStalled() {
     return stalled;
+  }
+
+  /** Returns for how long records have waited without any commit, or a read for confirmation. */
+  public long getStallNanos() {
+    return stallNanos;
   }
 
   public boolean isDivergent() {
@@ -297,11 +306,29 @@ public final class Primary implements PrimaryLog {
       log.advanceCommitIndex(syncedIndex);
     }
     replies.releaseReplies();
-    if (!serving && log.getAppliedIndex() >= Math.max(epochStartIndex, log.getLastIndex())) {
+    if (!serving
+        && !suspended
+        && log.getAppliedIndex() >= Math.max(epochStartIndex, log.getLastIndex())) {
       serving = true;
       stalled = false;
       log.getState().startServing(this);
       replica.getListener().onServingChanged(log.getPartition(), List.of());
+    }
+  }
+
+  /**
+   * Stops or resumes serving. A primary that may have been deposed without knowing it returns its
+   * calls, so that even those that wait for nothing but an event look for a successor.
+   */
+  public void setSuspended(boolean newSuspended) {
+    if (newSuspended == suspended) {
+      return;
+    }
+    suspended = newSuspended;
+    if (suspended) {
+      stopServing();
+    } else {
+      advanceCommitIndex();
     }
   }
 
@@ -337,6 +364,12 @@ public final class Primary implements PrimaryLog {
             log.getCommitIndex(), log.getLastIndex(), runningClock.getNanos());
     windowShare.handleTick(commitDelayNanos);
     stalled = Math.max(commitDelayNanos, replies.getDelayNanos()) >= STALL_NANOS;
+    long awaitedIndex =
+        log.getCommitIndex() < log.getLastIndex() ? log.getCommitIndex() + 1 : ProgressTimer.IDLE;
+    stallNanos =
+        Math.max(
+            commitProgressTimer.measureWaitNanos(awaitedIndex, runningClock.getNanos()),
+            replies.getDelayNanos());
     for (FollowerStream stream : membership.getStreams()) {
       stream.sendCommitIndex();
     }

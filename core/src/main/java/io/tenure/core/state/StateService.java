@@ -33,4 +33,13 @@ public interface StateService {
    * be admitted.
    */
   boolean isBacklogged();
+
+  /**
+   * Returns an id of the oldest unfinished load or write of rows, or {@link
+   * io.tenure.core.ProgressTimer#IDLE}.
+   */
+  long getOldestRowTaskId();
+
+  /** Like {@link #getOldestRowTaskId}, for the reads of scans, snapshots and expiry. */
+  long getOldestRangeReadId();
 }

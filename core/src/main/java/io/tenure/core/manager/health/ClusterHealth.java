@@ -37,6 +37,7 @@ public final class ClusterHealth {
   private final Set<Member> lostMembers;
   private final Set<Member> absentStoreMembers;
   private final Map<Integer, List<String>> nodeNamesByMissingHistory = new HashMap<>();
+  private final Map<Integer, String> primaryNamesByStalledPartition = new HashMap<>();
 
   /**
    * Creates a view of {@code map}, which must not change while the view is in use.
@@ -61,6 +62,9 @@ public final class ClusterHealth {
   }
 
   private void addStorageFaults(String nodeName, ManagerStatus.StorageFaults faults) {
+    faults
+        .getStalledPartitionsList()
+        .forEach(partition -> primaryNamesByStalledPartition.put(partition, nodeName));
     for (int partition : faults.getMissingHistoryPartitionsList()) {
       nodeNamesByMissingHistory.computeIfAbsent(partition, _ -> new ArrayList<>()).add(nodeName);
     }
@@ -168,6 +172,14 @@ public final class ClusterHealth {
               + remedy.condition(),
           remedy.action(),
           failedMembers.stream().map(member -> map.getNode(member.nodeId()).name()).toList());
+    }
+    String stalledName = primaryNamesByStalledPartition.get(partition);
+    if (stalledName != null) {
+      return new PartitionHealth(
+          HealthState.UNAVAILABLE,
+          "the primary on %s makes no progress".formatted(stalledName),
+          "wait a few seconds; if it lasts, check the replicas' disks and the network between them",
+          List.of(stalledName));
     }
     if (config.inSync().size() >= ClusterSettings.REPLICA_COUNT) {
       return computeHistoryHealth(config);

@@ -8,6 +8,7 @@ import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.placement.NodeHistory;
 import io.tenure.core.manager.placement.PlacementPlanner;
+import io.tenure.core.manager.placement.ReplicaReports;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.Heartbeat;
@@ -58,6 +59,7 @@ public final class Leader {
   private final FailureDetector detector;
   private final Suppressor suppressor;
   private final PartitionRecovery recovery;
+  private final StallRecovery stalls;
   private final PlacementPlanner planner;
   private final StatusCollector statusCollector;
   private final AdminHandler adminHandler;
@@ -90,6 +92,7 @@ public final class Leader {
     suppressor = new Suppressor(state, links, history, queue);
     recovery =
         new PartitionRecovery(state, settings, links, detector, publisher, queue, loop.getNanos());
+    stalls = new StallRecovery(state, links, history, detector, queue);
     planner =
         new PlacementPlanner(
             state,
@@ -97,7 +100,7 @@ public final class Leader {
             history,
             links::isLinked,
             links::hasDiskSpace,
-            links::getHistoryState,
+            new ReplicaReports(links::getHistoryState, stalls::needsSpare),
             loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
     statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);
@@ -256,6 +259,7 @@ public final class Leader {
     evaluateFailures();
     suppressor.evaluateNodes(loop.getNanos());
     recovery.evaluatePartitions(loop.getNanos());
+    stalls.evaluatePartitions(loop.getNanos());
     submitPlan();
     raiseFeatureLevel();
     if (counters.needsEntry(loop.getNanos())) {

@@ -5,7 +5,9 @@ import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.link.LinkTiming;
 import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +103,25 @@ final class NodeLinks {
     return session.replicas.getLimitedHistoryPartitionsList().contains(partition)
         ? HistoryState.LIMITED_BY_SPACE
         : HistoryState.COMPLETE;
+  }
+
+  /** Returns the partitions of which the node is the primary, and that it reports as stalled. */
+  List<PartitionConfig> listStalledConfigs(int nodeId) {
+    NodeSession session = findLinkedSession(nodeId);
+    if (session == null || session.replicas.getStalledPartitionsCount() == 0) {
+      return List.of();
+    }
+    return session.replicas.getStalledPartitionsList().stream()
+        .map(state::findConfig)
+        .filter(Objects::nonNull)
+        .filter(config -> config.primary().equals(session.member))
+        .toList();
+  }
+
+  /** Returns whether the node reports that no primary could serve on it. */
+  boolean isImpaired(int nodeId) {
+    NodeSession session = findLinkedSession(nodeId);
+    return session != null && session.replicas.getImpaired();
   }
 
   boolean isLinkLost(int nodeId) {

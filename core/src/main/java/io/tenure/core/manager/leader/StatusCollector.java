@@ -10,6 +10,7 @@ import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.GatewayReport;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.EventLoop;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -118,6 +119,8 @@ final class StatusCollector {
             .setLostRecordFileCount(session.lostRecordFileCount)
             .addAllDamagedPartitions(session.damagedPartitions)
             .addAllMissingHistoryPartitions(session.replicas.getMissingHistoryPartitionsList())
+            .addAllStalledPartitions(
+                links.listStalledConfigs(nodeId).stream().map(PartitionConfig::partition).toList())
             .build();
     if (!faults.equals(ManagerStatus.StorageFaults.getDefaultInstance())) {
       status.putStorageFaultsByNode(name, faults);

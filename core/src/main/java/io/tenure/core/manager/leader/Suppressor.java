@@ -14,12 +14,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Suppresses the nodes that two hosts report as slow, or that have failed repeatedly. A suppressed
- * node hands its primaries over, and is evicted if it stays suppressed, except where R3 needs it.
+ * Suppresses the nodes that two hosts report as slow, that report themselves as impaired, or that
+ * have failed repeatedly. A suppressed node hands its primaries over, and is evicted if it stays
+ * suppressed, except where R3 needs it.
  */
 final class Suppressor {
   private static final Logger logger = LoggerFactory.getLogger(Suppressor.class);
@@ -38,9 +40,14 @@ final class Suppressor {
   }
 
   void evaluateNodes(long nowNanos) {
-    Set<Integer> slowNodeIds = processReports(nowNanos);
+    Set<Integer> slowNodeIds = new HashSet<>(processReports(nowNanos));
     if (changePending || links.isInGracePeriod()) {
       return;
+    }
+    List<Integer> impairedNodeIds =
+        IntStream.range(0, state.getNodeCount()).filter(links::isImpaired).boxed().toList();
+    if (impairedNodeIds.size() <= state.getNodeCount() / 2) {
+      slowNodeIds.addAll(impairedNodeIds);
     }
     List<Integer> selectedIds = selectNodes(slowNodeIds, nowNanos);
     List<Change> changes = new ArrayList<>();
@@ -53,7 +60,7 @@ final class Suppressor {
             !suppressed
                 ? "is no longer suppressed"
                 : slowNodeIds.contains(nodeId)
-                    ? "is suppressed: it is slow"
+                    ? "is suppressed: it is slow or stalled"
                     : "is suppressed: it has failed repeatedly");
         changes.add(
             Change.newBuilder()

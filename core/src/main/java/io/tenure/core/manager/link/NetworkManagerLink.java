@@ -191,9 +191,7 @@ public final class NetworkManagerLink implements ManagerLink {
     }
   }
 
-  /**
-   * Returns whether a manager leader has accepted this node on a connection that is still in use.
-   */
+  @Override
   public boolean isAttached() {
     return attached;
   }

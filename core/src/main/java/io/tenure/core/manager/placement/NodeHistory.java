@@ -193,8 +193,8 @@ public final class NodeHistory {
         - settings.primaryBalanceDelay.toNanos();
   }
 
-  /** Reports that the node has given up or refused a primary. */
-  void delayPrimaries(int nodeId, long nowNanos) {
+  /** Reports that the node has given up, refused or stalled a primary. */
+  public void delayPrimaries(int nodeId, long nowNanos) {
     nodePenalties[nodeId].recordSymptom(nowNanos);
   }
 }

@@ -6,6 +6,7 @@ import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -72,7 +73,9 @@ final class RepairPlanner {
       }
       if (countUpNodes(config) < PartitionConfig.MIN_IN_SYNC) {
         replaceTarget(config, true);
-      } else {
+      } else if (Plan.hasSurplus(config)
+          || !reports.needsSpare().test(config.partition())
+          || !addSpare(config)) {
         unblockedConfigs.add(config);
       }
     }
@@ -120,7 +123,7 @@ final class RepairPlanner {
     List<Integer> targets = Plan.getTargets(config);
     List<HistoryState> states =
         targets.stream()
-            .map(nodeId -> reports.getHistoryState(nodeId, config.partition()))
+            .map(nodeId -> reports.history().getState(nodeId, config.partition()))
             .toList();
     if (states.contains(HistoryState.COMPLETE) || !states.contains(HistoryState.MISSING)) {
       return targets;
@@ -151,6 +154,31 @@ final class RepairPlanner {
         return;
       }
     }
+  }
+
+  /**
+   * Replaces the target that is least likely to end a stall, and returns whether it did. Only a
+   * target that is down rules out a general overload, so the other moves are throttled.
+   */
+  private boolean addSpare(PartitionConfig config) {
+    int targetId =
+        config.assigned().stream()
+            .filter(nodeId -> nodeId != config.primary().nodeId())
+            .min(
+                Comparator.<Integer, Boolean>comparing(state::isUp)
+                    .thenComparing(nodeId -> state.isHealthyInSync(config, nodeId)))
+            .orElseThrow();
+    boolean blocked = !state.isUp(targetId);
+    if (awaitedNodeIds.get(targetId) || !(blocked || moves.canSend(config))) {
+      return false;
+    }
+    int index = config.assigned().indexOf(targetId);
+    int replacementId = findNewReplacement(config, index, blocked);
+    if (replacementId == PartitionConfig.NO_NODE) {
+      return false;
+    }
+    moves.startMove(config, index, replacementId);
+    return true;
   }
 
   private boolean needsReplica(PartitionConfig config, int targetId) {

@@ -1,9 +1,17 @@
 package io.tenure.core.manager.placement;
 
 import io.tenure.core.replication.HistoryState;
+import java.util.function.IntPredicate;
 
-/** What the nodes have reported about their replicas. */
-public interface ReplicaReports {
-  /** Returns {@code MISSING} if the node's current incarnation has not reported yet. */
-  HistoryState getHistoryState(int nodeId, int partition);
+/**
+ * What the nodes have reported about their replicas.
+ *
+ * @param needsSpare whether a partition has been stalled for so long that it needs another replica
+ */
+public record ReplicaReports(HistoryLookup history, IntPredicate needsSpare) {
+  /** Finds the state of one replica's history. */
+  public interface HistoryLookup {
+    /** Returns {@code MISSING} if the node's current incarnation has not reported yet. */
+    HistoryState getState(int nodeId, int partition);
+  }
 }

@@ -108,14 +108,13 @@ public final class ScanQueue {
   private final LoopScheduler scheduler;
   private final LoopScheduler.Job job;
 
-  ScanQueue(NodeContext context) {
+  ScanQueue(NodeContext context, Worker.Factory workers) {
     loop = context.loop();
     disk = context.admission().disk();
     scheduler = context.admission().scheduler();
     job = scheduler.createJob(WorkClass.BACKGROUND, this::startNextTask);
     for (int i = 0; i < SCANNER_COUNT; i++) {
-      idleScanners.add(
-          new CoalescingWorker(loop, context.workers().createWorker("state-scanner-" + i)));
+      idleScanners.add(new CoalescingWorker(loop, workers.createWorker("state-scanner-" + i)));
     }
   }
 

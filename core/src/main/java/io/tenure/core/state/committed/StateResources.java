@@ -31,6 +31,8 @@ public final class StateResources {
   public final RefusalTable refusals;
   public final UnrecordedResults unrecordedResults = new UnrecordedResults();
 
+  public final TaskTracker rowTasks;
+  public final TaskTracker rangeReads;
   public final ScanQueue scans;
   public final ExpiryPacer leaseExpiry;
   public final ExpiryPacer keyExpiry;
@@ -57,13 +59,15 @@ public final class StateResources {
     loop = context.loop();
     counters = context.counters();
     cache = new RowCache(context.settings().rowCacheBytes, context.loop().getRandom().nextLong());
-    loader = new RowLoader(context, store, cache);
-    writer = new StoreWriter(context, store, cache);
+    rowTasks = new TaskTracker(context.workers());
+    rangeReads = new TaskTracker(context.workers());
+    loader = new RowLoader(context, rowTasks, store, cache);
+    writer = new StoreWriter(context, rowTasks, store, cache);
     refusals = new RefusalTable(loop);
-    scanner = context.workers().createWorker("state-scanner");
+    scanner = rangeReads.createWorker("state-scanner");
     digester = context.workers().createWorker("state-digester");
-    sweeper = context.workers().createWorker("state-sweeper");
-    scans = new ScanQueue(context);
+    sweeper = rangeReads.createWorker("state-sweeper");
+    scans = new ScanQueue(context, rangeReads);
     leaseExpiry = new ExpiryPacer(context, WorkClass.CALLS);
     keyExpiry = new ExpiryPacer(context, WorkClass.BACKGROUND);
     replicaAccount = context.admission().memory().getOwnCaller().retained();

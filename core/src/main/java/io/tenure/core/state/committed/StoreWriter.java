@@ -64,11 +64,11 @@ public final class StoreWriter {
   /** The states that became dirty up to this sequence are to be written now. */
   private long dueDirtySequence;
 
-  StoreWriter(NodeContext context, StateStore store, RowCache cache) {
+  StoreWriter(NodeContext context, Worker.Factory workers, StateStore store, RowCache cache) {
 
     this.store = store;
     this.cache = cache;
-    this.writer = context.workers().createWorker("state-writer");
+    this.writer = workers.createWorker("state-writer");
     this.viewOpener = new CoalescingWorker(context.loop(), writer);
     this.flusher = context.workers().createWorker("state-flusher");
     this.targetDirtyBytes = context.settings().rowCacheBytes / 2;

@@ -98,6 +98,16 @@ public final class StateMachines implements StateService {
   }
 
   @Override
+  public long getOldestRowTaskId() {
+    return resources.rowTasks.getOldestTaskId();
+  }
+
+  @Override
+  public long getOldestRangeReadId() {
+    return resources.rangeReads.getOldestTaskId();
+  }
+
+  @Override
   public boolean isBacklogged() {
     return resources.writer.isBacklogged();
   }

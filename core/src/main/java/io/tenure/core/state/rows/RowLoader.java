@@ -37,12 +37,12 @@ public final class RowLoader {
   private final ArrayDeque<Worker> idleReaders = new ArrayDeque<>();
   private final ArrayDeque<Load> queuedLoads = new ArrayDeque<>();
 
-  public RowLoader(NodeContext context, StateStore store, RowCache cache) {
+  public RowLoader(NodeContext context, Worker.Factory workers, StateStore store, RowCache cache) {
     this.loop = context.loop();
     this.store = store;
     this.cache = cache;
     for (int i = 0; i < READER_COUNT; i++) {
-      idleReaders.add(context.workers().createWorker("state-reader-" + i));
+      idleReaders.add(workers.createWorker("state-reader-" + i));
     }
   }
 

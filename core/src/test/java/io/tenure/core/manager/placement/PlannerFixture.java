@@ -68,7 +68,7 @@ final class PlannerFixture {
             history,
             state::isUp,
             nodeId -> !fullNodeIds.contains(nodeId),
-            (_, _) -> HistoryState.COMPLETE,
+            new ReplicaReports((_, _) -> HistoryState.COMPLETE, _ -> false),
             random);
   }
 

@@ -95,10 +95,12 @@ class FailoverTest {
         attached.tryAcquireLockAsync("lock", LockOptions.defaults());
     CompletableFuture<Long> write = attached.putAsync("other", "value");
     deposed.resume();
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(requests.getMatchCount()).isGreaterThanOrEqualTo(4);
     assertThat(deposed.isServing(0)).isTrue();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(deposed.isServing(0)).isFalse();
     assertThat(List.of(read, tokenCheck, acquisition, write))
         .as("calls to the deposed primary")
         .noneMatch(CompletableFuture::isDone);
