@@ -10,6 +10,7 @@ import io.tenure.core.replication.MembershipAdvisor;
 import io.tenure.core.replication.Primary;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,13 @@ final class MembershipPolicy implements MembershipAdvisor {
     if (secondaries.isEmpty() && !responsive.isEmpty()) {
       // R3 needs one secondary, and a slow one is better than a stuck one.
       secondaries.add(responsive.getFirst());
+    }
+    if (secondaries.isEmpty() && !primary.isDivergent()) {
+      // A damaged secondary's log is sound, so it keeps the floor while another one is rebuilt.
+      Arrays.stream(membership.getRequiredStreams())
+          .filter(stream -> health.getPeerHealth(stream).isResponsive() && !stream.isOutvoted())
+          .findFirst()
+          .ifPresent(secondaries::add);
     }
     int evictionCount = membership.getConfig().inSync().size() - 1 + joinCount - secondaries.size();
     if (joinCount + evictionCount > 0 && membership.proposeSecondaries(secondaries)) {
@@ -206,8 +214,13 @@ final class MembershipPolicy implements MembershipAdvisor {
       return false;
     }
     if (learner.isDivergent()) {
-      learner.orderDiscard();
-      return false;
+      if (membership.canDiscard(learner)) {
+        learner.orderDiscard();
+        return false;
+      }
+      if (learner.isOutvoted() || need != Need.BLOCKED) {
+        return false;
+      }
     }
     PeerHealth peer = health.getPeerHealth(learner);
     boolean complete =

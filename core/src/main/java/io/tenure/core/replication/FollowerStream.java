@@ -72,7 +72,7 @@ public final class FollowerStream {
   /** Whether the follower has acknowledged a matching log in this round. */
   private boolean matched;
 
-  private boolean divergent;
+  private @Nullable Divergence divergence;
 
   FollowerStream(
       NodeContext node,
@@ -118,11 +118,17 @@ public final class FollowerStream {
   }
 
   public boolean isDivergent() {
-    return divergent;
+    return divergence != null;
   }
 
-  void markDivergent() {
-    divergent = true;
+  public boolean isOutvoted() {
+    return divergence == Divergence.OUTVOTED;
+  }
+
+  void markDivergent(Divergence found) {
+    if (!isOutvoted()) {
+      divergence = found;
+    }
   }
 
   void open() {
@@ -167,7 +173,7 @@ public final class FollowerStream {
   }
 
   public void orderDiscard() {
-    divergent = false;
+    divergence = null;
     sendOrder(Append.Order.DISCARD);
   }
 

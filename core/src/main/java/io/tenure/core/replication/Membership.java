@@ -144,6 +144,18 @@ public final class Membership {
     return listedNodeIds.get(nodeId) || (promotionNodeIds.get(nodeId) && !primary.isEpochStarted());
   }
 
+  /**
+   * Returns whether deleting the replica of {@code learner} cannot remove a last copy. While an
+   * earlier incarnation is listed, R7 would take the emptied log for that member's. A damaged
+   * replica is also kept until two members run, and the primary's state can be copied.
+   */
+  public boolean canDiscard(FollowerStream learner) {
+    return !isListed(learner.getMember().nodeId())
+        && !primary.needsHistoryOf(learner)
+        && (learner.isOutvoted()
+            || !(needsReplacement() || primary.isStalled() || primary.isDivergent()));
+  }
+
   public boolean isInSync(FollowerStream stream) {
     return config.inSync().contains(stream.getMember());
   }

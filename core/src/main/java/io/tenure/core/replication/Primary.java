@@ -160,7 +160,7 @@ public final class Primary implements PrimaryLog {
   }
 
   /** Returns whether the follower of {@code stream} may hold the last copy of some history. */
-  public boolean needsHistoryOf(FollowerStream stream) {
+  boolean needsHistoryOf(FollowerStream stream) {
     return replica.getTransfer().isHistorySource(stream.getMember());
   }
 

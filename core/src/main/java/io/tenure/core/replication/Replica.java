@@ -48,7 +48,7 @@ public final class Replica implements ReplicaLog.Listener {
   /** When a primary last sent records, or else when this incarnation started (R11). */
   private long lastRecordNanos;
 
-  private boolean divergent;
+  private @Nullable Divergence divergence;
   private boolean hadRole;
   private @Nullable Primary primary;
   private @Nullable Secondary secondary;
@@ -101,7 +101,7 @@ public final class Replica implements ReplicaLog.Listener {
   }
 
   public boolean isDivergent() {
-    return divergent;
+    return divergence != null;
   }
 
   long getLastRecordNanos() {
@@ -112,28 +112,30 @@ public final class Replica implements ReplicaLog.Listener {
     lastRecordNanos = nowNanos;
   }
 
-  void markDivergent() {
-    divergent = true;
+  void markOutvoted() {
+    divergence = Divergence.OUTVOTED;
   }
 
-  /** The replica hands over, and is deleted only after it has left the in-sync set (R16). */
+  /** The replica hands over, and is deleted only when its primary orders that (R16). */
   private void handleStateDamage(DataDamagedException damage) {
-    if (!divergent) {
+    if (divergence == null) {
       node.counters().increment(Counters.Event.STATE_CORRUPTIONS);
       LOGGER.error(
           "The state of partition {} is damaged; this replica is rebuilt once two others are in"
               + " sync: {}",
           partition,
           damage.getMessage());
-      divergent = true;
+      divergence = Divergence.DAMAGED;
     }
     reportDivergence();
     listener.onDivergenceFound();
   }
 
   void reportDivergence() {
-    if (divergent && secondary != null) {
-      secondary.getLink().send(new DigestReport(partition, DigestReport.DIVERGENT_INDEX, 0));
+    if (divergence != null && secondary != null) {
+      secondary
+          .getLink()
+          .send(new DigestReport(partition, DigestReport.DIVERGENT_INDEX, divergence.ordinal()));
     }
   }
 
@@ -155,8 +157,7 @@ public final class Replica implements ReplicaLog.Listener {
     }
     if (primary != null) {
       primary.updateConfig(config);
-    } else if (!assigned
-        || (divergent && config.findInSync(self.nodeId()) == null && secondary == null)) {
+    } else if (!assigned) {
       deleteData(config.epoch());
     } else if (promoted && !transfer.isReplacing()) {
       becomePrimary(config);
@@ -171,7 +172,7 @@ public final class Replica implements ReplicaLog.Listener {
     if (orderEpoch < highestEpoch || transfer.isReplacing()) {
       return false;
     }
-    divergent = false;
+    divergence = null;
     return transfer.deleteData();
   }
 
@@ -329,7 +330,7 @@ public final class Replica implements ReplicaLog.Listener {
     log.raiseTimeToLastRecord(node.loop().getNanos());
     transfer.handlePromotion(config.primaryEpoch());
     if (log.getLastIndex() < config.generationIndex()) {
-      divergent = false;
+      divergence = null;
       transfer.startGeneration(config);
       return;
     }

@@ -50,7 +50,11 @@ final class Scrub {
 
   void addDigest(Member member, DigestReport report) {
     if (report.index() == DigestReport.DIVERGENT_INDEX) {
-      markDivergent(member);
+      markDivergent(
+          member,
+          report.digest() == Divergence.DAMAGED.ordinal()
+              ? Divergence.DAMAGED
+              : Divergence.OUTVOTED);
     } else if (report.index() == index
         && members.contains(member)
         && digests.put(member, report.digest()) == null
@@ -80,15 +84,15 @@ final class Scrub {
     if (outvoted.size() == members.size()) {
       return;
     }
-    outvoted.forEach(this::markDivergent);
+    outvoted.forEach(member -> markDivergent(member, Divergence.OUTVOTED));
   }
 
-  private void markDivergent(Member member) {
+  private void markDivergent(Member member, Divergence divergence) {
     FollowerStream stream = membership.findStream(member);
     if (stream != null) {
-      stream.markDivergent();
+      stream.markDivergent(divergence);
     } else if (member.equals(membership.getConfig().primary())) {
-      replica.markDivergent();
+      replica.markOutvoted();
     }
     replica.getListener().onDivergenceFound();
   }

@@ -120,8 +120,9 @@ final class ServerProblems {
       problems.add(
           new Problem(
               Kind.DATA_DAMAGED,
-              name + " is the primary of replicas with damaged state",
-              "check its disk; if no other replica takes over, run `tenure partition recover`",
+              name + " has replicas with damaged state",
+              "check its disk; they are rebuilt once two others are in sync; if no intact replica"
+                  + " is left, run `tenure partition recover`",
               List.of(name),
               faults.getDamagedPartitionsList()));
     }

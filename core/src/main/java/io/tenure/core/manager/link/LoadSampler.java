@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Reports the request rates of a node's primaries, and which of them are damaged. */
+/** Reports the request rates of a node's primaries, and which of its replicas are damaged. */
 final class LoadSampler {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -30,11 +30,14 @@ final class LoadSampler {
     Map<Integer, Long> newCounts = new HashMap<>();
     for (int partition = 0; partition < map.getPartitionCount(); partition++) {
       PartitionConfig config = map.findConfig(partition);
-      if (config == null || !config.primary().equals(self)) {
+      if (config == null || !config.assigned().contains(self.nodeId())) {
         continue;
       }
       if (listener.isStateDamaged(partition)) {
         report.addDamagedPartitions(partition);
+      }
+      if (!config.primary().equals(self)) {
+        continue;
       }
       long count = listener.getRequestCount(partition);
       newCounts.put(partition, count);

@@ -7,7 +7,10 @@ import io.tenure.runtime.Message;
 
 /** A secondary's digest of its state at the scrub record {@code index}. */
 public record DigestReport(int partition, long index, long digest) implements Message {
-  /** The {@code index} with which a secondary reports that it knows its state to be wrong. */
+  /**
+   * The {@code index} with which a secondary reports that it knows its state to be wrong. {@code
+   * digest} is then the ordinal of a {@link io.tenure.core.replication.Divergence}.
+   */
   public static final long DIVERGENT_INDEX = 0;
 
   @Override
