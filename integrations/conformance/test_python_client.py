@@ -173,3 +173,19 @@ def test_prefix_deletion_has_unknown_outcome_after_first_page(server, client):
     server.responses.extend([(200, {"deleted": 1, "next_start_after": "a"}), create_error(403, "not_authorized")])
     with expect_error("outcome_unknown"):
         client.delete_prefix("prefix/")
+
+
+def test_call_is_dated_anew_only_while_no_attempt_can_take_effect(server, client):
+    server.responses.extend(
+        [
+            create_error(503, "unavailable", server_time_ms=1000),
+            create_error(504, "outcome_unknown"),
+            create_error(503, "unavailable", server_time_ms=5_000_000),
+            (200, {"value": 1}),
+        ]
+    )
+    client.increment("counter")
+    client.increment("counter")
+    dates = [int(request.headers["Tenure-First-Attempt-Ms"]) for request in server.requests]
+    assert dates[1:4] == [1000] * 3
+    assert 5_000_000 <= dates[4] < 10_000_000 < dates[0]

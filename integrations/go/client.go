@@ -26,13 +26,14 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	endpoints     []string
-	endpointIndex atomic.Int64
-	header        http.Header
-	timeout       time.Duration
-	transport     *http.Transport
-	lifetime      context.Context
-	cancel        context.CancelCauseFunc
+	endpoints         []string
+	endpointIndex     atomic.Int64
+	clockOffsetMillis atomic.Int64 // The servers' wall clock minus this machine's.
+	header            http.Header
+	timeout           time.Duration
+	transport         *http.Transport
+	lifetime          context.Context
+	cancel            context.CancelCauseFunc
 }
 
 // NewClient validates config. The first call connects.

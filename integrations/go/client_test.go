@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -160,5 +161,21 @@ func TestConsumerIsCreatedByCall(t *testing.T) {
 	client.ConsumeFeed(t.Context(), "billing", FeedOptions{})
 	if count := len(listRequests()); count != 1 {
 		t.Fatalf("the call returned after %d requests; expected 1", count)
+	}
+}
+
+func TestCallIsDatedAnewOnlyWhileNoAttemptCanTakeEffect(t *testing.T) {
+	const refusal = `{"error": "unavailable", "message": "scripted", "server_time_ms": %d}`
+	client, listRequests := connectToScript(t, scriptedResponse{503, fmt.Sprintf(refusal, 1000)}, createError(504, "outcome_unknown"),
+		scriptedResponse{503, fmt.Sprintf(refusal, 5_000_000)}, scriptedResponse{200, `{"value": 1}`})
+	client.Increment(t.Context(), "counter", 1)
+	client.Increment(t.Context(), "counter", 1)
+	var dates []int64
+	for _, r := range listRequests() {
+		date, _ := strconv.ParseInt(r.header.Get("Tenure-First-Attempt-Ms"), 10, 64)
+		dates = append(dates, date)
+	}
+	if !slices.Equal(dates[1:4], []int64{1000, 1000, 1000}) || dates[4] < 5_000_000 || dates[4] > 10_000_000 || dates[0] < 10_000_000 {
+		t.Fatalf("the attempts have the dates %v; expected now, three times 1000, and about 5000000", dates)
 	}
 }

@@ -27,12 +27,13 @@ const (
 
 // Error is a failed call. Code is the HTTP API's "error"; only "outcome_unknown" may have had an effect.
 type Error struct {
-	Code           string `json:"error"`
-	Message        string `json:"message"`
-	CurrentVersion int64  `json:"current_version"`
-	WaitID         string `json:"wait_id"`
-	cause          error
-	unanswered     bool // No server sent it.
+	Code             string `json:"error"`
+	Message          string `json:"message"`
+	CurrentVersion   int64  `json:"current_version"`
+	WaitID           string `json:"wait_id"`
+	ServerTimeMillis int64  `json:"server_time_ms"`
+	cause            error
+	unanswered       bool // No server sent it.
 }
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
@@ -125,12 +126,14 @@ type request struct {
 	sendOnce             bool // Servers cannot deduplicate it, so an attempt that may still take effect is the last.
 	wait, attemptTimeout time.Duration
 	idempotencyKey       string
+	firstAttemptMillis   int64 // With it, servers refuse an attempt that arrives after they have forgotten its key.
 }
 
 // call retries r on successive endpoints, and decodes its response into result.
 func (c *Client) call(ctx context.Context, r request, result any) error {
 	if !r.repeatable && !r.sendOnce {
 		r.idempotencyKey = rand.Text()
+		r.firstAttemptMillis = time.Now().UnixMilli() + c.clockOffsetMillis.Load()
 	}
 	timeout := min(c.timeout+r.wait, retryWindow)
 	deadline := readClock() + timeout
@@ -149,10 +152,18 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		}
 		// net/http itself repeats a request on another connection if a reused one fails.
 		unansweredCount := connectionCount.Load()
-		if failure := new(Error); errors.As(err, &failure) && !failure.unanswered {
+		failure := new(Error)
+		if errors.As(err, &failure) && !failure.unanswered {
 			unansweredCount--
 		}
 		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
+		if failure.ServerTimeMillis != 0 {
+			c.clockOffsetMillis.Store(failure.ServerTimeMillis - time.Now().UnixMilli())
+			// Attempts that may take effect must share one date.
+			if !ambiguous {
+				r.firstAttemptMillis = failure.ServerTimeMillis
+			}
+		}
 		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
 		if isRetryable(err) && !(ambiguous && r.sendOnce) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
 			previousErr = err
@@ -202,6 +213,7 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 	httpRequest.Header = c.header.Clone()
 	if r.idempotencyKey != "" {
 		httpRequest.Header.Set("Idempotency-Key", r.idempotencyKey)
+		httpRequest.Header.Set("Tenure-First-Attempt-Ms", fmt.Sprint(r.firstAttemptMillis))
 	}
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {

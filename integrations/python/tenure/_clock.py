@@ -7,6 +7,10 @@ import time
 MAX_WAIT_SECONDS = 0.25
 
 
+def read_wall_milliseconds() -> int:
+    return time.time_ns() // 1_000_000
+
+
 def read_clock() -> float:
     """Returns seconds that include a suspend of the machine. NTP may slew them by 10%."""
     if sys.platform == "linux":

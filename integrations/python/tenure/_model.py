@@ -17,6 +17,7 @@ class TenureError(Exception):
         self.message = message
         self.current_version = current_version
         self.wait_id = wait_id
+        self.server_time_ms: int | None = None
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -97,7 +98,9 @@ def decode_entry(fields: Json) -> Entry:
 
 
 def decode_error(fields: Json) -> TenureError:
-    return TenureError(fields["error"], fields["message"], fields.get("current_version"), fields.get("wait_id"))
+    error = TenureError(fields["error"], fields["message"], fields.get("current_version"), fields.get("wait_id"))
+    error.server_time_ms = fields.get("server_time_ms")
+    return error
 
 
 def decode_batch(fields: Json, cursor: str) -> Batch:

@@ -11,7 +11,7 @@ from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import quote, urlencode, urlsplit
 
-from ._clock import read_clock
+from ._clock import read_clock, read_wall_milliseconds
 from ._model import Json, TenureError, create_unknown_outcome, decode_error, omit_none
 from ._process import ProcessLocal
 
@@ -20,6 +20,8 @@ RETRY_WINDOW = 60.0
 ATTEMPT_TIMEOUT = 5.0
 STREAM_IDLE_TIMEOUT = 15.0
 MAX_IDLE_CONNECTIONS = 32
+# With it, servers refuse an attempt that arrives after they have forgotten its idempotency key.
+FIRST_ATTEMPT_HEADER = "Tenure-First-Attempt-Ms"
 AMBIGUOUS_CODES = {"outcome_unknown", "internal"}
 RETRYABLE_CODES = AMBIGUOUS_CODES | {"unavailable", "overloaded"}
 # A server records these results, so they also describe a call's earlier attempts.
@@ -118,6 +120,7 @@ class Transport:
         self._timeout = timeout
         self._session = ProcessLocal(Session(), Session)
         self._endpoint_index = 0
+        self._server_clock_offset_ms = 0
         self._closed = False
 
     def close(self) -> None:
@@ -146,6 +149,7 @@ class Transport:
         headers = self._headers | {"Tenure-Release-Secret": self._session.get().release_secret}
         if not repeatable and not send_once:
             headers["Idempotency-Key"] = secrets.token_hex(16)
+            headers[FIRST_ATTEMPT_HEADER] = str(read_wall_milliseconds() + self._server_clock_offset_ms)
         deadline = read_clock() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
         ambiguous = False
         failure_count = 0
@@ -171,6 +175,11 @@ class Transport:
             except TenureError as cause:
                 error = cause
                 ambiguous |= error.code in AMBIGUOUS_CODES
+                if error.server_time_ms is not None:
+                    self._server_clock_offset_ms = error.server_time_ms - read_wall_milliseconds()
+                    # Attempts that may take effect must share one date.
+                    if not ambiguous:
+                        headers[FIRST_ATTEMPT_HEADER] = str(error.server_time_ms)
             except BaseException:
                 connection.close()
                 raise

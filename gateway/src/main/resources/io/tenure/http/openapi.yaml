@@ -68,6 +68,7 @@ paths:
         - {name: ttl_ms, in: query, description: Deletes the key after this time., schema: {type: integer, format: int64, minimum: 1}}
         - {name: lease, in: query, description: Deletes the key when this lease ends., schema: {$ref: '#/components/schemas/LeaseId'}}
         - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/FirstAttempt'
       requestBody:
         description: Up to 1 MiB. The content type is ignored.
         content: {application/octet-stream: {}}
@@ -84,6 +85,7 @@ paths:
         - $ref: '#/components/parameters/FenceLock'
         - $ref: '#/components/parameters/FenceToken'
         - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/FirstAttempt'
       responses:
         '200':
           description: The key is absent now.
@@ -94,7 +96,7 @@ paths:
     post:
       operationId: incrementKey
       summary: Add to a decimal value, or to 0 for an absent key. Any other value, or an overflow, gets condition_failed.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       requestBody:
         required: true
         content:
@@ -115,7 +117,7 @@ paths:
     post:
       operationId: claimNext
       summary: Lock the first unlocked key with a prefix. If there is none within wait_ms, the error is not_found.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content:
@@ -138,7 +140,7 @@ paths:
     post:
       operationId: commitTransaction
       summary: Apply all operations atomically if all conditions hold. Keys and locks must share a partition.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Transaction'}}}
@@ -165,7 +167,7 @@ paths:
     post:
       operationId: acquireLock
       summary: Acquire a lock. A waiter that disconnects leaves the queue.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content:
@@ -199,6 +201,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Token'
         - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/FirstAttempt'
         - $ref: '#/components/parameters/ReleaseSecret'
       responses:
         '200': {$ref: '#/components/responses/Release'}
@@ -218,7 +221,7 @@ paths:
     post:
       operationId: grantLease
       summary: Create a lease, to which the keys and locks of one partition can attach.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
         content:
@@ -246,7 +249,7 @@ paths:
     delete:
       operationId: releaseLease
       summary: End the caller's own lease now, with its keys and locks.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/ReleaseSecret'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       responses:
         '200': {$ref: '#/components/responses/Release'}
         default: {$ref: '#/components/responses/Error'}
@@ -264,7 +267,7 @@ paths:
     post:
       operationId: revokeLease
       summary: Block the renewals of another holder's lease, which then ends at its deadline.
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       requestBody: {$ref: '#/components/requestBodies/Empty'}
       responses:
         '200': {$ref: '#/components/responses/Empty'}
@@ -387,6 +390,7 @@ paths:
     post:
       operationId: resetConsumer
       summary: Move a stopped consumer to a start or a cursor.
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       requestBody:
         content:
           application/json:
@@ -404,6 +408,7 @@ paths:
     post:
       operationId: skipChange
       summary: Move a stopped consumer past its next change in one partition.
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       requestBody:
         content:
           application/json:
@@ -446,6 +451,7 @@ paths:
     delete:
       operationId: deleteConsumer
       summary: Delete a stopped consumer and its cursor.
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       responses:
         '200': {description: Done., content: {application/json: {schema: {type: object, properties: {existed: {type: boolean}}}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -537,6 +543,11 @@ components:
       in: header
       description: Identical requests with this key take effect once and get the same result, on any node, for 60 s after the first send. Other parameters or another body on the same method, path and partition get 422.
       schema: {type: string, minLength: 1, maxLength: 256}
+    FirstAttempt:
+      name: Tenure-First-Attempt-Ms
+      in: header
+      description: The time of the call's first attempt, in ms since 1970. Needs an Idempotency-Key. An attempt whose key is unknown takes effect only from 5 s before it to 80 s after it, on the primary's clock.
+      schema: {type: integer, format: int64}
     ReleaseSecret:
       name: Tenure-Release-Secret
       in: header
@@ -611,6 +622,7 @@ components:
         message: {type: string}
         current_version: {type: integer, format: int64, description: With condition_failed.}
         wait_id: {type: string, description: With lock_held after keep_queued.}
+        server_time_ms: {type: integer, format: int64, description: "The primary's clock, if it refused the attempt's date."}
         allow: {type: string, description: With method_not_allowed.}
     Key:
       type: object

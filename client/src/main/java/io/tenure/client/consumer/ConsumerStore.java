@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -49,8 +50,14 @@ final class ConsumerStore {
   final TenureClient client;
   final ClientEngine engine;
   private final String keyPrefix;
+  private final ToLongFunction<Transaction> changeCommitter;
 
   ConsumerStore(TenureClient client, String name) {
+    this(client, name, Transaction::commit);
+  }
+
+  ConsumerStore(TenureClient client, String name, ToLongFunction<Transaction> changeCommitter) {
+    this.changeCommitter = changeCommitter;
     Keys.checkConsumerName("consumer name", name);
     this.client = client;
     this.engine = InternalWrites.getEngine(client);
@@ -140,8 +147,15 @@ final class ConsumerStore {
         ConsumerDefinition.encode(start, definition.createFeedOptions(start))
             .getBytes(StandardCharsets.UTF_8));
     addCursorDeletes(transaction);
-    transaction.commit();
-    deleteOverlays(definition.version());
+    commitChange(transaction, definition.version());
+  }
+
+  /** Commits the replacement or deletion of the definition with {@code oldVersion}, or 0. */
+  private void commitChange(Transaction transaction, long oldVersion) {
+    // A repeated request gets an earlier attempt's index, and leaves the definition in use.
+    if (changeCommitter.applyAsLong(transaction) > oldVersion && oldVersion != 0) {
+      deleteOverlays(oldVersion);
+    }
   }
 
   private void addCursorDeletes(Transaction transaction) {
@@ -374,8 +388,7 @@ final class ConsumerStore {
     }
     InternalWrites.addDelete(transaction, getDefinitionKey());
     addCursorDeletes(transaction);
-    transaction.commit();
-    version.ifPresent(this::deleteOverlays);
+    commitChange(transaction, version.orElse(0L));
     return true;
   }
 

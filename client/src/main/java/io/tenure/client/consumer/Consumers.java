@@ -9,6 +9,7 @@ import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
 import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.client.internal.support.Futures;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +38,23 @@ public final class Consumers {
   private static final int MAX_BATCH_POSITIONS = 1 << 16;
 
   private final TenureClient client;
+  private final ToLongFunction<Transaction> changeCommitter;
 
   /** {@code definition} is null if the consumer is unreadable. */
   private record StoredConsumer(
       ConsumerStore store, @Nullable ConsumerDefinition definition, FeedCursor cursor) {}
 
   public Consumers(TenureClient client) {
+    this(client, Transaction::commit);
+  }
+
+  /**
+   * For a server that acts for remote callers. {@code changeCommitter} commits the one transaction
+   * that decides a reset, skip or deletion, and returns its version.
+   */
+  public Consumers(TenureClient client, ToLongFunction<Transaction> changeCommitter) {
     this.client = client;
+    this.changeCommitter = changeCommitter;
   }
 
   /**
@@ -185,7 +197,7 @@ public final class Consumers {
    * @throws LockHeldException if an instance is running
    */
   public boolean deleteConsumer(String name) {
-    return new ConsumerStore(client, name).deleteKeys();
+    return new ConsumerStore(client, name, changeCommitter).deleteKeys();
   }
 
   /**
@@ -195,7 +207,7 @@ public final class Consumers {
    * @throws LockHeldException if an instance is running
    */
   public void resetConsumer(String name, FeedOptions start) {
-    new ConsumerRepositioner(new ConsumerStore(client, name)).resetCursor(start);
+    new ConsumerRepositioner(new ConsumerStore(client, name, changeCommitter)).resetCursor(start);
   }
 
   /**
@@ -205,7 +217,7 @@ public final class Consumers {
    * @throws LockHeldException if an instance is running
    */
   public void skipChange(String name, String changeId) {
-    new ConsumerRepositioner(new ConsumerStore(client, name)).skipChange(changeId);
+    new ConsumerRepositioner(new ConsumerStore(client, name, changeCommitter)).skipChange(changeId);
   }
 
   /**

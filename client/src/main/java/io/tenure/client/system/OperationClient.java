@@ -3,11 +3,13 @@ package io.tenure.client.system;
 import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.request.IdempotencyKey;
@@ -42,6 +44,11 @@ public final class OperationClient {
         Clients.getEngine(client), Clients.getInvoker(client), client.getPartitionCount());
   }
 
+  /** Returns the operation of {@code transaction}, which must not acquire a lock. */
+  public static Operation toOperation(Transaction transaction) {
+    return InternalWrites.toOperation(transaction);
+  }
+
   ClientEngine getEngine() {
     return engine;
   }
@@ -61,6 +68,23 @@ public final class OperationClient {
    */
   public CompletableFuture<Result> submitOperation(
       int partition, Operation operation, @Nullable IdempotencyKey key) {
+    return startCall(partition, operation, key, Long.MAX_VALUE);
+  }
+
+  /**
+   * Runs {@code operation} without an idempotency key. No attempt takes effect after {@code
+   * deadlineNanos}, which is on the scale of {@link System#nanoTime}.
+   */
+  public CompletableFuture<Result> submitWithDeadline(Operation operation, long deadlineNanos) {
+    return startCall(
+        invoker.validateOperation(operation),
+        operation,
+        null,
+        deadlineNanos - engine.getRuntime().nanoTimeOffset());
+  }
+
+  private CompletableFuture<Result> startCall(
+      int partition, Operation operation, @Nullable IdempotencyKey key, long loopDeadlineNanos) {
     CompletableFuture<Result> future = new CompletableFuture<>();
     Call call =
         new Call(
@@ -69,6 +93,7 @@ public final class OperationClient {
             selectPriority(operation),
             engine.getCallTimeoutNanos(),
             (result, firstSendNanos) -> future.complete(result));
+    call.deadlineNanos = loopDeadlineNanos;
     call.ordered = false; // The gateway's callers must not wait for each other.
     call.idempotencyKey = operation.isWrite() || call.isLongPoll() ? key : null;
     engine.getLoop().execute(() -> engine.startCall(call));

@@ -50,7 +50,11 @@ final class ClaimRequest {
             ApiError.OUTCOME_UNKNOWN,
             "the wait was interrupted: " + Conversions.toException(result).getMessage());
       }
-      if (!(result instanceof Result.Written)) {
+      if (pollIndex > 0 && result instanceof Result.OutsideWindow) {
+        throw new ApiException(
+            ApiError.OUTCOME_UNKNOWN, "the wait was interrupted by a step of the primary's clock");
+      }
+      if (!(exchange.checkInWindow(result) instanceof Result.Written)) {
         return createResponse(
             ResultJson.requireResult(result, Result.Claimed.class), elapsedMillis);
       }
@@ -78,7 +82,7 @@ final class ClaimRequest {
           "this request's claim of key %s has ended".formatted(Keys.formatKey(row.key())));
     }
     // With an idempotency key, the caller may hold the grant through another server.
-    if (exchange.getDisconnection().isDone() && exchange.findIdempotencyKey() == null) {
+    if (exchange.findIdempotencyKey() == null && !exchange.checkConnected().join()) {
       client
           .submitOperation(new Mutation.Release(row.key(), grant.token(), claim.secret()), null)
           .join();

@@ -3,6 +3,7 @@ package io.tenure.http.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.ConditionFailedException;
+import io.tenure.client.FeedOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.ShardStatus;
 import io.tenure.http.server.ApiError;
@@ -12,6 +13,7 @@ import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The routes that inspect, move and delete one named consumer. */
 public final class ConsumerApi {
@@ -29,14 +31,10 @@ public final class ConsumerApi {
         Route.create("POST", "/v1/consumers/{name}/skip", this::skipChange));
   }
 
-  private Consumers getConsumers(Exchange exchange) {
-    return new Consumers(clients.getClient(exchange));
-  }
-
   private void showConsumer(Exchange exchange) {
     List<ShardStatus> shards;
     try {
-      shards = getConsumers(exchange).listShards(exchange.getPathParameter());
+      shards = new Consumers(clients.getClient(exchange)).listShards(exchange.getPathParameter());
     } catch (ConditionFailedException _) {
       throw new ApiException(
           ApiError.NOT_FOUND, "consumer %s does not exist".formatted(exchange.getPathParameter()));
@@ -60,8 +58,13 @@ public final class ConsumerApi {
     exchange.sendJson(json);
   }
 
+  private boolean applyChange(Exchange exchange, Consumer<Consumers> change) {
+    return new ConsumerChange(exchange, clients.getClient(exchange)).applyChange(change);
+  }
+
   private void deleteConsumer(Exchange exchange) {
-    boolean existed = getConsumers(exchange).deleteConsumer(exchange.getPathParameter());
+    boolean existed =
+        applyChange(exchange, consumers -> consumers.deleteConsumer(exchange.getPathParameter()));
     exchange.sendJson(Json.createObject().put("existed", existed));
   }
 
@@ -70,13 +73,14 @@ public final class ConsumerApi {
     if (body.hasField("from") == body.hasField("cursor")) {
       throw new IllegalArgumentException("pass exactly one of the parameters from and cursor");
     }
-    getConsumers(exchange).resetConsumer(exchange.getPathParameter(), FeedApi.parseStart(body, ""));
+    FeedOptions start = FeedApi.parseStart(body, "");
+    applyChange(exchange, consumers -> consumers.resetConsumer(exchange.getPathParameter(), start));
     exchange.sendJson(Json.createObject());
   }
 
   private void skipChange(Exchange exchange) {
-    getConsumers(exchange)
-        .skipChange(exchange.getPathParameter(), exchange.parseBody("id").getText("id"));
+    String changeId = exchange.parseBody("id").getText("id");
+    applyChange(exchange, consumers -> consumers.skipChange(exchange.getPathParameter(), changeId));
     exchange.sendJson(Json.createObject());
   }
 }

@@ -44,8 +44,12 @@ final class EventStream {
   private Function<FeedCursor, String> idFormatter = FeedCursor::toString;
   private boolean inSnapshot;
 
+  /** A reader keeps no id from an earlier response once this one has ended an event or comment. */
+  private String lastId;
+
   EventStream(Exchange exchange) {
     this.exchange = exchange;
+    this.lastId = exchange.getHeader("Last-Event-ID");
   }
 
   void useShortIds(ShortEventIds ids) {
@@ -73,7 +77,8 @@ final class EventStream {
    * Blocks until {@code reader} is closed. A large event takes its KiB from {@code memory} while it
    * is written.
    */
-  void copyWatch(FeedReader reader, Semaphore memory) {
+  void copyWatch(FeedReader reader, @Nullable FeedCursor requestedCursor, Semaphore memory) {
+    inSnapshot = requestedCursor == null || !requestedCursor.isSnapshotComplete();
     sendHeartbeat();
     copyRemainder(
         reader,
@@ -103,7 +108,7 @@ final class EventStream {
   }
 
   void sendHeartbeat() {
-    exchange.sendEventBytes(encodeText(":\n\n"));
+    exchange.sendEventBytes(encodeText(":" + formatEnding(exchange.isStreaming() ? "" : lastId)));
   }
 
   private void copyRemainder(FeedReader reader, Consumer<FeedBatch> sender) {
@@ -113,14 +118,17 @@ final class EventStream {
     sendEvent("end", Json.createObject(), "");
   }
 
-  /** Returns the size of the event's data. */
+  /** Repeats the last id if {@code id} is empty. Returns the size of the event's data. */
   int sendEvent(String type, JsonNode data, String id) {
+    lastId = id.isEmpty() ? lastId : id;
     byte[] dataBytes = Json.toBytes(data);
     exchange.sendEventBytes(
-        encodeText("event: " + type + "\ndata: "),
-        dataBytes,
-        encodeText(id.isEmpty() ? "\n\n" : "\nid: " + id + "\n\n"));
+        encodeText("event: " + type + "\ndata: "), dataBytes, encodeText(formatEnding(lastId)));
     return dataBytes.length;
+  }
+
+  private static String formatEnding(String id) {
+    return id.isEmpty() ? "\n\n" : "\nid: " + id + "\n\n";
   }
 
   static ObjectNode encodeChanges(List<Change> changes) {
@@ -133,7 +141,8 @@ final class EventStream {
   private void sendChanges(List<Change> changes, FeedCursor cursor) {
     ObjectNode data = encodeChanges(changes);
     boolean snapshotComplete = cursor.isSnapshotComplete();
-    if (inSnapshot && snapshotComplete) {
+    // An expired cursor starts a snapshot in the middle of a stream.
+    if (snapshotComplete && (inSnapshot || changes.stream().anyMatch(Change::isSnapshot))) {
       data.put("snapshot_complete", true);
     }
     inSnapshot = !snapshotComplete;

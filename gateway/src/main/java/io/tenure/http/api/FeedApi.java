@@ -180,16 +180,14 @@ public final class FeedApi {
             : query.hasField("lock")
                 ? WatchOptions.lock(query.getText("lock"))
                 : WatchOptions.prefix(query.getText("prefix"));
-    WatchOptions options =
-        findCursor(query, exchange.getHeader("Last-Event-ID"))
-            .map(target::resumeAfter)
-            .orElse(target);
+    Optional<FeedCursor> cursor = findCursor(query, exchange.getHeader("Last-Event-ID"));
+    WatchOptions options = cursor.map(target::resumeAfter).orElse(target);
     runStream(
         exchange,
         stream -> {
           try (FeedReader reader = clients.getClient(exchange).watch(options)) {
             var _ = exchange.getDisconnection().thenRun(reader::close);
-            stream.copyWatch(reader, watchMemory);
+            stream.copyWatch(reader, cursor.orElse(null), watchMemory);
           }
         });
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * every caller's calls, and each call reaches its node with its own caller's credential.
  */
 public final class GatewayClients {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   private record Engine(SharedClient client, LocalCallers callers) {}
 
@@ -63,9 +63,10 @@ public final class GatewayClients {
    */
   <R extends Result> R runOperation(Exchange exchange, Operation operation, Class<R> expectedType) {
     return ResultJson.requireResult(
-        getOperationClient(exchange)
-            .submitOperation(operation, exchange.findIdempotencyKey())
-            .join(),
+        exchange.checkInWindow(
+            getOperationClient(exchange)
+                .submitOperation(operation, exchange.findIdempotencyKey())
+                .join()),
         expectedType);
   }
 

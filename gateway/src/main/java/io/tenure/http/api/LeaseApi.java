@@ -57,7 +57,7 @@ public final class LeaseApi {
             .getOperationClient(exchange)
             .submitOperation(partition, grant, exchange.findIdempotencyKey())
             .join();
-    exchange.sendJson(secret.addToResponse(encodeTimeLeft(result)));
+    exchange.sendJson(secret.addToResponse(encodeTimeLeft(exchange.checkInWindow(result))));
   }
 
   private void renewLease(Exchange exchange) {

@@ -14,7 +14,6 @@ import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -108,8 +107,8 @@ public final class ListingApi {
                   prefix,
                   startAfter,
                   MAX_DELETED_KEYS,
-                  System.nanoTime() + Exchange.MAX_WRITE_DELAY.toNanos(),
-                  () -> CompletableFuture.completedFuture(!exchange.getDisconnection().isDone()));
+                  exchange.computeDeadlineNanos(Exchange.MAX_WRITE_DELAY),
+                  exchange::checkConnected);
           ObjectNode json = Json.createObject().put("deleted", deletion.deletedCount());
           deletion.nextStartAfter().ifPresent(key -> json.put("next_start_after", key));
           return json;

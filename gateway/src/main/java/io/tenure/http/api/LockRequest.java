@@ -16,6 +16,7 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Sha256;
 import io.tenure.server.process.BootClock;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,12 @@ final class LockRequest {
   private static final long MAX_POLL_MILLIS = 5_000;
   private static final long MAX_STEP_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS);
+
+  /** How long after {@code wait_ms} a request still renews. Its arrival is known to about 2 s. */
+  private static final Duration RENEWAL_MARGIN = Duration.ofSeconds(3);
+
+  /** Cancelling this claim has no effect, so it only records a result. */
+  private static final long UNUSED_CLAIM_ID = Long.MAX_VALUE;
 
   private final Exchange exchange;
   private final OperationClient client;
@@ -64,7 +71,8 @@ final class LockRequest {
 
   /** Blocks until the lock is granted, and returns the response. */
   ObjectNode acquireLock() {
-    return completeAcquisition(client.submitOperation(acquire, idempotencyKey).join());
+    return completeAcquisition(
+        exchange.checkInWindow(client.submitOperation(acquire, idempotencyKey).join()));
   }
 
   /** Like {@link #acquireLock}, from the queue position that an earlier request has kept. */
@@ -102,7 +110,7 @@ final class LockRequest {
         result instanceof Result.Queued && grant.remainingMillis() > 0
             ? restartPeriod(grant)
             : grant.remainingMillis();
-    if (isDisconnected()) {
+    if (idempotencyKey == null && !exchange.checkConnected().join()) {
       releaseUndeliveredGrant(grant);
     }
     return json.put("valid_for_ms", Limits.discountSlew(validMillis));
@@ -125,7 +133,7 @@ final class LockRequest {
       if (createsLease
           && (idempotencyKey != null || getElapsedMillis() - renewedMillis >= pollMillis / 2)) {
         renewedMillis = getElapsedMillis();
-        var _ = client.submitOperation(new Operation.RenewLease(leaseId), null);
+        var _ = startRenewal(leaseId);
       }
       long timeoutMillis = Math.clamp(waitMillis - getElapsedMillis(), 1, pollMillis);
       CompletableFuture<Boolean> timeout =
@@ -138,26 +146,88 @@ final class LockRequest {
       CompletableFuture.anyOf(poll, exchange.getDisconnection(), exchange.getStopRequest()).join();
       if (poll.isDone() && isFinal(poll.join())) {
         timeout.complete(true);
-        return hasOnlyWaitEnded(poll.join(), leaseId) ? createNotGranted() : poll.join();
+        return completeWait(poll.join(), queued);
       }
       // The polls of two copies of a request replace each other, which must not become a busy loop.
       CompletableFuture.anyOf(timeout, exchange.getDisconnection(), exchange.getStopRequest())
           .join();
     }
-    if (keepQueued && !isDisconnected()) {
-      ApiException failure =
-          new ApiException(
-              ApiError.LOCK_HELD,
-              "lock %s is not granted yet; repeat the request with wait_id"
-                  .formatted(Keys.formatKey(acquire.name())));
-      failure
-          .getBody()
-          .put(
-              "wait_id",
-              new WaitId(leaseId, queued.claimId(), secret.generatedText()).formatText());
-      throw failure;
+    return endWait(queued, /* stayQueued= */ keepQueued && !isDisconnected());
+  }
+
+  /** Returns the request's result after the final {@code pollResult}. */
+  private Result completeWait(Result pollResult, Result.Queued queued) {
+    // Another copy of the request may have ended before the grant, or have cancelled the wait.
+    if (hasOnlyWaitEnded(pollResult, queued.leaseId())
+        || (keepQueued && idempotencyKey != null && pollResult instanceof Result.LockGranted)) {
+      return endWait(queued, /* stayQueued= */ false);
     }
-    return leaveQueue(leaseId, queued.claimId());
+    return pollResult;
+  }
+
+  /**
+   * Returns the grant if it came first, and otherwise a failure. The copies of a request share this
+   * step's request id, so the first decides the result of all.
+   */
+  private Result endWait(Result.Queued queued, boolean stayQueued) {
+    if (stayQueued && idempotencyKey == null) {
+      throw createStillQueued(queued);
+    }
+    Result result =
+        client
+            .submitOperation(
+                new Operation.CancelWait(
+                    acquire.name(),
+                    queued.leaseId(),
+                    /* keepGrant= */ true,
+                    stayQueued ? UNUSED_CLAIM_ID : queued.claimId(),
+                    acquire.secret()),
+                createEndKey(queued))
+            .join();
+    if (!(result instanceof Result.Written written)) {
+      // A recorded grant's token and time left are stated anew for the claim that is named.
+      return stayQueued && !result.isTransient()
+          ? endWait(queued, /* stayQueued= */ false)
+          : checkOutcomeKnown(result, queued.leaseId());
+    }
+    if (written.index() > 0 || idempotencyKey == null) {
+      return createNotGranted();
+    }
+    if (keepQueued) {
+      throw createStillQueued(queued);
+    }
+    return new Result.Failure(
+        createsLease ? ErrorCode.LEASE_NOT_FOUND : ErrorCode.STALE_TOKEN,
+        "this request's wait for lock %s has ended, and so has any grant that it got"
+            .formatted(Keys.formatKey(acquire.name())));
+  }
+
+  private ApiException createStillQueued(Result.Queued queued) {
+    ApiException failure =
+        new ApiException(
+            ApiError.LOCK_HELD,
+            "lock %s is not granted yet; repeat the request with wait_id"
+                .formatted(Keys.formatKey(acquire.name())));
+    failure
+        .getBody()
+        .put(
+            "wait_id",
+            new WaitId(queued.leaseId(), queued.claimId(), secret.generatedText()).formatText());
+    return failure;
+  }
+
+  private @Nullable IdempotencyKey createEndKey(Result.Queued queued) {
+    return idempotencyKey == null
+        ? null
+        : IdempotencyKey.fromHash(
+            Sha256.hashText(
+                "end of wait "
+                    + idempotencyKey.clientId()
+                    + " "
+                    + idempotencyKey.sequence()
+                    + " "
+                    + queued.claimId()),
+            System.nanoTime() + MAX_STEP_NANOS);
   }
 
   private static boolean isFinal(Result pollResult) {
@@ -174,20 +244,6 @@ final class LockRequest {
         ? null
         : IdempotencyKey.fromHash(
             Sha256.hashText(UUID.randomUUID().toString()), System.nanoTime() + MAX_STEP_NANOS);
-  }
-
-  /** Returns the grant if it came first, and otherwise a failure. */
-  private Result leaveQueue(long leaseId, long claimId) {
-    Result result =
-        client
-            .submitOperation(
-                new Operation.CancelWait(
-                    acquire.name(), leaseId, /* keepGrant= */ true, claimId, acquire.secret()),
-                createStepKey())
-            .join();
-    return result instanceof Result.Written
-        ? createNotGranted()
-        : checkOutcomeKnown(result, leaseId);
   }
 
   /** A poll's refusal does not tell whether the caller's own lease has ended with the wait. */
@@ -215,13 +271,29 @@ final class LockRequest {
    */
   private long restartPeriod(Result.LockGranted grant) {
     long elapsedMillis = getElapsedMillis();
-    Result renewal =
-        checkOutcomeKnown(runOperation(new Operation.RenewLease(grant.leaseId())), grant.leaseId());
+    CompletableFuture<Result> pendingRenewal = startRenewal(grant.leaseId());
+    if (pendingRenewal == null) {
+      return grant.remainingMillis();
+    }
+    Result renewal = checkOutcomeKnown(pendingRenewal.join(), grant.leaseId());
     if (renewal.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
       releaseUndeliveredGrant(grant); // A revoked lease would keep the lock until its deadline.
     }
     return elapsedMillis
         + ResultJson.requireResult(renewal, Result.LeaseGranted.class).remainingMillis();
+  }
+
+  /**
+   * Returns null instead if the caller has left or its wait is over, as after a pause of this
+   * process. It may have got the lock through another server, and died.
+   */
+  private @Nullable CompletableFuture<Result> startRenewal(long leaseId) {
+    long nowNanos = System.nanoTime();
+    return nowNanos - exchange.computeDeadlineNanos(RENEWAL_MARGIN.plusMillis(waitMillis)) < 0
+            && exchange.checkConnected().join()
+        ? client.submitWithDeadline(
+            new Operation.RenewLease(leaseId), nowNanos + GatewayClients.CALL_TIMEOUT.toNanos())
+        : null;
   }
 
   /** Once the lease is queued, a step without effect leaves the acquisition's outcome unknown. */

@@ -8,6 +8,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.request.IdempotencyKey;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WallClockWindow;
 import io.tenure.runtime.Sha256;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -28,7 +30,18 @@ public final class Exchange {
    */
   public static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(20);
 
-  private final long writeDeadlineNanos;
+  private static final String FIRST_ATTEMPT_HEADER = "Tenure-First-Attempt-Ms";
+  private static final Duration RETRY_PERIOD = Duration.ofSeconds(60);
+
+  /**
+   * With the retry period and the write delay, it stays 5 s below the time that a result is kept.
+   */
+  private static final Duration MAX_CALLER_CLOCK_LEAD = Duration.ofSeconds(5);
+
+  /** Precedes the request's first byte, on the server's clock and on the wall clock. */
+  private final long arrivalNanos;
+
+  private final long arrivalWallMillis;
   private final HttpConnection connection;
   private final Route route;
   private final RequestTarget target;
@@ -56,7 +69,8 @@ public final class Exchange {
     this.target = target;
     this.headers = headers;
     this.principal = principal;
-    this.writeDeadlineNanos = startNanos + MAX_WRITE_DELAY.toNanos();
+    this.arrivalNanos = startNanos;
+    this.arrivalWallMillis = connection.getWallClock().toWallMillis(startNanos);
   }
 
   public Principal getPrincipal() {
@@ -107,6 +121,9 @@ public final class Exchange {
    */
   public @Nullable IdempotencyKey findIdempotencyKey() {
     String key = headers.get("Idempotency-Key");
+    if (key == null && headers.contains(FIRST_ATTEMPT_HEADER)) {
+      throw new IllegalArgumentException(FIRST_ATTEMPT_HEADER + " needs an Idempotency-Key");
+    }
     if (key == null) {
       return null;
     }
@@ -118,9 +135,62 @@ public final class Exchange {
                 target.query().arrayNode().add(key).add(route.method()).add(target.path())));
     digest.update(Json.toBytes(target.query()));
     return IdempotencyKey.fromHashes(
-        keyHash,
-        digest.digest(body),
-        System.nanoTime() + (writeDeadlineNanos - connection.getNanos()));
+            keyHash, digest.digest(body), computeDeadlineNanos(MAX_WRITE_DELAY))
+        .withWindow(computeWindow());
+  }
+
+  /**
+   * Returns when {@code timeout} ends after the arrival, on the scale of {@link System#nanoTime}.
+   */
+  public long computeDeadlineNanos(Duration timeout) {
+    return System.nanoTime() + (arrivalNanos + timeout.toNanos() - connection.getNanos());
+  }
+
+  private WallClockWindow computeWindow() {
+    String text = headers.get(FIRST_ATTEMPT_HEADER);
+    if (text == null) {
+      return new WallClockWindow(Long.MIN_VALUE, arrivalWallMillis + MAX_WRITE_DELAY.toMillis());
+    }
+    if (!text.matches("-?[0-9]{1,18}")) {
+      throw new IllegalArgumentException(
+          "%s is '%.100s'; expected ms since 1970".formatted(FIRST_ATTEMPT_HEADER, text));
+    }
+    long firstAttemptMillis = Long.parseLong(text);
+    return new WallClockWindow(
+        firstAttemptMillis - MAX_CALLER_CLOCK_LEAD.toMillis(),
+        firstAttemptMillis + RETRY_PERIOD.plus(MAX_WRITE_DELAY).toMillis());
+  }
+
+  /** Returns {@code result}, or throws it if it is a refusal for the idempotency key's window. */
+  public Result checkInWindow(Result result) {
+    if (!(result instanceof Result.OutsideWindow(long wallMillis))) {
+      return result;
+    }
+    boolean dated = headers.contains(FIRST_ATTEMPT_HEADER);
+    if (!dated) {
+      connection.getWallClock().recordRefusal(arrivalNanos, connection.getNanos(), wallMillis);
+    }
+    ApiException failure =
+        new ApiException(
+            ApiError.UNAVAILABLE,
+            "%s is too far from the primary's clock (%d); this attempt had no effect, but an earlier one may have"
+                .formatted(
+                    dated
+                        ? FIRST_ATTEMPT_HEADER + " " + getHeader(FIRST_ATTEMPT_HEADER)
+                        : "the request's arrival on this server's clock ("
+                            + arrivalWallMillis
+                            + ")",
+                    wallMillis));
+    failure.getBody().put("server_time_ms", wallMillis);
+    throw failure;
+  }
+
+  /**
+   * Tells whether the caller was connected at some time after this call. {@link #getDisconnection}
+   * cannot, because it lags after a pause of this process.
+   */
+  public CompletableFuture<Boolean> checkConnected() {
+    return connection.checkConnected();
   }
 
   /**

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -25,6 +26,8 @@ import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -249,6 +252,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           peerAddress,
           action + ": " + refusal.getMessage());
     }
+  }
+
+  /** Returns whether the socket is open after a poll that starts later than now. Thread-safe. */
+  CompletableFuture<Boolean> checkConnected() {
+    CompletableFuture<Boolean> connected = new CompletableFuture<>();
+    EventLoop loop = channel.eventLoop();
+    // The loop polls before it runs a task that another task has scheduled.
+    loop.execute(
+        () -> loop.schedule(() -> connected.complete(channel.isActive()), 0, TimeUnit.NANOSECONDS));
+    return connected;
+  }
+
+  WallClockBound getWallClock() {
+    return server.getWallClock();
   }
 
   String getPeerAddress() {

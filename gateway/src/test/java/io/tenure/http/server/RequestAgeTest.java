@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,7 @@ class RequestAgeTest {
   private final BlockingQueue<Long> remainingNanos = new LinkedBlockingQueue<>();
   private final CompletableFuture<Boolean> pauseStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> pauseEnded = new CompletableFuture<>();
+  private final CompletableFuture<Exchange> heldExchange = new CompletableFuture<>();
   private PortReservation ports;
   private volatile long skippedNanos;
   private volatile boolean pauseRequested;
@@ -47,7 +49,7 @@ class RequestAgeTest {
               exchange.sendJson(Json.createObject());
             });
     new HttpServer(
-            List.of(route),
+            List.of(route, Route.create("GET", "/held", this::holdRequest)),
             null,
             List.of("127.0.0.1"),
             () -> 8192,
@@ -88,6 +90,29 @@ class RequestAgeTest {
             return completeRequest(socket, 1) > 0;
           });
     }
+  }
+
+  @Test
+  void noticesADisconnectionDuringAPause() throws Exception {
+    Exchange exchange;
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket
+          .getOutputStream()
+          .write("GET /held HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      exchange = heldExchange.get();
+      assertThat(exchange.checkConnected().get()).isTrue();
+      pauseRequested = true;
+      pauseStarted.get();
+    }
+    CompletableFuture<Boolean> connected = exchange.checkConnected();
+    assertThat(exchange.getDisconnection().isDone()).isFalse();
+    pauseEnded.complete(true);
+    assertThat(connected.get()).isFalse();
+  }
+
+  private void holdRequest(Exchange exchange) {
+    heldExchange.complete(exchange);
+    exchange.getDisconnection().join();
   }
 
   /** Also blocks the server's event loop during the pause. */

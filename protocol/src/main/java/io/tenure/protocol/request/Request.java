@@ -28,7 +28,8 @@ public record Request(
     WriteOrder order,
     long predecessorSequence,
     CallOrigin origin,
-    ClockRange clockRange)
+    ClockRange clockRange,
+    WallClockWindow window)
     implements Message {
   /**
    * A {@code firstIncompleteSequence} of at least this value is part of an idempotency key's hash.
@@ -37,6 +38,36 @@ public record Request(
 
   private static final WriteOrder[] ORDERS = WriteOrder.values();
   private static final int VARIABLE_FIELDS_BEFORE_OPERATION = 6;
+
+  /** Creates an attempt without a window. */
+  public Request(
+      long clientId,
+      long sequence,
+      long firstIncompleteSequence,
+      int attempt,
+      int partition,
+      long primaryEpoch,
+      long deadlineMillis,
+      Operation operation,
+      WriteOrder order,
+      long predecessorSequence,
+      CallOrigin origin,
+      ClockRange clockRange) {
+    this(
+        clientId,
+        sequence,
+        firstIncompleteSequence,
+        attempt,
+        partition,
+        primaryEpoch,
+        deadlineMillis,
+        operation,
+        order,
+        predecessorSequence,
+        origin,
+        clockRange,
+        WallClockWindow.UNLIMITED);
+  }
 
   /** Creates an attempt without a predecessor or clock samples. */
   public Request(
@@ -76,7 +107,8 @@ public record Request(
         order,
         predecessorSequence,
         origin,
-        clockRange);
+        clockRange,
+        window);
   }
 
   public Request withClientId(long newClientId) {
@@ -92,7 +124,8 @@ public record Request(
         order,
         predecessorSequence,
         origin,
-        clockRange);
+        clockRange,
+        window);
   }
 
   /**
@@ -135,6 +168,7 @@ public record Request(
     writer.writeVarLong(predecessorSequence);
     origin.encode(writer);
     clockRange.encode(writer);
+    window.encode(writer);
   }
 
   public static Request decode(ByteReader reader) {
@@ -150,7 +184,8 @@ public record Request(
         reader.readEnum(ORDERS),
         reader.readVarLong(),
         CallOrigin.decode(reader),
-        ClockRange.decode(reader));
+        ClockRange.decode(reader),
+        WallClockWindow.decode(reader));
   }
 
   /**

@@ -79,6 +79,7 @@ public sealed interface Result {
               reader.readVarLong());
       case Traffic.TYPE -> new Traffic(TrafficReport.decode(reader));
       case NotEvaluated.TYPE -> new NotEvaluated(reader.readEnum(NotEvaluated.REASONS));
+      case OutsideWindow.TYPE -> new OutsideWindow(reader.readLong());
       default -> throw new MalformedDataException("unknown result type " + type);
     };
   }
@@ -129,6 +130,20 @@ public sealed interface Result {
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeEnum(reason);
+    }
+  }
+
+  /**
+   * This attempt had no effect: its request id is unknown, and the primary's {@code wallMillis} is
+   * outside the request's {@link WallClockWindow}.
+   */
+  record OutsideWindow(long wallMillis) implements Result {
+    static final int TYPE = 16;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeLong(wallMillis);
     }
   }
 

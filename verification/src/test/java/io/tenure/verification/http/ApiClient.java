@@ -115,7 +115,7 @@ record ApiClient(HttpClient client, String baseUrl, Map<String, String> headers)
       String[] field = line.split(": ", 2);
       if (field.length == 2) {
         fields.put(field[0], field[1]);
-      } else if (line.isEmpty() && !fields.isEmpty()) {
+      } else if (line.isEmpty() && fields.containsKey("data")) {
         Event event =
             new Event(fields.get("event"), MAPPER.readTree(fields.get("data")), fields.get("id"));
         if (event.type.equals("changes")) {

@@ -16,6 +16,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Streams come from a gateway, and acknowledgements go to a node. */
 @Timeout(180)
@@ -65,6 +67,29 @@ class HttpConsumerTest {
     assertThat(runCommand("consumer shards moved").lines()).hasSize(4);
     gateway.expectSuccess("DELETE", path, "");
     gateway.expectError(404, "not_found", "GET", path, "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"reset,POST,/reset", "skip,POST,/skip", "delete,DELETE,''"})
+  void appliesARepeatedChangeOnce(String name, String method, String suffix) throws Exception {
+    String path = "/v1/consumers/" + name;
+    node.expectSuccess("PUT", "/v1/keys/" + name + "/1", "old");
+    JsonNode changeId = consumeChanges(name, "earliest").getFirst().get("id");
+    node.expectSuccess("POST", path + "/reset", "{'from': 'earliest'}");
+    String body =
+        Map.of("reset", "{'from': 'latest'}", "skip", "{'id': " + changeId + "}")
+            .getOrDefault(name, "");
+    JsonNode result = gateway.withIdempotencyKey(name).expectSuccess(method, path + suffix, body);
+    assertThat(node.withIdempotencyKey(name).expectSuccess(method, path + suffix, body))
+        .isEqualTo(result);
+    assertThat(consumeChanges(name, "latest")).isEmpty();
+    node.expectSuccess("PUT", "/v1/keys/" + name + "/1", "new");
+
+    assertThat(node.withIdempotencyKey(name).expectSuccess(method, path + suffix, body))
+        .isEqualTo(result);
+    assertThat(consumeChanges(name, "latest"))
+        .map(change -> change.get("value").asText())
+        .containsExactly("new");
   }
 
   @Test

@@ -126,6 +126,39 @@ class HttpHoldTest {
   }
 
   @Test
+  void repeatsTheResultOfAWaitThatStayedInTheQueue() throws IOException {
+    String path = "/v1/locks/kept";
+    JsonNode token = holder.expectSuccess("POST", path, "{'ttl_ms': 600000}").get("token");
+    ApiClient waiter = node.withIdempotencyKey("kept");
+    String body = "{'ttl_ms': 600000, 'wait_ms': 200, 'keep_queued': true";
+    JsonNode refusal = waiter.expectError(409, "lock_held", "POST", path, body + "}");
+    holder.expectSuccess("DELETE", path + "?token=" + token, "");
+
+    assertThat(waiter.expectError(409, "lock_held", "POST", path, body + "}")).isEqualTo(refusal);
+    ApiClient next = node.withIdempotencyKey("next");
+    String nextBody = body + ", 'wait_id': " + refusal.get("wait_id") + "}";
+    JsonNode grant = next.expectSuccess("POST", path, nextBody);
+    assertThat(grant.get("valid_for_ms").asLong()).isPositive();
+    assertThat(next.expectSuccess("POST", path, nextBody).get("token"))
+        .isEqualTo(grant.get("token"));
+  }
+
+  @Test
+  void refusesARepeatedWaitWhoseGrantHasEnded() throws Exception {
+    String path = "/v1/locks/waited";
+    String body = "{'lease': '" + grantLease(holder, "waited") + "', 'wait_ms': 60000}";
+    JsonNode token = holder.expectSuccess("POST", path, "{'ttl_ms': 600000}").get("token");
+    ApiClient waiter = holder.withIdempotencyKey("waited");
+    FutureTask<JsonNode> grant = new FutureTask<>(() -> waiter.expectSuccess("POST", path, body));
+    Thread.startVirtualThread(grant);
+    waitUntil(() -> node.getJson(path).get("waiters").asInt() == 1);
+    holder.expectSuccess("DELETE", path + "?token=" + token, "");
+    holder.expectSuccess("DELETE", path + "?token=" + grant.get().get("token"), "");
+
+    waiter.expectError(409, "stale_token", "POST", path, body);
+  }
+
+  @Test
   void statesTheTimeLeftToARepeatedAcquisition() throws Exception {
     ApiClient caller = holder.withIdempotencyKey("acquire");
     JsonNode grant = caller.expectSuccess("POST", "/v1/locks/repeated", "{'ttl_ms': 600000}");

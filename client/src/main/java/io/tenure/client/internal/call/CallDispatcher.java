@@ -20,6 +20,7 @@ import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.request.RelayHint;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WallClockWindow;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
 import java.util.BitSet;
@@ -193,7 +194,8 @@ final class CallDispatcher {
         chains.selectOrder(call),
         call.predecessor == null ? 0 : call.predecessor.sequence,
         call.origin,
-        call.relayed || confirmingReads ? ClockRange.NONE : clock.createRange(nowNanos));
+        call.relayed || confirmingReads ? ClockRange.NONE : clock.createRange(nowNanos),
+        key == null ? WallClockWindow.UNLIMITED : key.window());
   }
 
   void handleMapUpdate(RouteUpdate update) {

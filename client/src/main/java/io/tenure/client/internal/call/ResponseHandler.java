@@ -59,6 +59,14 @@ final class ResponseHandler {
           case ORIGIN_TOO_OLD -> handleOldOrigin(call);
         }
       }
+    } else if (result instanceof Result.OutsideWindow) {
+      call.refusedAttemptCount++;
+      if (awaited && call.mayTakeEffect()) {
+        dispatcher.failCall(
+            call, ErrorCode.UNAVAILABLE, "the primary's wall clock is outside the call's window");
+      } else if (awaited) {
+        dispatcher.completeCall(call, result);
+      }
     } else if (result instanceof Result.Failure failure && failure.isTransient()) {
       handleRefusal(call, failure, awaited);
     } else if (lastAttempt

@@ -7,6 +7,7 @@ import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 
 /** Writes that the public API refuses, such as keys under {@link Keys#INTERNAL_PREFIX}. */
 public final class InternalWrites {
@@ -26,6 +27,10 @@ public final class InternalWrites {
         .addMutation(
             new Mutation.Put(Operations.encodeKey(key), value, 0, leaseId),
             key.length() + value.length);
+  }
+
+  public static Operation toOperation(Transaction transaction) {
+    return ((TransactionBuilder) transaction).createOperation();
   }
 
   public static void addCondition(Transaction transaction, Condition condition) {

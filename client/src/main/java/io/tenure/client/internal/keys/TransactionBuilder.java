@@ -165,7 +165,7 @@ public final class TransactionBuilder implements Transaction {
     return writes.submitTransaction(createOperation(), byteCount, Results::toVersion);
   }
 
-  private Operation.Transaction createOperation() {
+  Operation.Transaction createOperation() {
     return new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations));
   }
 }

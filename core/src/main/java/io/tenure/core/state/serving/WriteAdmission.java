@@ -65,6 +65,9 @@ final class WriteAdmission {
               ErrorCode.OUTCOME_UNKNOWN,
               "sequence %d is below the client's firstIncompleteSequence %d"
                   .formatted(request.sequence(), session.firstIncompleteSequence));
+    } else if (!request.window().isUnlimited()
+        && !request.window().contains(resources.loop.getWallMillis())) {
+      refusal = new Result.OutsideWindow(resources.loop.getWallMillis());
     } else if (call.isExpired() || resources.refusals.isSuperseded(request)) {
       refusal =
           new Result.Failure(

@@ -9,6 +9,7 @@ import io.tenure.client.system.OperationClient;
 import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WallClockWindow;
 import io.tenure.verification.simulator.SimulatedClient;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -35,12 +36,42 @@ class IdempotentWriteTest extends ScriptedPartition {
     assertThat(delayedAttempt.join()).isInstanceOf(Result.Failure.class);
   }
 
-  /** The deadline counts from the request's arrival at the gateway's socket. */
+  @Test
+  void dropsAttemptThatWaitedInFrozenGatewayBeyondItsRequestId() {
+    SimulatedClient frozenGateway = cluster.connectClient();
+    SimulatedClient otherGateway = cluster.connectClient();
+    frozenGateway.getMachine().freeze();
+    CompletableFuture<Result> delayedAttempt = submitDatedPut(frozenGateway);
+    assertThat(cluster.awaitResult(submitDatedPut(otherGateway)))
+        .isInstanceOf(Result.Written.class);
+    cluster.runFor(ofSeconds(105));
+    cluster.awaitResult(client.putAsync(KEY, "new"));
+
+    frozenGateway.getMachine().unfreeze();
+    cluster.runUntil(delayedAttempt::isDone);
+
+    assertThat(cluster.awaitResult(client.getAsync(KEY)).map(KeyValue::valueAsString))
+        .contains("new");
+    assertThat(delayedAttempt.join()).isInstanceOf(Result.OutsideWindow.class);
+  }
+
+  /** The window ends 20 s from now on the primary's wall clock. */
+  private CompletableFuture<Result> submitDatedPut(SimulatedClient gateway) {
+    return submitPut(gateway, new WallClockWindow(0, nodeA.getMachine().getWallMillis() + 20_000));
+  }
+
   private static CompletableFuture<Result> submitPut(SimulatedClient gateway) {
+    return submitPut(gateway, WallClockWindow.UNLIMITED);
+  }
+
+  /** The deadline counts from the request's arrival at the gateway's socket. */
+  private static CompletableFuture<Result> submitPut(
+      SimulatedClient gateway, WallClockWindow window) {
     long deadlineNanos = gateway.getMachine().getNanos() + ofSeconds(20).toNanos();
     return OperationClient.of(gateway.getApi())
         .submitOperation(
             new Mutation.Put(KEY.getBytes(UTF_8), "old".getBytes(UTF_8), 0, 0),
-            IdempotencyKey.fromHash("a request's hash".getBytes(UTF_8), deadlineNanos));
+            IdempotencyKey.fromHash("a request's hash".getBytes(UTF_8), deadlineNanos)
+                .withWindow(window));
   }
 }
