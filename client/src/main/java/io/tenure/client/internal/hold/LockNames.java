@@ -22,7 +22,7 @@ final class LockNames {
   private final Map<String, CompletableFuture<Void>> callsByName = new HashMap<>();
 
   private final Map<String, CompletableFuture<Void>> cancellationsByName = new HashMap<>();
-  private final Set<CompletableFuture<Void>> unansweredCalls = new LinkedHashSet<>();
+  private final Set<Runnable> pendingCompletions = new LinkedHashSet<>();
 
   /** Returns false if the lease already holds or waits for {@code name}. */
   boolean reserveName(String name) {
@@ -55,19 +55,18 @@ final class LockNames {
 
   /** Ends all waits, because the lease has ended. */
   void completeCalls() {
-    List.copyOf(unansweredCalls).forEach(call -> call.complete(null));
+    List.copyOf(pendingCompletions).forEach(Runnable::run);
   }
 
   private Runnable addFuture(Map<String, CompletableFuture<Void>> futuresByName, String name) {
     CompletableFuture<Void> call = new CompletableFuture<>();
-    unansweredCalls.add(call);
     CompletableFuture<Void> allCalls =
         futuresByName.merge(
             name, call, (earlier, added) -> CompletableFuture.allOf(earlier, added));
     var unused = allCalls.thenRun(() -> futuresByName.remove(name, allCalls));
-    return () -> {
-      unansweredCalls.remove(call);
-      call.complete(null);
-    };
+    Runnable completion = () -> call.complete(null);
+    pendingCompletions.add(completion);
+    var unusedRemoval = call.thenRun(() -> pendingCompletions.remove(completion));
+    return completion;
   }
 }

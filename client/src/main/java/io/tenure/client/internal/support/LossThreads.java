@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -34,7 +35,7 @@ final class LossThreads implements LossExecutor {
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
 
   /** Written under {@link #lock}. */
-  private volatile int reservationCount;
+  private final AtomicInteger reservationCount = new AtomicInteger();
 
   /** The workers that are starting or waiting. */
   private int freeWorkerCount;
@@ -61,11 +62,11 @@ final class LossThreads implements LossExecutor {
   public void addReservations(int delta) {
     lock.lock();
     try {
-      reservationCount = reservationCount + delta;
-      if (reservationCount == 0) {
+      int count = reservationCount.addAndGet(delta);
+      if (count == 0) {
         callbackQueued.signalAll();
         stateChanged.signal();
-      } else if (reservationCount == delta || !dispatching) {
+      } else if (count == delta || !dispatching) {
         wakeDispatcher();
       }
     } catch (OutOfMemoryError error) {
@@ -77,7 +78,8 @@ final class LossThreads implements LossExecutor {
 
   @Override
   public long getStartDelayNanos() {
-    return reservationCount * (virtualThreads == null ? PLATFORM_START_NANOS : VIRTUAL_START_NANOS);
+    return reservationCount.get()
+        * (virtualThreads == null ? PLATFORM_START_NANOS : VIRTUAL_START_NANOS);
   }
 
   /** Throws {@link OutOfMemoryError}, and queues nothing, if the dispatcher cannot start. */
@@ -102,7 +104,7 @@ final class LossThreads implements LossExecutor {
   }
 
   private boolean needsWorker() {
-    return freeWorkerCount < callbacks.size() + Math.min(1, reservationCount);
+    return freeWorkerCount < callbacks.size() + Math.min(1, reservationCount.get());
   }
 
   private void runDispatcher() {
@@ -122,7 +124,7 @@ final class LossThreads implements LossExecutor {
   private boolean awaitDemand() {
     lock.lock();
     try {
-      while (!needsWorker() && (reservationCount > 0 || !callbacks.isEmpty())) {
+      while (!needsWorker() && (reservationCount.get() > 0 || !callbacks.isEmpty())) {
         stateChanged.awaitUninterruptibly();
       }
       dispatching = needsWorker();
@@ -177,7 +179,7 @@ final class LossThreads implements LossExecutor {
   private void runWorker() {
     runCallbacks(
         () -> {
-          while (callbacks.isEmpty() && reservationCount > 0 && freeWorkerCount == 1) {
+          while (callbacks.isEmpty() && reservationCount.get() > 0 && freeWorkerCount == 1) {
             callbackQueued.awaitUninterruptibly();
           }
           freeWorkerCount--;
