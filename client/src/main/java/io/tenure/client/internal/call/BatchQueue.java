@@ -1,5 +1,7 @@
 package io.tenure.client.internal.call;
 
+import io.tenure.client.TenureException;
+import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.link.Call;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Result;
@@ -40,6 +42,8 @@ public final class BatchQueue {
   /** No queue is empty, and each has all unstarted writes of its partition. */
   private final Map<Integer, ArrayDeque<QueuedWrites>> queuesByPartition = new LinkedHashMap<>();
 
+  private long progressNanos = Long.MIN_VALUE;
+
   BatchQueue(EventLoop loop, Consumer<Call> starter) {
     this.loop = loop;
     this.starter = starter;
@@ -55,6 +59,24 @@ public final class BatchQueue {
   public void addWrites(int partition, QueuedWrites writes) {
     getQueue(partition).add(writes);
     advanceQueues(partition);
+  }
+
+  /** Notes that a step of a queued batch or deletion has succeeded. */
+  public void recordProgress() {
+    progressNanos = loop.getNanos();
+  }
+
+  /**
+   * Returns a failure if writes that were queued at {@code queueNanos} have waited for {@code
+   * timeoutNanos} behind others that made no progress.
+   */
+  public Optional<TenureException> checkStall(long queueNanos, long timeoutNanos) {
+    return loop.getNanos() - Math.max(queueNanos, progressNanos) < timeoutNanos
+        ? Optional.empty()
+        : Optional.of(
+            new UnavailableException(
+                "an earlier batch of this client made no progress within the timeout of %d ms"
+                    .formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
   }
 
   /** Starts the calls for which a completed call of {@code partition} has made room. */

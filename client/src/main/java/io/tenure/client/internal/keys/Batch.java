@@ -65,6 +65,12 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
 
     @Override
     public boolean fillWindow() {
+      if (pipelined && startedCount == 0 && canStartCalls()) {
+        engine
+            .getBatches()
+            .checkStall(queueNanos, engine.getCallTimeoutNanos())
+            .ifPresent(Batch.this::refuseBatch);
+      }
       while (canStartCalls() && callCount < MAX_WINDOW_CALLS && byteCount < MAX_WINDOW_BYTES) {
         Element element = candidates.get(nextIndex++);
         if (equals(element.window)) {
@@ -89,6 +95,7 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
   private final Window mainWindow;
   private @Nullable Map<Integer, List<Element>> elementsByPartition;
   private boolean pipelined;
+  private long queueNanos;
   private int startedCount;
   private int completedCount;
 
@@ -120,7 +127,11 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
   /** Like {@link #submit}, for writes that the caller's next writes must follow (R22). */
   public CompletableFuture<Map<String, T>> submitPipelined() {
     pipelined = true;
-    return submitTask(() -> engine.getBatches().addBatch(this));
+    return submitTask(
+        () -> {
+          queueNanos = engine.getLoop().getNanos();
+          engine.getBatches().addBatch(this);
+        });
   }
 
   @Override
@@ -151,6 +162,11 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
         elements.isEmpty() ? this::completeBatch : starter);
   }
 
+  private void refuseBatch(TenureException failure) {
+    failures.put(elements.get(0).key, failure);
+    engine.getLoop().execute(this::completeBatch);
+  }
+
   private void startElement(Element element, Window window) {
     element.window = null;
     startedCount++;
@@ -176,6 +192,9 @@ public final class Batch<T> implements BatchQueue.QueuedBatch {
     window.byteCount -= element.getByteCount();
     try {
       decoder.apply(element.key, result).ifPresent(value -> values.put(element.key, value));
+      if (pipelined) {
+        engine.getBatches().recordProgress();
+      }
     } catch (TenureException failure) {
       failures.put(element.key, failure);
     }

@@ -39,6 +39,7 @@ public final class OrderedPrefixDeletion extends PrefixDeletion implements Batch
   private final boolean pipelined;
   private final Part mainPart;
   private final List<Part> parts = new ArrayList<>();
+  private long queueNanos;
   private int completedPartCount;
 
   /** Validates the arguments, on any thread. */
@@ -58,6 +59,7 @@ public final class OrderedPrefixDeletion extends PrefixDeletion implements Batch
   }
 
   private void enqueueDeletion() {
+    queueNanos = engine.getLoop().getNanos();
     Futures.addCallbacks(
         future,
         unused -> {},
@@ -110,6 +112,12 @@ public final class OrderedPrefixDeletion extends PrefixDeletion implements Batch
 
     @Override
     public boolean fillWindow() {
+      if (!started && !isStopped()) {
+        engine
+            .getBatches()
+            .checkStall(queueNanos, engine.getCallTimeoutNanos())
+            .ifPresent(OrderedPrefixDeletion.this::stopDeletion);
+      }
       if (!started && !isStopped()) {
         started = true;
         queued = pipelined;
@@ -164,6 +172,7 @@ public final class OrderedPrefixDeletion extends PrefixDeletion implements Batch
     }
 
     private void deletePage(List<ScanRow> rows) {
+      engine.getBatches().recordProgress();
       if (rows.isEmpty()) {
         leaveQueue();
         if (++completedPartCount == parts.size()) {

@@ -10,6 +10,7 @@ import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,6 +78,17 @@ class BatchTest {
 
     assertThat(cluster.awaitFailure(batch)).isInstanceOf(BatchException.class);
     assertThat(cluster.await(put)).isOne();
+  }
+
+  @Test
+  void failsQueuedBatchesAfterOneTimeoutWithoutProgress() {
+    List<CompletableFuture<?>> futures = new ArrayList<>();
+    for (int step = 0; step < 4; step++) {
+      futures.add(client.putAllAsync(createValues(2000, step, key)));
+      futures.add(client.deletePrefixAsync(key));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(6)); // The call timeout is 5 s.
+    assertThat(futures).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test
