@@ -16,6 +16,7 @@ import io.tenure.cli.security.SecurityDirectory;
 import io.tenure.client.Change;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
+import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
@@ -403,6 +404,12 @@ class BackupCommandsTest {
                       "late", ConsumerOptions.of(FeedOptions.fromTime(Instant.now()))))
           .hasMessageContaining("allow-new");
       consumers.openInstance("late", ConsumerOptions.of(FeedOptions.fromSnapshot())).close();
+      consumers.openInstance("skipping", ConsumerOptions.of(FeedOptions.fromSnapshot())).close();
+      try (FeedReader reader = client.openFeed(FeedOptions.fromSnapshot().untilCaughtUp())) {
+        for (FeedBatch batch : reader) {
+          batch.changes().forEach(change -> consumers.skipChange("skipping", change.id()));
+        }
+      }
       assertOutput(target, ExitCodes.SUCCESS, "", "consumer", Path.of("allow-new"));
       consumers.openInstance("new", CONSUMER_OPTIONS).close();
     }

@@ -8,7 +8,9 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.support.Futures;
+import io.tenure.protocol.Slots;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -51,7 +53,7 @@ final class ConsumerRepositioner {
       throw new IllegalArgumentException(
           "change id is '%.100s'; expected one such as 54.2.kb3JkZXIvMTc".formatted(changeId));
     }
-    int partition = Integer.parseInt(changeId.substring(0, changeId.indexOf('.')));
+    int partition = findPartition(changeId);
     FeedCursor stored = Futures.await(store.loadCursors(definition)).computeMergedCursor();
     List<FeedCursor> parts = new ArrayList<>();
     parts.add(readPastChange(stored.selectPartitions(List.of(partition)), changeId));
@@ -61,6 +63,15 @@ final class ConsumerRepositioner {
       parts.add(stored.selectPartitions(others));
     }
     store.replaceStart(definition, FeedCursor.merge(parts));
+  }
+
+  /** A restored key's id starts with its partition in the earlier cluster. */
+  private int findPartition(String changeId) {
+    String[] fields = changeId.split("\\.", 3);
+    return fields[2].matches("[kl].+")
+        ? Slots.getPartition(
+            Base64.getUrlDecoder().decode(fields[2].substring(1)), store.client.getPartitionCount())
+        : Integer.parseInt(fields[0]);
   }
 
   private FeedCursor readPastChange(FeedCursor cursor, String changeId) {

@@ -13,7 +13,10 @@ import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.protocol.Keys;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +31,8 @@ import org.junit.jupiter.api.Test;
 class RestoredOutputTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.startCluster(1, spec -> spec.partitionCount = 4);
-  private final TenureClient client = cluster.connectClient().getApi();
+  private final SimulatedClient host = cluster.connectClient();
+  private final TenureClient client = host.getApi();
 
   /** Omits the partition of the consumer's own keys, which every commit advances. */
   private final List<Integer> partitions =
@@ -141,22 +145,19 @@ class RestoredOutputTest {
 
   @Test
   void finishesOnlyOnceTheApplicationHasStoredTheEndOfItsSnapshot() {
-    FeedOptions filtered = FeedOptions.fromSnapshot().prefix("order/7").untilCaughtUp();
-    runUntilFinished(openInstance("filtered", filtered));
+    readOneKeyUntilCaughtUp(FeedOptions.fromSnapshot());
 
-    assertThat(storedKeys.size()).isEqualTo(keys.contains("order/7") ? 1 : 0);
     assertThat(storedCursors).hasSize(4);
     assertThat(storedCursors.values()).allMatch(FeedCursor::isSnapshotComplete);
   }
 
   @Test
   void finishesOnlyOnceTheApplicationHasStoredTheTarget() {
-    FeedOptions filtered = FeedOptions.fromEarliest().prefix("parcel/").untilCaughtUp();
     FeedCursor latest;
     try (var reader = cluster.awaitResult(client.openFeedAsync(FeedOptions.fromLatest()))) {
       latest = reader.cursor();
     }
-    runUntilFinished(openInstance("filtered", filtered));
+    readOneKeyUntilCaughtUp(FeedOptions.fromEarliest());
 
     assertThat(storedCursors).hasSize(4);
     assertThat(FeedCursor.merge(storedCursors.values()).hasReached(latest)).isTrue();
@@ -181,12 +182,38 @@ class RestoredOutputTest {
     assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
   }
 
-  /** The first poll with a cursor returns before the reader has advanced in every partition. */
-  private void runUntilFinished(FeedConsumer consumer) {
-    for (int round = 0; round < 10_000 && !consumer.isFinished(); round++) {
-      copyBatch(consumer, storedCursors.isEmpty() ? Duration.ZERO : Duration.ofMillis(300));
+  /** Reads one key. Another node's partitions advance only after that key's batch. */
+  private void readOneKeyUntilCaughtUp(FeedOptions start) {
+    SimulatedNode ownPrimary = cluster.getPrimary(client.getPartition("{filtered}"));
+    SimulatedNode slowNode =
+        IntStream.range(0, 4)
+            .mapToObj(cluster::getPrimary)
+            .filter(node -> !node.equals(ownPrimary))
+            .findFirst()
+            .orElseThrow();
+    String key =
+        keys.reversed().stream()
+            .filter(
+                candidate -> !cluster.getPrimary(client.getPartition(candidate)).equals(slowNode))
+            .findFirst()
+            .orElseThrow();
+    FeedConsumer consumer = openInstance("filtered", start.prefix(key).untilCaughtUp());
+    FrameRules.Rule delay =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.source().equals(slowNode.getMachine())
+                        && frame.target().equals(host.getMachine()));
+    while (storedKeys.isEmpty()) {
+      copyBatch(consumer);
+    }
+    delay.remove();
+    for (int round = 0; round < 1_000 && !consumer.isFinished(); round++) {
+      copyBatch(consumer);
     }
     assertThat(consumer.isFinished()).isTrue();
+    assertThat(storedKeys).containsExactly(key);
   }
 
   private FeedConsumer openInstance(FeedOptions feed) {
@@ -207,11 +234,7 @@ class RestoredOutputTest {
   }
 
   private void copyBatch(FeedConsumer consumer) {
-    copyBatch(consumer, Duration.ofMillis(300));
-  }
-
-  private void copyBatch(FeedConsumer consumer, Duration timeout) {
-    List<Change> changes = cluster.awaitResult(consumer.pollAsync(timeout));
+    List<Change> changes = cluster.awaitResult(consumer.pollAsync(Duration.ofMillis(300)));
     changes.forEach(change -> storedKeys.add(change.key()));
     consumer
         .getCursorsToStore()
