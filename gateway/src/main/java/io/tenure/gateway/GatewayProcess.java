@@ -1,5 +1,6 @@
 package io.tenure.gateway;
 
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.gateway.forward.Gateway;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
@@ -87,7 +88,10 @@ public final class GatewayProcess extends ServerProcess {
               Gateway gateway =
                   new Gateway(loop, network, endpoints, Runtime.getRuntime().maxMemory());
               var _ = gateway.start(listenAddress).thenAccept(id -> reportServing(gateway, id));
-              gateway.startReporting(formatAddress());
+              ServerSecurity security = findSecurity();
+              gateway.startReporting(
+                  formatAddress(),
+                  security == null ? SecurityStatus::getDefaultInstance : security::getStatus);
               return gateway;
             });
     runtime.awaitAny(started);

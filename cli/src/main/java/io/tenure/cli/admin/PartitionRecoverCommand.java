@@ -12,6 +12,7 @@ import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
+import io.tenure.core.manager.proto.StateCheck;
 import io.tenure.protocol.map.ClockIndex;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -91,7 +92,11 @@ final class PartitionRecoverCommand extends AdminCommand {
       return recoverAllPartitions(client, out);
     }
     RecoveryCandidates reply =
-        client.sendQuery(AdminRequest.newBuilder().setListCandidates(partition)).getCandidates();
+        RecoveryPlan.fetchListing(
+                client,
+                AdminRequest.newBuilder().setListCandidates(partition),
+                arguments.getTimeout())
+            .getCandidates();
     if (nodeName == null) {
       printCandidates(out, reply.getCandidatesList());
       return ExitCodes.SUCCESS;
@@ -151,7 +156,7 @@ final class PartitionRecoverCommand extends AdminCommand {
 
   private int recoverAllPartitions(AdminClient client, PrintWriter out)
       throws InterruptedException {
-    RecoveryPlan plan = RecoveryPlan.fetchPlan(client);
+    RecoveryPlan plan = RecoveryPlan.fetchPlan(client, arguments.getTimeout());
     List<RecoveryCandidates> partitions = plan.listRecoverablePartitions();
     if (arguments.isJson()) {
       plan.printJson(out);
@@ -210,7 +215,9 @@ final class PartitionRecoverCommand extends AdminCommand {
       remaining.removeIf(candidates -> recovered.contains(candidates.getPartition()));
       recovered.addAll(
           forceRecoveries(
-              client, RecoveryPlan.fetchPlan(client).listEquivalentPartitions(remaining)));
+              client,
+              RecoveryPlan.fetchPlan(client, arguments.getTimeout())
+                  .listEquivalentPartitions(remaining)));
     }
     if (recovered.size() < planned.size()) {
       spec.commandLine()
@@ -266,7 +273,9 @@ final class PartitionRecoverCommand extends AdminCommand {
           List.of(
               candidate.getNodeName(),
               candidate.getInSync() ? "yes" : "no",
-              candidate.hasReport() ? position : "no answer"));
+              candidate.hasReport()
+                  ? position + (isDamaged(candidate) ? "; has damaged keys" : "")
+                  : "no answer"));
     }
     PlainText.printTable(out, rows);
     if (candidates.stream().anyMatch(candidate -> candidate.getInSync() && candidate.hasReport())
@@ -299,6 +308,11 @@ final class PartitionRecoverCommand extends AdminCommand {
     return candidate.hasReport()
         ? json.put("primary_epoch", candidate.getReport().getPrimaryEpoch())
             .put("index", candidate.getReport().getIndex())
+            .put("damaged", isDamaged(candidate))
         : json;
+  }
+
+  private static boolean isDamaged(Candidate candidate) {
+    return candidate.getReport().getStateCheck() == StateCheck.STATE_DAMAGED;
   }
 }

@@ -3,17 +3,21 @@ package io.tenure.cli.admin;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.AffectedPartitions;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
+import io.tenure.core.manager.proto.StateCheck;
 import io.tenure.protocol.log.LogPosition;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a forced recovery of every affected partition would do, and what that costs. */
 record RecoveryPlan(List<Step> steps, int partitionCount) {
@@ -30,18 +34,39 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
   /** The recovery of one partition from its first candidate, which has the newest record. */
   record Step(RecoveryCandidates partition, Outcome outcome, String description) {}
 
-  static RecoveryPlan fetchPlan(AdminClient client) throws InterruptedException {
+  static RecoveryPlan fetchPlan(AdminClient client, Duration timeout) throws InterruptedException {
     List<Step> steps = new ArrayList<>();
     int firstPartition = 0;
     do {
       AffectedPartitions page =
-          client
-              .sendQuery(AdminRequest.newBuilder().setListAffectedPartitions(firstPartition))
+          fetchListing(
+                  client,
+                  AdminRequest.newBuilder().setListAffectedPartitions(firstPartition),
+                  timeout)
               .getAffectedPartitions();
       page.getPartitionsList().forEach(partition -> steps.add(createStep(partition)));
       firstPartition = page.getNextPartition();
     } while (firstPartition > 0);
     return new RecoveryPlan(steps, client.fetchMap().getPartitionCount());
+  }
+
+  /** Repeats {@code request}, for up to {@code timeout}, while nodes check the listed replicas. */
+  static AdminReply fetchListing(AdminClient client, AdminRequest.Builder request, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      AdminReply reply = client.sendQuery(request);
+      boolean checking =
+          Stream.concat(
+                  Stream.of(reply.getCandidates()),
+                  reply.getAffectedPartitions().getPartitionsList().stream())
+              .flatMap(partition -> partition.getCandidatesList().stream())
+              .anyMatch(
+                  candidate -> candidate.getReport().getStateCheck() == StateCheck.STATE_CHECKING);
+      if (!checking || System.nanoTime() - deadlineNanos >= 0) {
+        return reply;
+      }
+    }
   }
 
   static Step createStep(RecoveryCandidates partition) {
@@ -86,6 +111,10 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
         empty
             ? "ALL KEYS are lost: no running replica has a record"
             : "every write after the last record of %s is lost".formatted(newest.getNodeName());
+    if (newest.getReport().getStateCheck() == StateCheck.STATE_DAMAGED) {
+      description +=
+          ", and so are the keys that are damaged on that node, which its log then names";
+    }
     if (!absentIntactNames.isEmpty()) {
       description +=
           ". Starting %s with its data instead loses nothing".formatted(absentIntactNames);

@@ -4,6 +4,7 @@ import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.server.security.AccessFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class RevokeCommand extends DirectoryCommand {
             ExitCodes.CONDITION_FAILED, "principal '%s' not found".formatted(target.principal));
       }
       access.revokedCertificates.addAll(removed.issuedCertificates);
+      removed.tokens.forEach(token -> access.revokedTokens.add(token.sha256()));
     } else if (target.serialNumber != null) {
       access.revokedCertificates.add(target.serialNumber);
     } else {
@@ -66,9 +68,12 @@ final class RevokeCommand extends DirectoryCommand {
     }
     boolean found = false;
     for (AccessFile.PrincipalEntry principal : access.principals.values()) {
-      found |=
-          principal.tokens.removeIf(
-              token -> token.sha256().toLowerCase(Locale.ROOT).startsWith(hashPrefix));
+      List<AccessFile.TokenEntry> revoked =
+          principal.tokens.stream()
+              .filter(token -> token.sha256().toLowerCase(Locale.ROOT).startsWith(hashPrefix))
+              .toList();
+      revoked.forEach(token -> access.revokedTokens.add(token.sha256()));
+      found |= principal.tokens.removeAll(revoked);
     }
     if (!found) {
       throw new CommandException(

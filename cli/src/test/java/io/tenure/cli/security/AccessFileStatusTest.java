@@ -2,10 +2,16 @@ package io.tenure.cli.security;
 
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.server.security.AccessFile;
+import io.tenure.server.security.CertificateKind;
+import io.tenure.server.security.PeerCredential;
+import io.tenure.server.security.ServerSecurity;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,5 +56,21 @@ class AccessFileStatusTest {
       assertThat(CommandRunner.runCommand(1, "security check --security-dir " + copy + endpoints))
           .contains("node-0, node-1, node-2");
     }
+  }
+
+  @Test
+  void refusesTokenThatOnlyAnotherNodesFileRevokes() throws Exception {
+    Path path = directory.resolve("security");
+    CommandRunner.runCommand(0, "security init --hosts 127.0.0.1 --security-dir " + path);
+    String token =
+        new SecurityDirectory(path)
+            .createToken("shop", List.of("admin"), SecureCluster.DISTANT_EXPIRY);
+    ServerSecurity stale = new ServerSecurity(path, CertificateKind.NODE);
+    PeerCredential credential = stale.verifyCredential(null, new Authenticate(token, null));
+    CommandRunner.runCommand(0, "security revoke --principal shop --security-dir " + path);
+    assertThat(stale.authenticate(credential).getName()).isEqualTo("shop");
+
+    stale.setClusterRevocations(new ServerSecurity(path, CertificateKind.NODE).getRevocations());
+    assertThatThrownBy(() -> stale.authenticate(credential)).hasMessageContaining("revoked");
   }
 }

@@ -13,6 +13,8 @@ import io.tenure.protocol.feed.ConsumerRegister;
 import io.tenure.protocol.feed.ConsumerRegistered;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Connection;
+import io.tenure.runtime.Sha256;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,7 +40,11 @@ public final class ConsumerRegistrar {
       return;
     }
     adminForwarder.accept(
-        AdminRequest.newBuilder().setRegisterConsumer(Slots.getSlot(prefix)).build().toByteArray(),
+        AdminRequest.newBuilder()
+            .setRegisterConsumer(Slots.getSlot(prefix))
+            .setConsumerNameHash(ByteBuffer.wrap(Sha256.createDigest().digest(prefix)).getLong())
+            .build()
+            .toByteArray(),
         payload -> {
           AdminReply reply = ManagerMessages.parseMessage(AdminReply.parser(), payload);
           connection.send(

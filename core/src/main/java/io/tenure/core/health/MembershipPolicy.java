@@ -90,22 +90,25 @@ final class MembershipPolicy implements MembershipAdvisor {
     if (!awaitsJoinForSpace() && proposeHandover(secondaries, responsive)) {
       return;
     }
+    List<FollowerStream> remote = responsive.stream().filter(membership::isOnOtherHost).toList();
     Need need =
-        !responsive.isEmpty()
+        !remote.isEmpty()
             ? Need.NONE
             : membership.needsReplacement() || primary.isStalled() ? Need.BLOCKED : Need.URGENT;
     int joinCount = 0;
     for (FollowerStream stream : membership.getStreams()) {
+      Need learnerNeed = membership.isOnOtherHost(stream) ? need : Need.NONE;
       if (!membership.isInSync(stream)
           && prepareJoin(
-              stream, need == Need.NONE && isNeededForSpace(stream) ? Need.URGENT : need)) {
+              stream,
+              learnerNeed == Need.NONE && isNeededForSpace(stream) ? Need.URGENT : learnerNeed)) {
         secondaries.add(stream);
         joinCount++;
       }
     }
-    if (secondaries.isEmpty() && !responsive.isEmpty()) {
-      // R3 needs one secondary, and a slow one is better than a stuck one.
-      secondaries.add(responsive.getFirst());
+    if (!remote.isEmpty() && secondaries.stream().noneMatch(membership::isOnOtherHost)) {
+      // R3 needs one secondary on another host, and a slow one is better than a stuck one.
+      secondaries.add(remote.getFirst());
     }
     if (secondaries.isEmpty() && !primary.isDivergent()) {
       // A damaged secondary's log is sound, so it keeps the floor while another one is rebuilt.
@@ -193,7 +196,9 @@ final class MembershipPolicy implements MembershipAdvisor {
     LocalHealth local = health.getLocalHealth();
     // A stopping node stays listed, so that stopping a whole cluster leaves three copies for R7.
     boolean leaves =
-        cannotServe() && !local.isStopping() && fit.size() >= PartitionConfig.MIN_IN_SYNC;
+        cannotServe()
+            && !local.isStopping()
+            && membership.reachesFloor(fit.stream().map(FollowerStream::getMember).toList());
     FollowerStream successor = candidates.get(node.loop().getRandom().nextInt(candidates.size()));
     if (!membership.proposeHandover(successor, leaves)) {
       return false;

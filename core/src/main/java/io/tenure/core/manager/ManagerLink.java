@@ -62,6 +62,14 @@ public interface ManagerLink {
      */
     @Nullable LogPosition getLastPosition(int partition);
 
+    /**
+     * Passes whether every stored row of the replica can be read. The default suits a node without
+     * state.
+     */
+    default void checkRows(int partition, Consumer<Boolean> callback) {
+      callback.accept(true);
+    }
+
     /** Returns how many requests this process has received for {@code partition}. */
     long getRequestCount(int partition);
 

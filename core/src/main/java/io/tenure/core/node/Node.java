@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -202,6 +203,11 @@ public final class Node {
     @Override
     public @Nullable LogPosition getLastPosition(int partition) {
       return getServices().replicas.getLastPosition(partition);
+    }
+
+    @Override
+    public void checkRows(int partition, Consumer<Boolean> callback) {
+      getServices().replicas.checkRows(partition, callback);
     }
 
     @Override

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -216,6 +217,10 @@ public final class Replicas implements CommittedLogs {
   public @Nullable LogPosition getLastPosition(int partition) {
     Replica replica = getReplica(partition);
     return replica.getTransfer().isReplacing() ? null : replica.getLog().getLastPosition();
+  }
+
+  void checkRows(int partition, Consumer<Boolean> callback) {
+    getReplica(partition).getLog().getState().checkRows(callback);
   }
 
   public boolean isStateDamaged(int partition) {

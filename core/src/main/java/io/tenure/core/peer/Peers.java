@@ -69,6 +69,11 @@ public final class Peers implements FollowerLink.Pool {
     this.timeouts = new SilenceTimeout(node.settings());
   }
 
+  @Override
+  public String getHost(int nodeId) {
+    return map.getNode(nodeId).host();
+  }
+
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
     return new PeerSession(node, this, runningClock, diskLoad, connection, hello.sender());
   }

@@ -11,6 +11,9 @@ public interface FollowerLink {
     /** Returns the link to the node's incarnation in the map, and opens it if needed. */
     FollowerLink getLink(int nodeId);
 
+    /** Returns the host label of any node in the map, this one included. */
+    String getHost(int nodeId);
+
     /** Returns the sequence of the last ping on any link. */
     long getLastPingSequence();
 

@@ -160,13 +160,25 @@ public final class Membership {
     return config.inSync().contains(stream.getMember());
   }
 
+  /** Returns whether {@code follower} counts towards the floor, which is two hosts (R3). */
+  public boolean isOnOtherHost(FollowerStream follower) {
+    return !links.getHost(follower.getMember().nodeId()).equals(links.getHost(self.nodeId()));
+  }
+
+  /** Returns whether {@code members} are on enough hosts to form an in-sync set (R3). */
+  public boolean reachesFloor(List<Member> members) {
+    Set<String> hosts = new HashSet<>();
+    members.forEach(member -> hosts.add(links.getHost(member.nodeId())));
+    return hosts.size() >= PartitionConfig.MIN_IN_SYNC;
+  }
+
   /**
-   * Returns whether no secondary is left that could acknowledge, so that R3 blocks the partition
-   * until a learner joins.
+   * Returns whether no secondary on another host is left that could acknowledge, so that R3 blocks
+   * the partition until a learner joins.
    */
   public boolean needsReplacement() {
     for (FollowerStream stream : streams) {
-      if (isInSync(stream) && !stream.getLink().isSuspected()) {
+      if (isInSync(stream) && !stream.getLink().isSuspected() && isOnOtherHost(stream)) {
         return false;
       }
     }
@@ -276,7 +288,7 @@ public final class Membership {
 
   /** There is one proposal per epoch (R1), and none goes below the floor (R3). */
   private boolean submitProposal(Member proposedPrimary, List<Member> inSync) {
-    if (hasPendingProposal() || inSync.size() < PartitionConfig.MIN_IN_SYNC) {
+    if (hasPendingProposal() || !(inSync.equals(config.inSync()) || reachesFloor(inSync))) {
       return false;
     }
     Proposal submitted =

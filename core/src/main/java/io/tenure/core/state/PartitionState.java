@@ -56,6 +56,9 @@ public interface PartitionState {
    */
   void computeDigest(LongConsumer callback);
 
+  /** Reads every stored row, and passes whether all are intact. It starts no repair. */
+  void checkRows(Consumer<Boolean> callback);
+
   /**
    * Moves the applied position to {@code position} after a forced recovery, ends all leases and
    * locks (R15), and deletes the rows that fail their checksum.

@@ -10,6 +10,8 @@ import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleRequest;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.RecoveryCandidates;
+import io.tenure.core.manager.proto.Revocations;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
@@ -458,6 +460,26 @@ final class ManagerServiceTest {
     group.electLeader(1);
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(group.leader.service.findStatus().getUnlinkedNodeIdsList()).isEmpty();
+  }
+
+  @Test
+  void passesRevocationsOfOneNodeToOthersUntilItWithdrawsThem() {
+    List<Revocations> received = new ArrayList<>();
+    nodeB.link.setRevocationListener(received::add);
+    Revocations revocations = Revocations.newBuilder().addTokenHashes("01").build();
+    ServerReport report = ServerReport.newBuilder().setRevocations(revocations).build();
+    simulation.runFor(Duration.ofSeconds(5));
+    received.clear();
+    nodeA.link.setReportSupplier(() -> report);
+    simulation.runFor(Duration.ofSeconds(1));
+    group.leader.process.kill();
+    group.electLeader(1);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(received).containsOnly(revocations);
+
+    nodeA.link.setReportSupplier(ServerReport::getDefaultInstance);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(received.getLast()).isEqualTo(Revocations.getDefaultInstance());
   }
 
   private void startNode(ModelNode node) {

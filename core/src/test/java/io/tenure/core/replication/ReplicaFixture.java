@@ -78,7 +78,7 @@ final class ReplicaFixture {
             (name, arguments) ->
                 name.equals("getLink")
                     ? linksByNodeId.computeIfAbsent((int) arguments[0], this::createFollowerLink)
-                    : null);
+                    : name.equals("getHost") ? "host-" + arguments[0] : null);
     MembershipAdvisor advisor =
         createFake(
             MembershipAdvisor.class,

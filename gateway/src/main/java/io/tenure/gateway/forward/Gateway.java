@@ -2,6 +2,7 @@ package io.tenure.gateway.forward;
 
 import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.manager.proto.GatewayReport;
+import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,11 +70,12 @@ public final class Gateway {
   }
 
   /** Lists this gateway in {@code tenure status} as {@code address}. */
-  public void startReporting(String address) {
+  public void startReporting(String address, Supplier<SecurityStatus> securitySupplier) {
     mapFollower.setReportSupplier(
         () ->
             GatewayReport.newBuilder()
                 .setAddress(address)
+                .setSecurity(securitySupplier.get())
                 .setClientCount(measureUsage().clientCount())
                 .build());
   }

@@ -57,16 +57,20 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(nodesById.values());
   }
 
-  /** Returns whether every partition has at least two in-sync members that are running. */
+  /** Returns whether every partition has running in-sync members on at least two hosts. */
   public boolean isEveryPartitionReplicated() {
     for (PartitionConfig config : configs) {
       if (config == null
-          || config.inSync().stream().filter(this::isRunning).count()
+          || countHosts(config.inSync().stream().filter(this::isRunning).toList())
               < PartitionConfig.MIN_IN_SYNC) {
         return false;
       }
     }
     return true;
+  }
+
+  public long countHosts(List<Member> members) {
+    return members.stream().map(member -> getNode(member.nodeId()).host()).distinct().count();
   }
 
   /** Returns whether {@code member} is the current incarnation of a node that is up. */

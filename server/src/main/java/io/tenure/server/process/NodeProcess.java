@@ -2,6 +2,7 @@ package io.tenure.server.process;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.node.Replicas;
 import io.tenure.protocol.map.ClusterMap;
@@ -108,6 +109,10 @@ public final class NodeProcess extends ServerProcess {
                   NodeAssembly.startNode(context, startConfig, directory, resources);
               updateReport();
               node.managerLink().setReportSupplier(() -> addSecurityStatus(report));
+              ServerSecurity security = findSecurity();
+              if (security != null) {
+                node.managerLink().setRevocationListener(security::setClusterRevocations);
+              }
               return node;
             });
     runtime.awaitAny(assembly);
@@ -154,8 +159,11 @@ public final class NodeProcess extends ServerProcess {
   }
 
   private void updateReport() throws IOException {
+    ServerSecurity security = findSecurity();
     report =
         ServerReport.newBuilder()
+            .setRevocations(
+                security == null ? Revocations.getDefaultInstance() : security.getRevocations())
             .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
             .addAllDamagedCopies(directory.listDamagedCopies())
             .build();

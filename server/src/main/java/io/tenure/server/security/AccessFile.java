@@ -27,6 +27,10 @@ public final class AccessFile {
    */
   public Set<String> revokedCertificates = new TreeSet<>();
 
+  /** The sha256 of each revoked token. Nodes pass them on to those with an older file. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  public Set<String> revokedTokens = new TreeSet<>();
+
   public Map<String, RoleEntry> roles = new LinkedHashMap<>();
   public Map<String, PrincipalEntry> principals = new LinkedHashMap<>();
 

@@ -1,5 +1,6 @@
 package io.tenure.server.security;
 
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.AuthenticationException;
@@ -57,14 +58,25 @@ public final class AccessPolicy {
 
   private final Map<String, Client> clientsByName = new HashMap<>();
   private final Map<String, Token> tokensByHash = new HashMap<>();
-  private final Set<BigInteger> revokedSerialNumbers = new HashSet<>();
+  private final Revocations revocations;
+  private final RevokedCredentials revokedCredentials;
 
   /** Creates the policy of {@code access}, or throws {@link IllegalArgumentException}. */
   public AccessPolicy(AccessFile access) {
     try {
       access.roles.forEach(AccessPolicy::checkRole);
-      access.revokedCertificates.forEach(
-          serial -> revokedSerialNumbers.add(parseSerialNumber(serial)));
+      revocations =
+          Revocations.newBuilder()
+              .addAllCertificateSerialNumbers(
+                  access.revokedCertificates.stream()
+                      .map(serial -> parseSerialNumber(serial).toString(16))
+                      .toList())
+              .addAllTokenHashes(
+                  access.revokedTokens.stream()
+                      .map(hash -> parseTokenHash(hash, "an entry of revoked_tokens"))
+                      .toList())
+              .build();
+      revokedCredentials = RevokedCredentials.create(revocations);
       access.principals.forEach((name, entry) -> addClient(name, entry, access.roles));
     } catch (IllegalArgumentException exception) {
       throw AccessFile.redactTokens(exception);
@@ -101,6 +113,7 @@ public final class AccessPolicy {
    * must still be valid.
    */
   Principal authenticate(PeerCredential credential, Instant now) throws AuthenticationException {
+    revokedCredentials.checkCredential(credential);
     CertificateIdentity certificate = credential.certificate();
     checkCertificate(certificate, now);
     CertificateIdentity delegator = credential.delegator();
@@ -132,13 +145,14 @@ public final class AccessPolicy {
     };
   }
 
-  private void checkCertificate(@Nullable CertificateIdentity certificate, Instant now)
+  Revocations getRevocations() {
+    return revocations;
+  }
+
+  private static void checkCertificate(@Nullable CertificateIdentity certificate, Instant now)
       throws AuthenticationException {
     if (certificate != null && now.isAfter(certificate.expiry())) {
       throw new AuthenticationException(certificate + " expired at " + certificate.expiry());
-    }
-    if (certificate != null && revokedSerialNumbers.contains(certificate.serialNumber())) {
-      throw new AuthenticationException(certificate + " is revoked");
     }
   }
 
@@ -187,14 +201,9 @@ public final class AccessPolicy {
 
   private void addToken(Principal principal, AccessFile.TokenEntry token) {
     String subject = "a token of principal '%s'".formatted(principal.getName());
-    if (!token.sha256().matches("\\p{XDigit}{64}")) {
-      throw new IllegalArgumentException(
-          "sha256 of %s is not 64 hexadecimal digits".formatted(subject));
-    }
+    String hash = parseTokenHash(token.sha256(), "sha256 of " + subject);
     try {
-      if (tokensByHash.put(
-              token.sha256().toLowerCase(Locale.ROOT), new Token(principal, token.parseExpiry()))
-          != null) {
+      if (tokensByHash.put(hash, new Token(principal, token.parseExpiry())) != null) {
         throw new IllegalArgumentException(subject + " appears twice");
       }
     } catch (DateTimeParseException exception) {
@@ -231,6 +240,13 @@ public final class AccessPolicy {
       case LOCK -> role.lock;
       case FEED -> role.feed;
     };
+  }
+
+  private static String parseTokenHash(String hash, String subject) {
+    if (!hash.matches("\\p{XDigit}{64}")) {
+      throw new IllegalArgumentException(subject + " is not 64 hexadecimal digits");
+    }
+    return hash.toLowerCase(Locale.ROOT);
   }
 
   private static BigInteger parseSerialNumber(String serial) {

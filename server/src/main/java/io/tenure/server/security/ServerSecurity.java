@@ -1,5 +1,6 @@
 package io.tenure.server.security;
 
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.access.AuthenticationException;
 import io.tenure.protocol.access.Delegation;
@@ -40,6 +41,8 @@ public final class ServerSecurity {
   private final TlsContexts contexts;
   private final ReloadingFiles<LoadedPolicy> access;
   private volatile SecurityStatus status;
+  private volatile RevokedCredentials clusterRevocations =
+      RevokedCredentials.create(Revocations.getDefaultInstance());
   private volatile Instant nextWarningTime = Instant.MIN;
 
   /** Loads {@link #CA_FILE}, {@link #ACCESS_FILE}, and {@code KIND.pem} from {@code directory}. */
@@ -81,6 +84,16 @@ public final class ServerSecurity {
     return status;
   }
 
+  /** Returns what the access file in force revokes. */
+  public Revocations getRevocations() {
+    return access.getValue().policy().getRevocations();
+  }
+
+  /** Replaces the credentials that are refused because any node's access file revokes them. */
+  public void setClusterRevocations(Revocations revocations) {
+    clusterRevocations = RevokedCredentials.create(revocations);
+  }
+
   public TlsContexts getTlsContexts() {
     return contexts;
   }
@@ -109,6 +122,7 @@ public final class ServerSecurity {
   public Principal authenticate(PeerCredential credential) throws AuthenticationException {
     checkIssuer(credential.certificate());
     checkIssuer(credential.delegator());
+    clusterRevocations.checkCredential(credential);
     return access.getValue().policy().authenticate(credential, Instant.now());
   }
 

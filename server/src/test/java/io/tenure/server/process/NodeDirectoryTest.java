@@ -330,7 +330,7 @@ class NodeDirectoryTest {
         id,
         "node-" + id,
         new Address("127.0.0.1", 0),
-        "host",
+        "host-" + id,
         "",
         incarnation,
         up,

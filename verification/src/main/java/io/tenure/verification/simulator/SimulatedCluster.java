@@ -120,8 +120,13 @@ public final class SimulatedCluster {
 
   /** Starts a node with an empty disk on a new machine. */
   public SimulatedNode addNode() {
+    return addNode("node-" + nodes.size());
+  }
+
+  /** Like {@link #addNode()}, with {@code hostLabel}. The node still has a machine of its own. */
+  public SimulatedNode addNode(String hostLabel) {
     String zone = spec.zoneCount == 0 ? "" : "zone-" + nodes.size() % spec.zoneCount;
-    return startServer(new SimulatedNode(this, "node-" + nodes.size(), zone), nodes);
+    return startServer(new SimulatedNode(this, "node-" + nodes.size(), hostLabel, zone), nodes);
   }
 
   /** Starts a manager with an empty disk, which joins the group only if the operator adds it. */

@@ -41,7 +41,7 @@ public final class SimulatedNode extends SimulatedServer {
   private @Nullable Admission admission;
   private boolean volumeUnmounted;
 
-  SimulatedNode(SimulatedCluster cluster, String name, String zone) {
+  SimulatedNode(SimulatedCluster cluster, String name, String hostLabel, String zone) {
     super(cluster, name);
     config =
         new NodeConfig(
@@ -49,7 +49,7 @@ public final class SimulatedNode extends SimulatedServer {
             Path.of(name),
             getAddress(),
             getAddress(),
-            name,
+            hostLabel,
             zone,
             cluster.getManagerAddresses(),
             cluster.getSpec().nodeSettings);

@@ -132,6 +132,10 @@ public final class ClusterState {
     return nodes.get(nodeId).getProcess().getName();
   }
 
+  public String getHost(int nodeId) {
+    return nodes.get(nodeId).getProcess().getHost();
+  }
+
   /** Returns the newest node with {@code name}, or {@link PartitionConfig#NO_NODE}. */
   public int findNodeId(String name) {
     for (int nodeId = nodes.size() - 1; nodeId >= 0; nodeId--) {

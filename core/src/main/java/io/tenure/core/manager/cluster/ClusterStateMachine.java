@@ -32,7 +32,8 @@ public final class ClusterStateMachine {
     command.getUnlinkedNodeIdsList().forEach(unlinkedNodeIds::set);
     NodeRules nodeRules = new NodeRules(state);
     ConfigRules configRules = new ConfigRules(state);
-    PromotionRules promotionRules = new PromotionRules(state, unlinkedNodeIds);
+    PromotionRules promotionRules =
+        new PromotionRules(state, unlinkedNodeIds, command.getFloorCountsHosts());
     StoreRules storeRules = new StoreRules(state);
     command.getCountersList().forEach(storeRules::applyCounter);
     for (Change change : command.getChangesList()) {
@@ -57,7 +58,10 @@ public final class ClusterStateMachine {
             promotionRules.applyRestartPromotion(change.getRestartPromotion());
         case FORCED_RECOVERY -> promotionRules.applyForcedRecovery(change.getForcedRecovery());
         case RESTORE -> state.applyRestoreChange(change.getRestore());
-        case CONSUMER_SLOT -> state.getConsumers().registerSlot(change.getConsumerSlot());
+        case CONSUMER_SLOT ->
+            state
+                .getConsumers()
+                .registerConsumer(change.getConsumerSlot(), change.getConsumerNameHash());
         case NEW_CONSUMERS_ALLOWED -> state.getConsumers().allowNewConsumers();
         case BOOTSTRAP -> {}
         case LOST_HISTORY -> haltOnLostHistory(change.getLostHistory(), state.getVersion());

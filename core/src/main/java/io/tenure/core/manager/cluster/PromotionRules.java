@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,10 @@ public final class PromotionRules {
 
   private final ClusterState state;
   private final BitSet unlinkedNodeIds;
+  private final boolean floorCountsHosts;
 
-  PromotionRules(ClusterState state, BitSet unlinkedNodeIds) {
+  PromotionRules(ClusterState state, BitSet unlinkedNodeIds, boolean floorCountsHosts) {
+    this.floorCountsHosts = floorCountsHosts;
     this.state = state;
     this.unlinkedNodeIds = unlinkedNodeIds;
   }
@@ -165,18 +169,24 @@ public final class PromotionRules {
   private void failOverPartition(PartitionConfig config) {
     List<Member> survivors = new ArrayList<>();
     int reachableCount = 0;
+    Set<String> reachableHosts = new HashSet<>();
     for (Member member : config.inSync()) {
       if (!state.isFailed(member)) {
         survivors.add(member);
-        reachableCount += isReachable(member) ? 1 : 0;
+        if (isReachable(member)) {
+          reachableCount++;
+          reachableHosts.add(state.getHost(member.nodeId()));
+        }
       }
     }
     if (survivors.size() == config.inSync().size()) {
       return;
     }
-    // Unless two reachable members remain, an eviction restores no service and leaves R7 fewer
+    // Unless reachable members remain on two hosts, an eviction restores no service and leaves R7
+    // fewer
     // reports.
-    boolean evict = reachableCount >= PartitionConfig.MIN_IN_SYNC;
+    boolean evict =
+        (floorCountsHosts ? reachableHosts.size() : reachableCount) >= PartitionConfig.MIN_IN_SYNC;
     List<Member> inSync = evict ? survivors : config.inSync();
     Member successor = state.isFailed(config.primary()) ? selectPrimary(inSync) : null;
     if (successor != null) {

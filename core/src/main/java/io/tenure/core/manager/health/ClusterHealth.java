@@ -181,6 +181,10 @@ public final class ClusterHealth {
           "wait a few seconds; if it lasts, check the replicas' disks and the network between them",
           List.of(stalledName));
     }
+    long hostCount = map.countHosts(config.inSync());
+    if (hostCount < Math.min(config.inSync().size(), ClusterSettings.REPLICA_COUNT)) {
+      return describeSharedHost(config, hostCount);
+    }
     if (config.inSync().size() >= ClusterSettings.REPLICA_COUNT) {
       return computeHistoryHealth(config);
     }
@@ -235,6 +239,25 @@ public final class ClusterHealth {
             ? "wait until it is copied, and restart no node meanwhile"
             : "start %s, which may have it, or run `tenure node declare-lost NAME`"
                 .formatted(downNames),
+        names);
+  }
+
+  private PartitionHealth describeSharedHost(PartitionConfig config, long hostCount) {
+    List<NodeInfo> nodes =
+        config.inSync().stream().map(member -> map.getNode(member.nodeId())).toList();
+    List<String> names =
+        nodes.stream()
+            .filter(
+                node ->
+                    nodes.stream().filter(other -> other.host().equals(node.host())).count() > 1)
+            .map(NodeInfo::name)
+            .sorted()
+            .toList();
+    return new PartitionHealth(
+        HealthState.DEGRADED,
+        "%s share a host; the in-sync replicas span %d of %d hosts"
+            .formatted(String.join(" and ", names), hostCount, ClusterSettings.REPLICA_COUNT),
+        "start or add a node on another host, and restart no other node meanwhile",
         names);
   }
 
@@ -295,13 +318,14 @@ public final class ClusterHealth {
           "failover needs a manager leader, and none answers",
           "start the managers and these nodes");
     }
-    int runningCount = config.inSync().size() - failedMembers.size();
-    if (runningCount >= PartitionConfig.MIN_IN_SYNC) {
+    long runningHostCount =
+        map.countHosts(config.inSync().stream().filter(this::isRunning).toList());
+    if (runningHostCount >= PartitionConfig.MIN_IN_SYNC) {
       return new Remedy("failover is in progress", "wait a few seconds");
     }
-    if (runningCount > 0) {
+    if (runningHostCount > 0) {
       return new Remedy(
-          "one in-sync replica is running, and a second replica must join",
+          "in-sync replicas run on one host only, and a second replica must join",
           "start a failed node, or add a node on another host");
     }
     return describeReportWait(config);

@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
 public final class SecurityWarnings {
   private static final int MAX_LISTED_SERVERS = 8;
 
+  /** A gateway reports every second. An older report is from one that has stopped. */
+  private static final long MAX_GATEWAY_REPORT_AGE_MILLIS = 5_000;
+
   private final Map<String, SecurityStatus> statusesByServer;
 
   public SecurityWarnings(Map<String, SecurityStatus> statusesByServer) {
@@ -25,6 +28,12 @@ public final class SecurityWarnings {
     status
         .getReportsByServerMap()
         .forEach((server, report) -> statuses.put(server, report.getSecurity()));
+    for (ManagerStatus.Gateway gateway : status.getGatewaysList()) {
+      if (gateway.getAgeMillis() <= MAX_GATEWAY_REPORT_AGE_MILLIS) {
+        statuses.put(
+            "gateway " + gateway.getReport().getAddress(), gateway.getReport().getSecurity());
+      }
+    }
     return new SecurityWarnings(statuses);
   }
 

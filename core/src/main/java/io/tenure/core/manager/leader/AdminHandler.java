@@ -17,6 +17,7 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RestoreChange;
+import io.tenure.core.manager.proto.StateCheck;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.map.ClockIndex;
@@ -36,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests on the leader. */
@@ -112,7 +114,8 @@ final class AdminHandler {
           listAffectedPartitions(request.getListAffectedPartitions(), callback);
       case RECOVER -> forceRecovery(request.getRecover(), callback);
       case RESTORE -> changeRestoreId(request.getRestore(), callback);
-      case REGISTER_CONSUMER -> registerConsumer(request.getRegisterConsumer(), callback);
+      case REGISTER_CONSUMER ->
+          registerConsumer(request.getRegisterConsumer(), request.getConsumerNameHash(), callback);
       case ALLOW_NEW_CONSUMERS ->
           submitChange(Change.newBuilder().setNewConsumersAllowed(true), () -> true, callback);
       case GATEWAY_REPORT -> {
@@ -215,7 +218,7 @@ final class AdminHandler {
         callback);
   }
 
-  private void registerConsumer(int slot, Consumer<AdminReply> callback) {
+  private void registerConsumer(int slot, long nameHash, Consumer<AdminReply> callback) {
     if (slot < 0 || slot >= Slots.SLOT_COUNT) {
       replyError(
           callback,
@@ -225,14 +228,14 @@ final class AdminHandler {
       replyError(callback, ErrorCode.UNAVAILABLE, "the cluster has no partitions yet");
     } else {
       submitChange(
-          Change.newBuilder().setConsumerSlot(slot),
+          Change.newBuilder().setConsumerSlot(slot).setConsumerNameHash(nameHash),
           () -> true,
           reply ->
               callback.accept(
                   reply.hasError()
                       ? reply
                       : AdminReply.newBuilder()
-                          .setConsumerLoss(state.getConsumers().describeLoss(slot))
+                          .setConsumerLoss(state.getConsumers().describeLoss(slot, nameHash))
                           .build()));
     }
   }
@@ -244,9 +247,9 @@ final class AdminHandler {
       return;
     }
     PartitionConfig config = state.getConfig(partition);
-    config.assigned().forEach(nodeId -> recovery.requestPositions(nodeId, List.of(partition)));
-    loop.schedule(
-        REPORT_WAIT_NANOS,
+    requestCheckedReports(
+        config.assigned().stream()
+            .collect(Collectors.toMap(nodeId -> nodeId, _ -> List.of(partition))),
         () ->
             callback.accept(
                 AdminReply.newBuilder().setCandidates(collectCandidates(config)).build()));
@@ -271,11 +274,10 @@ final class AdminHandler {
         }
       }
     }
-    partitionsByNodeId.forEach(recovery::requestPositions);
     AffectedPartitions.Builder page =
         AffectedPartitions.newBuilder().setNextPartition(partition % state.getPartitionCount());
-    loop.schedule(
-        REPORT_WAIT_NANOS,
+    requestCheckedReports(
+        partitionsByNodeId,
         () -> {
           for (PartitionConfig config : configs) {
             page.addPartitions(
@@ -283,6 +285,21 @@ final class AdminHandler {
           }
           callback.accept(AdminReply.newBuilder().setAffectedPartitions(page).build());
         });
+  }
+
+  /**
+   * The first request starts the checks of the rows, and the second gets the short ones' results.
+   */
+  private void requestCheckedReports(
+      Map<Integer, List<Integer>> partitionsByNodeId, Runnable onWaited) {
+    Runnable request =
+        () ->
+            partitionsByNodeId.forEach(
+                (nodeId, partitions) ->
+                    recovery.requestPositions(nodeId, partitions, /* checkState= */ true));
+    request.run();
+    loop.schedule(REPORT_WAIT_NANOS / 2, request);
+    loop.schedule(REPORT_WAIT_NANOS, onWaited);
   }
 
   /** Returns an empty text if the candidate with the newest record can be promoted. */
@@ -301,7 +318,7 @@ final class AdminHandler {
                 "%s runs and may have the newest record, but has not reported yet; repeat the command"
                     .formatted(state.getNodeName(nodeId)))
         .findFirst()
-        .orElse("");
+        .orElseGet(() -> CandidateChecks.findRefusal(collectCandidates(config), 0));
   }
 
   private RecoveryCandidates collectCandidates(PartitionConfig config) {
@@ -322,6 +339,8 @@ final class AdminHandler {
     candidates.sort(
         Comparator.comparing(RecoveryCandidates.Candidate::hasReport)
             .thenComparing(candidate -> ManagerMessages.toPosition(candidate.getReport()))
+            .thenComparing(
+                candidate -> candidate.getReport().getStateCheck() == StateCheck.STATE_INTACT)
             .thenComparing(RecoveryCandidates.Candidate::getInSync)
             .reversed());
     return RecoveryCandidates.newBuilder()
@@ -337,6 +356,9 @@ final class AdminHandler {
     AdminReply refusal = findRecoveryRefusal(partition);
     if (refusal == null && request.getComparedMembersCount() > 0) {
       refusal = findStaleListingRefusal(request);
+    }
+    if (refusal == null) {
+      refusal = findDamagedChoiceRefusal(request);
     }
     if (refusal != null) {
       callback.accept(refusal);
@@ -359,6 +381,18 @@ final class AdminHandler {
             state.getConfig(partition).generationIndex() > baseIndex
                 && state.getConfig(partition).primary().equals(member),
         callback);
+  }
+
+  private @Nullable AdminReply findDamagedChoiceRefusal(ForcedRecovery request) {
+    RecoveryCandidates listing = collectCandidates(state.getConfig(request.getPartition()));
+    for (int index = 0; index < listing.getCandidatesCount(); index++) {
+      String refusal = CandidateChecks.findRefusal(listing, index);
+      if (!refusal.isEmpty()
+          && listing.getCandidates(index).getReport().getSender().equals(request.getMember())) {
+        return ManagerMessages.createErrorReply(ErrorCode.CONDITION_FAILED, refusal);
+      }
+    }
+    return null;
   }
 
   /** A replica's return does not change the epoch, so {@code base_epoch} cannot detect it. */

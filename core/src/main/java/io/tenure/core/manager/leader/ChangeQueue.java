@@ -59,6 +59,7 @@ final class ChangeQueue {
     Command command =
         Command.newBuilder()
             .setLeaderId(leaderId)
+            .setFloorCountsHosts(true)
             .addAllChanges(changes)
             .addAllCounters(counters.takeCountersForEntry(loop.getNanos()))
             .addAllUnlinkedNodeIds(links.getUnlinkedNodeIds())

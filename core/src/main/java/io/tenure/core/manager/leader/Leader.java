@@ -12,7 +12,6 @@ import io.tenure.core.manager.placement.ReplicaReports;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.Heartbeat;
-import io.tenure.core.manager.proto.HeartbeatReply;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.PrimaryProposal;
@@ -56,6 +55,7 @@ public final class Leader {
   private final CounterRecorder counters;
   private final ChangeQueue queue;
   private final Registrar registrar;
+  private final RevocationRelay revocations;
   private final FailureDetector detector;
   private final Suppressor suppressor;
   private final PartitionRecovery recovery;
@@ -87,6 +87,7 @@ public final class Leader {
     counters = new CounterRecorder(state, links, loop.getNanos());
     queue = new ChangeQueue(loop, consensus, links, counters);
     publisher = new MapPublisher(loop, state);
+    revocations = new RevocationRelay(state, links);
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     suppressor = new Suppressor(state, links, history, queue);
@@ -204,7 +205,8 @@ public final class Leader {
       deferEvaluation();
     }
     if (heartbeat.hasReport()) {
-      session.report = heartbeat.getReport();
+      session.report = heartbeat.getReport().toBuilder().clearRevocations().build();
+      revocations.recordReport(session, heartbeat.getReport().getRevocations());
     }
     if (heartbeat.hasReplicas()) {
       session.replicas = heartbeat.getReplicas();
@@ -228,7 +230,7 @@ public final class Leader {
     }
     planner.recordLoad(member, heartbeat.getLoad());
     session.sendMessage(
-        LinkMessage.newBuilder().setHeartbeatReply(HeartbeatReply.getDefaultInstance()));
+        LinkMessage.newBuilder().setHeartbeatReply(revocations.createReply(session)));
     publisher.sendMap(session);
   }
 

@@ -5,6 +5,7 @@ import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.ReplicaReport;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Connection;
@@ -30,6 +31,8 @@ public final class NodeSession {
   long sentMapLeaderId;
   ServerReport report = ServerReport.getDefaultInstance();
   ReplicaReport replicas = ReplicaReport.getDefaultInstance();
+  Revocations revocations = Revocations.getDefaultInstance();
+  @Nullable Revocations sentRevocations;
   List<MemberId> suspects = List.of();
   List<MemberId> laggingPeers = List.of();
   List<MemberId> slowPeers = List.of();

@@ -106,14 +106,15 @@ final class PartitionRecovery {
         promoteFromReports(config, requestsByNodeId);
       }
     }
-    requestsByNodeId.forEach(this::requestPositions);
+    requestsByNodeId.forEach(
+        (nodeId, partitions) -> requestPositions(nodeId, partitions, /* checkState= */ false));
   }
 
   /**
    * Asks a linked node for its last positions. The map goes first, so that the reports are for the
    * current epochs.
    */
-  void requestPositions(int nodeId, List<Integer> partitions) {
+  void requestPositions(int nodeId, List<Integer> partitions, boolean checkState) {
     NodeSession session = links.findLinkedSession(nodeId);
     if (session != null) {
       publisher.sendMap(session);
@@ -121,7 +122,10 @@ final class PartitionRecovery {
         session.unansweredPositionRequests++;
         session.sendMessage(
             LinkMessage.newBuilder()
-                .setPositionRequest(PositionRequest.newBuilder().addAllPartitions(partitions)));
+                .setPositionRequest(
+                    PositionRequest.newBuilder()
+                        .addAllPartitions(partitions)
+                        .setCheckState(checkState)));
       }
     }
   }

@@ -15,6 +15,7 @@ import io.tenure.core.manager.proto.PositionReports;
 import io.tenure.core.manager.proto.PositionRequest;
 import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.manager.proto.ReplicaReport;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
@@ -66,6 +67,7 @@ public final class NetworkManagerLink implements ManagerLink {
   private final AdminForwarder adminForwarder;
   private final LoadSampler loadSampler = new LoadSampler();
   private final Map<Integer, PrimaryProposal> proposalsByPartition = new TreeMap<>();
+  private final StateChecks stateChecks = new StateChecks();
   private final BitSet sentProposals = new BitSet();
   private final GrowingTimeout attachTimeout = new GrowingTimeout();
 
@@ -98,6 +100,7 @@ public final class NetworkManagerLink implements ManagerLink {
 
   private long announcedLeaderId;
   private Supplier<ServerReport> reportSupplier = ServerReport::getDefaultInstance;
+  private Consumer<Revocations> revocationListener = _ -> {};
   private @Nullable ServerReport sentReport;
   private ReplicaReport replicaReport = ReplicaReport.getDefaultInstance();
   private @Nullable ReplicaReport sentReplicaReport;
@@ -204,6 +207,11 @@ public final class NetworkManagerLink implements ManagerLink {
   /** Sets the source of what this node reports about itself. */
   public void setReportSupplier(Supplier<ServerReport> reportSupplier) {
     this.reportSupplier = reportSupplier;
+  }
+
+  /** Sets the receiver of what the nodes' access files revoke. */
+  public void setRevocationListener(Consumer<Revocations> revocationListener) {
+    this.revocationListener = revocationListener;
   }
 
   private void runTimers() {
@@ -425,7 +433,12 @@ public final class NetworkManagerLink implements ManagerLink {
       switch (message.getKindCase()) {
         case ATTACH_REPLY -> handleAttachReply(message.getAttachReply());
         case MAP_LEADER_ID -> announcedLeaderId = message.getMapLeaderId();
-        case HEARTBEAT_REPLY -> recordReply();
+        case HEARTBEAT_REPLY -> {
+          recordReply();
+          if (message.getHeartbeatReply().hasRevocations()) {
+            revocationListener.accept(message.getHeartbeatReply().getRevocations());
+          }
+        }
         case POSITION_REQUEST -> reportPositions(message.getPositionRequest());
         default ->
             throw new MalformedDataException(
@@ -449,11 +462,15 @@ public final class NetworkManagerLink implements ManagerLink {
         PartitionConfig config = map.findConfig(partition);
         LogPosition position = incarnationSynced ? listener.getLastPosition(partition) : null;
         if (config != null && position != null) {
+          if (request.getCheckState()) {
+            stateChecks.startCheck(partition, config.epoch(), position, listener);
+          }
           reports.addReports(
               PositionReport.newBuilder()
                   .setPartition(partition)
                   .setEpoch(config.epoch())
                   .setSender(ManagerMessages.toMemberId(self))
+                  .setStateCheck(stateChecks.getResult(partition, config.epoch(), position))
                   .setPrimaryEpoch(position.primaryEpoch())
                   .setIndex(position.index()));
         }

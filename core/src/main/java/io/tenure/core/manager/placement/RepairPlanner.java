@@ -7,7 +7,9 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One round of replacing the targets that are down, stalled, leaving or in a shared failure domain,
@@ -71,7 +73,7 @@ final class RepairPlanner {
         }
         continue;
       }
-      if (countUpNodes(config) < PartitionConfig.MIN_IN_SYNC) {
+      if (countUpHosts(config) < PartitionConfig.MIN_IN_SYNC) {
         replaceTarget(config, true);
       } else if (Plan.hasSurplus(config)
           || !reports.needsSpare().test(config.partition())
@@ -100,12 +102,14 @@ final class RepairPlanner {
     return config.assigned().stream().allMatch(state::isLostForGood);
   }
 
-  private int countUpNodes(PartitionConfig config) {
-    int upCount = 0;
+  private int countUpHosts(PartitionConfig config) {
+    Set<String> upHosts = new HashSet<>();
     for (int nodeId : config.assigned()) {
-      upCount += state.isUp(nodeId) ? 1 : 0;
+      if (state.isUp(nodeId)) {
+        upHosts.add(state.getHost(nodeId));
+      }
     }
-    return upCount;
+    return upHosts.size();
   }
 
   private boolean isMoveComplete(PartitionConfig config) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,30 @@ final class DamagedRows {
           onDeleted.run();
         },
         onDeleted);
+  }
+
+  static void checkRows(
+      StateResources resources, CommittedState state, Consumer<Boolean> callback) {
+    Keyspace keyspace = state.keyspace;
+    state.readStoredState(
+        resources.scanner,
+        view -> {
+          try {
+            view.scanRows(
+                keyspace.getSectionStart(0),
+                keyspace.getSectionStart(Keyspace.SECTION_COUNT),
+                (_, _) -> true);
+            return true;
+          } catch (DataDamagedException damage) {
+            LOGGER.error(
+                "The replica of partition {} is damaged: {}",
+                keyspace.partition(),
+                damage.getMessage());
+            return false;
+          }
+        },
+        callback,
+        () -> callback.accept(false));
   }
 
   private static List<byte[]> findDamagedKeys(StateStore.View view, Keyspace keyspace)

@@ -120,6 +120,11 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public void checkRows(Consumer<Boolean> callback) {
+    DamagedRows.checkRows(resources, committed, callback);
+  }
+
+  @Override
   public void rebase(
       LogPosition position, long timeMicros, long lockHoldoffEndMicros, Runnable onDurable) {
     checkNotServing();

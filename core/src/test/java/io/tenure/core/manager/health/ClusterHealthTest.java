@@ -10,6 +10,8 @@ import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.ServerReport;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -59,6 +61,19 @@ final class ClusterHealthTest {
     cluster.declareLost(2);
     assertThat(createHealth().computePartitionHealth(0).formatReason())
         .contains("node-2 is lost for good", "is being promoted");
+  }
+
+  @Test
+  void forbidsRestartWhileInSyncReplicasShareHost() {
+    cluster.registerProcess(cluster.createNextProcess(2).setHost("host-1"), 1);
+    List<Member> members = IntStream.range(0, 3).mapToObj(cluster.state::getMember).toList();
+    for (PartitionConfig config : cluster.getConfigs()) {
+      cluster.applyChange(ClusterFixture.createProposal(config, config.primary(), members));
+    }
+    assertThat(cluster.state.getConfig(0).inSync()).isEqualTo(members);
+    assertThat(HealthReport.create(createHealth()).isSafeToRestart()).isFalse();
+    assertThat(createHealth().computePartitionHealth(0).formatReason())
+        .contains("node-1 and node-2 share a host");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tenure.core.manager.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.SecurityStatus;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,22 @@ class SecurityWarningsTest {
         .asString()
         .endsWith("hash 01 on b; hash 02 on a, c");
     assertThat(warnings.listWarnings("02")).singleElement().asString().endsWith(": hash 01 on b");
+  }
+
+  @Test
+  void comparesGatewaysThatStillReport() {
+    ManagerStatus.Builder status = ManagerStatus.newBuilder();
+    status.addGatewaysBuilder().getReportBuilder().setAddress("running:1").setSecurity(OLD);
+    status
+        .addGatewaysBuilder()
+        .setAgeMillis(60_000)
+        .getReportBuilder()
+        .setAddress("stopped:1")
+        .setSecurity(OLD);
+    assertThat(SecurityWarnings.fromStatus(status.build()).listWarnings("02"))
+        .singleElement()
+        .asString()
+        .endsWith(": hash 01 on gateway running:1");
   }
 
   @Test

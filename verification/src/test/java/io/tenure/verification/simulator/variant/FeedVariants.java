@@ -110,8 +110,8 @@ final class FeedVariants {
                 "ConsumerRulesTest.refusesConsumerThatForcedRecoveryHasLost")
             .replaceSource(
                 "core.manager.cluster.ConsumerRegistry",
-                "generationsBySlot.getOrDefault(slot, 0L)",
-                "0"),
+                "entry.getValue() < generationIndex",
+                "0 < generationIndex"),
         new BrokenVariant(
                 "Snapshot for expired history repeats the rows before the cursor",
                 "FeedRulesTest.replacesExpiredHistoryByRowsAfterTheCursor")

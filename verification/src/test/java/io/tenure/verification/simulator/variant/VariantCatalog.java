@@ -24,6 +24,7 @@ final class VariantCatalog {
             LivenessVariants.listVariants(),
             ManagerVariants.listVariants(),
             OrderVariants.listVariants(),
+            PlacementVariants.listVariants(),
             FencingVariants.listVariants(),
             FencedWriteVariants.listVariants(),
             RestartVariants.listVariants())
