@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class MembershipPolicy implements MembershipAdvisor {
   /**
    * How long commits wait for a learner that is nearly caught up, so that it can reach the commit
-   * index of a busy partition.
+   * index of a busy partition. The learner's delay is added, up to the maximum.
    */
   private static final long JOIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
+  private static final long MAX_JOIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long JOIN_HOLD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** How urgently the partition needs a learner. */
@@ -42,6 +43,7 @@ final class MembershipPolicy implements MembershipAdvisor {
   private final Membership membership;
   private final LagDetector lagDetector;
   private @Nullable FollowerStream awaitedLearner;
+  private long holdNanos;
   private long holdStartRunningNanos = -JOIN_HOLD_INTERVAL_NANOS;
 
   MembershipPolicy(
@@ -60,7 +62,7 @@ final class MembershipPolicy implements MembershipAdvisor {
 
   @Override
   public long getCommitLimit() {
-    if (awaitedLearner != null && clock.getNanos() - holdStartRunningNanos >= JOIN_HOLD_NANOS) {
+    if (awaitedLearner != null && clock.getNanos() - holdStartRunningNanos >= holdNanos) {
       awaitedLearner = null;
     }
     return awaitedLearner == null ? Long.MAX_VALUE : awaitedLearner.getSyncedIndex();
@@ -215,7 +217,7 @@ final class MembershipPolicy implements MembershipAdvisor {
    * Returns whether the learner may be proposed now. Otherwise it takes the next step towards that.
    */
   private boolean prepareJoin(FollowerStream learner, Need need) {
-    if (learner.getLastAcknowledgement() == null || !learner.isStreaming()) {
+    if (learner.getLastAcknowledgement() == null) {
       return false;
     }
     if (learner.isDivergent()) {
@@ -226,6 +228,9 @@ final class MembershipPolicy implements MembershipAdvisor {
       if (learner.isOutvoted() || need != Need.BLOCKED) {
         return false;
       }
+    }
+    if (!learner.isStreaming()) {
+      return false;
     }
     PeerHealth peer = health.getPeerHealth(learner);
     boolean complete =
@@ -241,6 +246,9 @@ final class MembershipPolicy implements MembershipAdvisor {
     } else if (obstacle == Membership.JoinObstacle.COMMIT_INDEX
         && clock.getNanos() - holdStartRunningNanos >= JOIN_HOLD_INTERVAL_NANOS) {
       holdStartRunningNanos = clock.getNanos();
+      holdNanos =
+          Math.min(
+              MAX_JOIN_HOLD_NANOS, JOIN_HOLD_NANOS + peer.getLink().getDelay().getAverageNanos());
       awaitedLearner = learner;
     }
     return obstacle == Membership.JoinObstacle.NONE;

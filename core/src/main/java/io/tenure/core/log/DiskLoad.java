@@ -4,13 +4,20 @@ import io.tenure.core.NodeSettings;
 
 /** Measures whether a node's disk keeps up with its logs. */
 public final class DiskLoad {
+  /** A queued record is in its log's tail and in the journal's buffer, which grows by copying. */
+  private static final int HEAP_DIVISOR = 16;
+
   private final ReplicaLogs logs;
   private final long maxQueuedBytes;
   private long appliedBytesBeforeBacklog;
 
   public DiskLoad(NodeSettings settings, ReplicaLogs logs) {
+    this(settings, logs, Runtime.getRuntime().maxMemory());
+  }
+
+  DiskLoad(NodeSettings settings, ReplicaLogs logs, long heapBytes) {
     this.logs = logs;
-    this.maxQueuedBytes = 2 * settings.maxUncommittedBytes;
+    this.maxQueuedBytes = Math.min(2 * settings.maxUncommittedBytes, heapBytes / HEAP_DIVISOR);
     this.appliedBytesBeforeBacklog = logs.getAppliedBytes();
   }
 

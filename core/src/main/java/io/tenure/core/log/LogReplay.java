@@ -39,9 +39,21 @@ public final class LogReplay {
     logs.getStore()
         .getRecoveredLogs()
         .forEach(stored -> replay.waitingLogs.put(stored.partition(), stored));
+    logs.getStore().getRecoveredLogs().forEach(replay::releaseCheckpointedRecords);
     for (int i = 0; i < CONCURRENT_PARTITIONS; i++) {
       loop.execute(replay::startNextPartition);
     }
+  }
+
+  /**
+   * Lets retention delete what the stored state covers, for all logs before any replay: that may
+   * need the space, and they share the archive's files. Only committed records count, because the
+   * state has not been compared with the log yet.
+   */
+  private void releaseCheckpointedRecords(RecoveredLog stored) {
+    long appliedIndex = logs.getLog(stored.partition()).getAppliedIndex();
+    logs.getStore()
+        .markCheckpointed(stored.partition(), Math.min(appliedIndex, stored.commitIndex()));
   }
 
   private void startNextPartition() {

@@ -60,6 +60,10 @@ public final class ReplicaLogs {
     return List.copyOf(logsByPartition.values());
   }
 
+  public int getLogCount() {
+    return logsByPartition.size();
+  }
+
   public long getUnsyncedBytes() {
     return unsyncedBytes;
   }

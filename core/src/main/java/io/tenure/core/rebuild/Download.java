@@ -67,7 +67,16 @@ abstract class Download implements ConnectionHandler {
     return ended;
   }
 
+  /** Runs {@code task} once the disk has room for {@code byteCount} bytes, unless this ends. */
+  void awaitSpace(int byteCount, Runnable task) {
+    task.run();
+  }
+
   final void start() {
+    awaitSpace(0, this::connectToSource);
+  }
+
+  private void connectToSource() {
     connection = transfers.connectToSource(sourceNodeId, this);
     if (connection == null) {
       scheduleFailure(FAILURE_DELAY_NANOS);
@@ -89,6 +98,10 @@ abstract class Download implements ConnectionHandler {
 
   private void storeNextChunk() {
     TransferChunk chunk = receivedChunks.element();
+    awaitSpace(chunk.getPayloadBytes(), () -> scheduleWrite(chunk));
+  }
+
+  private void scheduleWrite(TransferChunk chunk) {
     transfers.scheduleWrite(
         chunk.getPayloadBytes(),
         urgent,

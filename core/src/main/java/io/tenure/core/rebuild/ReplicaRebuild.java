@@ -97,6 +97,16 @@ final class ReplicaRebuild implements ReplicaTransfer {
     }
   }
 
+  /**
+   * The snapshot may fit in place of the outdated copy. Only the primary can tell if that is safe.
+   */
+  void handleLackOfSpace() {
+    if (log.getLastIndex() > 0) {
+      replica.requestDiscard();
+    }
+    handleSnapshotFailure();
+  }
+
   void handleSnapshotFailure() {
     cancelSnapshotDownload();
     requestResend();

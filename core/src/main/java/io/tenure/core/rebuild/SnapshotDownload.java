@@ -6,15 +6,21 @@ import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.core.state.PartitionState;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Stages a snapshot of the primary's state. */
 final class SnapshotDownload extends Download {
+  private static final long SPACE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final EventLoop loop;
+  private final SnapshotSpace space;
   private final ReplicaRebuild rebuild;
   private final ReplicaLog log;
   private final long primaryEpoch;
   private final ByteWriter receivedRows = new ByteWriter();
   private PartitionState.@Nullable SnapshotSink sink;
+  private boolean admitted;
 
   SnapshotDownload(
       EventLoop loop,
@@ -24,6 +30,8 @@ final class SnapshotDownload extends Download {
       int sourceNodeId,
       long primaryEpoch) {
     super(loop, transfers, sourceNodeId);
+    this.loop = loop;
+    this.space = transfers.getSnapshotSpace();
     this.rebuild = rebuild;
     this.log = log;
     this.primaryEpoch = primaryEpoch;
@@ -33,6 +41,29 @@ final class SnapshotDownload extends Download {
     end();
     if (sink != null) {
       sink.abort();
+    }
+  }
+
+  /** A snapshot that a blocked partition waits for may use the reserve. */
+  @Override
+  void awaitSpace(int byteCount, Runnable task) {
+    pollSpace(byteCount, task, loop.getNanos() + space.getTimeoutNanos(log.getLastIndex() > 0));
+  }
+
+  private void pollSpace(int byteCount, Runnable task, long deadlineNanos) {
+    if (isEnded()) {
+      return;
+    }
+    admitted = admitted || log.getLastIndex() == 0 || space.tryStartReplacement(this);
+    if (isUrgent() || (admitted && space.tryReserveBytes(byteCount))) {
+      task.run();
+    } else if (!admitted) {
+      loop.schedule(SPACE_POLL_NANOS, () -> awaitSpace(byteCount, task));
+    } else if (loop.getNanos() < deadlineNanos) {
+      loop.schedule(SPACE_POLL_NANOS, () -> pollSpace(byteCount, task, deadlineNanos));
+    } else {
+      space.recordTimeout();
+      rebuild.handleLackOfSpace();
     }
   }
 

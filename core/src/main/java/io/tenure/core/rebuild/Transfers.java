@@ -29,6 +29,7 @@ public final class Transfers {
   private final ReplicaLogs logs;
   private final DiskBucket rebuildLimiter;
   private final IntFunction<Replica> replicas;
+  private final SnapshotSpace snapshotSpace;
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
 
@@ -43,6 +44,7 @@ public final class Transfers {
     this.self = self;
     this.map = map;
     this.logs = logs;
+    this.snapshotSpace = new SnapshotSpace(node.loop(), logs);
     this.rebuildLimiter = rebuildLimiter;
     this.replicas = replicas;
     logs.getStore().setHistorySource(this::fetchRecords);
@@ -71,6 +73,10 @@ public final class Transfers {
         new RecordDownload.Request(partition, fromIndex, toIndex, callback),
         runningIds,
         config != null && runningIds.size() == otherIds.size());
+  }
+
+  SnapshotSpace getSnapshotSpace() {
+    return snapshotSpace;
   }
 
   DownloadScheduler getDownloads() {

@@ -1,6 +1,6 @@
 package io.tenure.core.replication;
 
-/** Why a replica's state must be rebuilt, in rising severity. The ordinal is the wire value. */
+/** Why a replica's state must be rebuilt. */
 public enum Divergence {
   /** Some rows cannot be read. The other rows and the log are correct. */
   DAMAGED,

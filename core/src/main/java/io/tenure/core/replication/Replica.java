@@ -132,10 +132,25 @@ public final class Replica implements ReplicaLog.Listener {
   }
 
   void reportDivergence() {
-    if (divergence != null && secondary != null) {
+    if (divergence != null) {
+      sendDivergence(divergence);
+    }
+  }
+
+  /** Asks the primary to order the deletion of this replica, under the rule for a damaged one. */
+  public void requestDiscard() {
+    sendDivergence(Divergence.DAMAGED);
+  }
+
+  private void sendDivergence(Divergence reported) {
+    if (secondary != null) {
       secondary
           .getLink()
-          .send(new DigestReport(partition, DigestReport.DIVERGENT_INDEX, divergence.ordinal()));
+          .send(
+              new DigestReport(
+                  partition,
+                  DigestReport.DIVERGENT_INDEX,
+                  reported == Divergence.OUTVOTED ? DigestReport.OUTVOTED_DIGEST : 0));
     }
   }
 

@@ -52,9 +52,9 @@ final class Scrub {
     if (report.index() == DigestReport.DIVERGENT_INDEX) {
       markDivergent(
           member,
-          report.digest() == Divergence.DAMAGED.ordinal()
-              ? Divergence.DAMAGED
-              : Divergence.OUTVOTED);
+          report.digest() == DigestReport.OUTVOTED_DIGEST
+              ? Divergence.OUTVOTED
+              : Divergence.DAMAGED);
     } else if (report.index() == index
         && members.contains(member)
         && digests.put(member, report.digest()) == null

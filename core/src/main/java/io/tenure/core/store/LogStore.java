@@ -148,6 +148,8 @@ public interface LogStore {
   /** Returns whether the remaining space is reserved for deletes, renewals and releases (R16). */
   boolean isNearlyFull();
 
+  DiskUsage getDiskUsage();
+
   /**
    * Returns whether the log starts where a rebuild, damage or a lack of disk space left it, so that
    * peers may hold older records within the retention. Such a base has primary epoch 0.

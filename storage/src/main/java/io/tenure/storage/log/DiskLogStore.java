@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.store.ClockSample;
+import io.tenure.core.store.DiskUsage;
 import io.tenure.core.store.HistorySource;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
@@ -264,6 +265,11 @@ public final class DiskLogStore implements LogStore, Closeable {
   @Override
   public List<Integer> takeDamagedPartitions() {
     return damage.takeDroppedPartitions();
+  }
+
+  @Override
+  public DiskUsage getDiskUsage() {
+    return space.getUsage();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.NodeSettings;
+import io.tenure.core.store.DiskUsage;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.Worker;
 import java.io.IOException;
@@ -70,6 +71,10 @@ final class DiskSpace {
    */
   long getAvailableBytes() {
     return freeBytes - 2 * reserveBytes;
+  }
+
+  DiskUsage getUsage() {
+    return new DiskUsage(Math.max(0, totalBytes - freeBytes), freeBytes - reserveBytes);
   }
 
   boolean isNearlyFull() {

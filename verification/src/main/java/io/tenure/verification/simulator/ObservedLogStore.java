@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator;
 
 import io.tenure.core.store.ClockSample;
+import io.tenure.core.store.DiskUsage;
 import io.tenure.core.store.HistorySource;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
@@ -208,6 +209,11 @@ final class ObservedLogStore implements LogStore {
   @Override
   public List<Integer> takeDamagedPartitions() {
     return store.takeDamagedPartitions();
+  }
+
+  @Override
+  public DiskUsage getDiskUsage() {
+    return store.getDiskUsage();
   }
 
   @Override

@@ -63,7 +63,11 @@ public final class PromotionRules {
     Member member = ManagerMessages.toMember(promotion.getMember());
     if (config != null && config.inSync().contains(member) && state.isHealthy(member)) {
       state.putConfig(new ConfigBuilder(config).promoteMember(member).build());
-      state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.MANAGER_LINK_LOST);
+      state.recordFailover(
+          config.primary().nodeId(),
+          promotion.getPrimaryStalled()
+              ? FailoverRecord.Cause.PRIMARY_STALLED
+              : FailoverRecord.Cause.MANAGER_LINK_LOST);
     }
   }
 

@@ -170,6 +170,7 @@ final class StallRecovery {
                 Promotion.newBuilder()
                     .setPartition(config.partition())
                     .setBaseEpoch(config.epoch())
+                    .setPrimaryStalled(true)
                     .setMember(ManagerMessages.toMemberId(successor))),
         _ -> {
           stall.promotionPending = false;

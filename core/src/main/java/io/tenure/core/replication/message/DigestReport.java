@@ -7,11 +7,11 @@ import io.tenure.runtime.Message;
 
 /** A secondary's digest of its state at the scrub record {@code index}. */
 public record DigestReport(int partition, long index, long digest) implements Message {
-  /**
-   * The {@code index} with which a secondary reports that it knows its state to be wrong. {@code
-   * digest} is then the ordinal of a {@link io.tenure.core.replication.Divergence}.
-   */
+  /** The {@code index} with which a secondary reports that its state must be rebuilt. */
   public static final long DIVERGENT_INDEX = 0;
+
+  /** With {@link #DIVERGENT_INDEX}, the {@code digest} of a replica that a scrub has outvoted. */
+  public static final long OUTVOTED_DIGEST = 1;
 
   @Override
   public int getType() {

@@ -1,0 +1,8 @@
+package io.tenure.core.store;
+
+/**
+ * A measurement of the journal's volume, about a second old.
+ *
+ * @param spareBytes the free space above {@code disk_reserve_bytes}, negative below it
+ */
+public record DiskUsage(long usedBytes, long spareBytes) {}
