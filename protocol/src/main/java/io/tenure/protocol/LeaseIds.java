@@ -17,6 +17,15 @@ public final class LeaseIds {
     return (index * Limits.MAX_PARTITIONS + partition) & Long.MAX_VALUE;
   }
 
+  /** Returns an id of {@code partition} that no lease has, because no log reaches its index. */
+  public static long createUnusedId(int partition) {
+    return createLeaseId(partition, Long.MAX_VALUE / Limits.MAX_PARTITIONS);
+  }
+
+  public static boolean isUnusedId(long leaseId) {
+    return leaseId == createUnusedId(getPartition(leaseId));
+  }
+
   /** Returns the index of the lease's grant, unless ids have repeated. */
   public static long getIndex(long leaseId) {
     return leaseId / Limits.MAX_PARTITIONS;

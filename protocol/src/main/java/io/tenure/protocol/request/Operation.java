@@ -341,6 +341,8 @@ public sealed interface Operation
    * Removes a lease from a lock's queue, or acts like {@link Mutation.Release} if the lease holds
    * it. Gets {@link Result.Written}, also if neither applies.
    *
+   * @param leaseId or {@link io.tenure.protocol.LeaseIds#createUnusedId}, if no reply has told it.
+   *     That names the grant with {@code secret} among the locks that start with {@code name}
    * @param keepGrant whether a lease that holds the lock keeps it, and gets {@link
    *     Result.LockGranted}
    * @param claimId as in {@link AwaitGrant}; that of a grant without a wait is its token

@@ -10,6 +10,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 
 /** Decides what a response means for its call: a result, a retry or a new route (R10). */
 final class ResponseHandler {
@@ -155,7 +156,13 @@ final class ResponseHandler {
           case DISK_FULL -> call.priority == Call.Priority.URGENT;
           default -> true;
         };
-    if (retried || call.mayTakeEffect()) {
+    // Retrying against a lasting refusal would only hold up the partition's later writes (R22).
+    boolean lasting =
+        (refusal.code() == ErrorCode.DISK_FULL && !retried)
+            || (refusal.code() == ErrorCode.UNAVAILABLE
+                && TimeUnit.MILLISECONDS.toNanos(refusal.retryDelayMillis())
+                    > call.deadlineNanos - loop.getNanos());
+    if (!lasting && (retried || call.mayTakeEffect())) {
       call.lastRefusal = refusal;
       dispatcher.parkCall(call, loop.getNanos());
     } else {

@@ -107,6 +107,11 @@ public final class KeyClaim {
   }
 
   private void handleResult(Operation.ClaimNext poll, Result result, long firstSendNanos) {
+    // After a restart of all replicas, the grant of a repeated claim is stale but still held.
+    if (result.hasCode(ErrorCode.OUTCOME_UNKNOWN) || result.hasCode(ErrorCode.STALE_TOKEN)) {
+      LeaseRenewer.releaseUnknownGrant(
+          engine, partition, prefix, options.getLeaseOptions(), poll.secret());
+    }
     if (result instanceof Result.Claimed claimed && claimed.grant().remainingMillis() > 0) {
       LeaseRenewer renewer =
           new LeaseRenewer(engine, claimed.grant().leaseId(), poll.periodMillis(), poll.secret());

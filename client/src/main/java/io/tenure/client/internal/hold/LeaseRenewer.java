@@ -73,6 +73,25 @@ final class LeaseRenewer {
         : ReleaseSecret.parseText("release secret", text);
   }
 
+  /**
+   * Releases the grant that an unanswered call may have got, of the lock {@code name} or of a key
+   * with that prefix. Only a random secret identifies it: a caller's may be that of another hold
+   * too.
+   */
+  static void releaseUnknownGrant(
+      ClientEngine engine, int partition, byte[] name, LeaseOptions options, ReleaseSecret secret) {
+    if (options.getReleaseSecret() != null || engine.isClosing()) {
+      return;
+    }
+    long leaseId = LeaseIds.createUnusedId(partition);
+    LeaseRenewer renewer = new LeaseRenewer(engine, leaseId, options.getTtl().toMillis(), secret);
+    renewer.endLease();
+    renewer.sendRelease(
+        new Operation.CancelWait(name, leaseId, /* keepGrant= */ false, 0, secret),
+        /* lost= */ false,
+        result -> {});
+  }
+
   ReleaseSecret getSecret() {
     return secret;
   }

@@ -220,9 +220,11 @@ public final class LockAcquisition {
       // The request took effect before a restart (R7), and its grant has ended.
       handleEndedGrant(new OutcomeUnknownException(failure.message()));
     } else {
-      // A new lease whose id never arrived expires by itself, but a shared one does not.
       if (sharedLease != null && result.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
         candidate = sharedLease.renewer;
+      } else if (result.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
+        LeaseRenewer.releaseUnknownGrant(
+            engine, partition, acquire.name(), options.getLeaseOptions(), acquire.secret());
       }
       failAcquisition(Errors.toException(result));
     }

@@ -10,7 +10,6 @@ import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
-import io.tenure.protocol.Limits;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -31,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class OrderedPrefixDeletion extends PrefixDeletion implements BatchQueue.QueuedBatch {
   /** Small, because every partition may be detached at once. */
   private static final int DETACHED_PAGE_SIZE = 128;
-
-  /** No log reaches this index, so no lease has it. */
-  private static final long UNUSED_LEASE_INDEX = Long.MAX_VALUE / Limits.MAX_PARTITIONS;
 
   private final Invoker invoker;
   private final boolean pipelined;
@@ -146,8 +142,7 @@ public final class OrderedPrefixDeletion extends PrefixDeletion implements Batch
       engine.startCallInTurn(
           new Call(
               partition,
-              new Operation.RevokeLease(
-                  LeaseIds.createLeaseId(partition, UNUSED_LEASE_INDEX), false),
+              new Operation.RevokeLease(LeaseIds.createUnusedId(partition), false),
               Call.Priority.WINDOWED,
               engine.getCallTimeoutNanos(),
               (result, firstSendNanos) -> {

@@ -70,6 +70,15 @@ class RetryTest {
   }
 
   @Test
+  void stopsRetryingOnAFullDiskAlthoughAnEarlierAttemptIsUnanswered() {
+    CompletableFuture<Long> put = client.putAsync(key, "a");
+    cluster.awaitAttempt(Mutation.Put.class, 0).connection().close();
+    cluster.script = attempt -> new Result.Failure(ErrorCode.DISK_FULL, "refused");
+    assertThat(cluster.awaitFailure(put)).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(cluster.attempts).hasSize(2);
+  }
+
+  @Test
   void ignoresAConflictOfASupersededAttempt() {
     CompletableFuture<Long> put = client.putAsync(key, "a", PutOptions.defaults().ifAbsent());
     var first = cluster.awaitAttempt(Operation.Transaction.class, 0);

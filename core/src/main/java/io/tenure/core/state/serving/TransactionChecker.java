@@ -197,7 +197,9 @@ final class TransactionChecker {
           ErrorCode.UNAVAILABLE,
           "partition %d grants no lock for another %d s, until leases from before its forced recovery have expired"
               .formatted(
-                  state.committed.keyspace.partition(), Math.ceilDiv(holdoffMicros, 1_000_000)));
+                  state.committed.keyspace.partition(), Math.ceilDiv(holdoffMicros, 1_000_000)),
+          "",
+          Math.toIntExact(holdoffMicros / 1000));
     }
     byte[] name = acquire.name();
     Claim grant = state.leases.findGrant(name);

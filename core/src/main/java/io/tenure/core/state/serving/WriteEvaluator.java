@@ -5,6 +5,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
 import io.tenure.core.state.rows.Row;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.access.AuditLog;
@@ -20,12 +21,16 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a write into effects and a result. A refused write adds no effect. Its rows must be loaded,
  * and due keys and leases expired. {@link HoldAnnouncer} adds a lease's time left to the result.
  */
 final class WriteEvaluator {
+  /** Bounds the time for which a search by secret blocks the event loop. */
+  private static final int MAX_SEARCHED_LOCKS = 16_384;
+
   private static final Result UNCHANGED = new Result.Written(0, 0);
 
   private final SpeculativeState state;
@@ -236,7 +241,10 @@ final class WriteEvaluator {
   }
 
   private Result cancelWait(Operation.CancelWait cancel, String principal) {
-    Claim claim = state.leases.findClaim(cancel.name(), cancel.leaseId(), cancel.claimId());
+    Claim claim =
+        LeaseIds.isUnusedId(cancel.leaseId()) && !cancel.keepGrant()
+            ? findGrantBySecret(cancel.name(), cancel.secret())
+            : state.leases.findClaim(cancel.name(), cancel.leaseId(), cancel.claimId());
     if (claim == null) {
       return UNCHANGED;
     }
@@ -248,6 +256,23 @@ final class WriteEvaluator {
       return new Result.LockGranted(lifecycle.ensureNewToken(claim), cancel.leaseId(), 0);
     }
     return createWritten(0, /* revoked= */ !releaseClaim(claim, cancel.secret()));
+  }
+
+  private @Nullable Claim findGrantBySecret(byte[] prefix, ReleaseSecret secret) {
+    long secretHash = secret.computeHash(sha256);
+    Claim grant =
+        state.leases.getLockNamesFrom(prefix).stream()
+            .limit(secretHash == ReleaseSecret.NO_HASH ? 0 : MAX_SEARCHED_LOCKS)
+            .takeWhile(name -> Keys.hasPrefix(name, 0, name.length, prefix))
+            .map(name -> Objects.requireNonNull(state.leases.findGrant(name)))
+            .filter(candidate -> candidate.lease.secretHash == secretHash)
+            .findFirst()
+            .orElse(null);
+    if (grant == null) {
+      return null;
+    }
+    lifecycle.expireLocks(List.of(grant.name));
+    return state.leases.findClaim(grant.name, grant.lease.id);
   }
 
   private Result createWritten(int deletedCount, boolean revoked) {
