@@ -3,6 +3,7 @@
 import http.server
 import json
 import multiprocessing
+import socket
 import subprocess
 import sys
 import threading
@@ -12,6 +13,7 @@ from email.message import Message
 
 import pytest
 import tenure
+from tenure._transport import Transport
 
 GRANT = {"lock": "name", "token": 1, "lease": "1", "valid_for_ms": 3_168_000}
 START_EVENT = 'event: changes\ndata: {"changes": []}\nid: start\n\n'
@@ -189,3 +191,79 @@ def test_call_is_dated_anew_only_while_no_attempt_can_take_effect(server, client
     dates = [int(request.headers["Tenure-First-Attempt-Ms"]) for request in server.requests]
     assert dates[1:4] == [1000] * 3
     assert 5_000_000 <= dates[4] < 10_000_000 < dates[0]
+
+
+def test_signal_handler_can_release_inside_is_held(server, client, monkeypatch):
+    server.responses.append((200, GRANT))
+    lock = client.acquire_lock("name", ttl=3600)
+    handlers = [lock.release]
+    read_clock = tenure._lock.read_clock
+
+    def read_clock_after_handler():
+        if threading.current_thread() is threading.main_thread() and handlers:
+            handlers.pop()()
+        return read_clock()
+
+    monkeypatch.setattr(tenure._lock, "read_clock", read_clock_after_handler)
+    lock.is_held()
+    assert not lock.is_held() and "token=1" in server.requests[-1].target
+
+
+def test_interrupted_acquisition_is_not_renewed(server, client, monkeypatch):
+    server.responses.append((200, GRANT))
+    start_thread, lock_threads = threading.Thread.start, []
+
+    def start_and_interrupt(thread):
+        start_thread(thread)
+        if thread.name == "tenure-renewal":
+            lock_threads.append(thread)
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(threading.Thread, "start", start_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.acquire_lock("name", ttl=3600)
+    lock_threads[0].join()
+    assert len(server.requests) == 1
+
+
+def test_retry_goes_to_next_address_of_name(server, monkeypatch):
+    server.responses.extend([create_error(503, "unavailable"), (200, {"version": 1})])
+    hosts, create_connection, resolve_name = [], socket.create_connection, socket.getaddrinfo
+
+    def resolve_servers(host, port, *arguments, **options):
+        addresses = ["127.0.0.2", "127.0.0.3"] if host == "servers" else [host]
+        return [resolve_name(address, port, type=socket.SOCK_STREAM)[0] for address in addresses]
+
+    def connect_to_server(address, *arguments):
+        hosts.append(address[0])
+        return create_connection(server.server_address)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_servers)
+    monkeypatch.setattr(socket, "create_connection", connect_to_server)
+    with tenure.Client(f"http://servers:{server.server_port}") as client:
+        client.put("key", "")
+    assert hosts == ["127.0.0.2", "127.0.0.3"]
+
+
+def test_retry_allows_for_slow_upload(server, client, monkeypatch):
+    server.responses.extend([create_error(503, "unavailable"), (200, {"version": 1})])
+    timeouts, send_request = [], Transport._send_request
+
+    def record_timeout(connection, *arguments):
+        timeouts.append(connection.sock.gettimeout())
+        return send_request(connection, *arguments)
+
+    monkeypatch.setattr(Transport, "_send_request", staticmethod(record_timeout))
+    client.put("key", bytes(250_000))
+    assert timeouts == [5, 10]
+
+
+def test_consumer_shrinks_batch_that_outlasted_its_timeout(server, client, monkeypatch):
+    change = {"id": "0.1.a", "partition": 0, "index": 1, "kind": "put", "key": "key"}
+    event = f"event: changes\ndata: {json.dumps({'changes': [change] * 30, 'receipt': '1-1'})}\n\n"
+    server.responses.extend([(200, ":\n\n" + event), create_error(404, "lease_not_found"), (200, END_EVENT)])
+    times = [0]
+    monkeypatch.setattr(tenure._client, "read_clock", lambda: times[-1])
+    for _ in client.consume_feed("billing"):
+        times.append(90)
+    assert json.loads(server.requests[-1].body)["max_batch_changes"] == 5

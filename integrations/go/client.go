@@ -27,7 +27,7 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	endpoints         []string
-	endpointIndex     atomic.Int64
+	endpointIndex     atomic.Int64 // Counts failovers.
 	clockOffsetMillis atomic.Int64 // The servers' wall clock minus this machine's.
 	header            http.Header
 	timeout           time.Duration
@@ -48,13 +48,13 @@ func NewClient(config Config) (*Client, error) {
 		header:  http.Header{"Content-Type": {"application/json"}, "Tenure-Release-Secret": {rand.Text()}},
 		timeout: cmp.Or(config.Timeout, 30*time.Second),
 		transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: defaultAttemptTimeout}).DialContext,
 			TLSClientConfig:     config.TLS,
 			TLSHandshakeTimeout: defaultAttemptTimeout,
 			MaxIdleConnsPerHost: 32,
 			IdleConnTimeout:     30 * time.Second,
 		},
 	}
+	c.transport.DialContext = c.dialAddresses
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(strings.TrimRight(strings.TrimSpace(endpoint), "/"))
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || parsed.Path != "" {
@@ -70,6 +70,31 @@ func NewClient(config Config) (*Client, error) {
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
+}
+
+// lookupHost resolves an endpoint's name. Tests replace it.
+var lookupHost = net.DefaultResolver.LookupHost
+
+// dialAddresses starts each pass through the endpoints at the next address of their names,
+// because that of a paused server accepts connections.
+func (c *Client) dialAddresses(ctx context.Context, network, hostAndPort string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultAttemptTimeout)
+	defer cancel()
+	host, port, err := net.SplitHostPort(hostAndPort)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := lookupHost(ctx, host)
+	offset := int(c.endpointIndex.Load()) / len(c.endpoints)
+	dialer := net.Dialer{Timeout: max(time.Second, defaultAttemptTimeout/time.Duration(max(1, len(addresses))))}
+	for index := range addresses {
+		var connection net.Conn
+		address := net.JoinHostPort(addresses[(offset+index)%len(addresses)], port)
+		if connection, err = dialer.DialContext(ctx, network, address); err == nil {
+			return connection, nil
+		}
+	}
+	return nil, err
 }
 
 // Close ends the streams and closes the connections. Locks that are still held are lost, and expire with their leases.

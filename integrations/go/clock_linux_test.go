@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,5 +80,44 @@ func TestPrefixDeletionEndsAtUnansweredAttempt(t *testing.T) {
 	})
 	if _, err := client.DeletePrefix(t.Context(), "prefix/"); !HasCode(err, "outcome_unknown") {
 		t.Fatalf("got %v; expected outcome_unknown, because the first attempt can still delete later puts", err)
+	}
+}
+
+func TestConsumerShrinksBatchThatOutlastedItsTimeout(t *testing.T) {
+	event := "event: changes\ndata: {\"changes\": [{}, {}, {}], \"receipt\": \"1-1\"}\n\n"
+	client, listRequests := connectToScript(t, scriptedResponse{200, event}, createError(404, "lease_not_found"),
+		scriptedResponse{200, "event: end\ndata: {}\n\n"})
+	for range client.ConsumeFeed(t.Context(), "billing", FeedOptions{}) {
+		simulatedSuspend.Add(int64(time.Hour))
+	}
+	if content := listRequests()[2].content; !strings.Contains(content, `"max_batch_changes":1,"processing_timeout_ms":24`) {
+		t.Fatalf("the second instance has the request %s; expected batches of 1 and a timeout of 40 minutes", content)
+	}
+}
+
+// Linux routes all of 127.0.0.0/8 to the loopback interface.
+func TestRetryLeavesIdleConnectionsAndGoesToNextAddress(t *testing.T) {
+	listen := func(address string, status int) string {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(status)
+			io.WriteString(writer, `{"error": "unavailable", "message": "scripted"}`)
+		})}
+		go server.Serve(listener)
+		t.Cleanup(func() { server.Close() })
+		return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	}
+	port := listen("127.0.0.2:0", http.StatusServiceUnavailable)
+	listen("127.0.0.3:"+port, http.StatusOK)
+	originalLookup := lookupHost
+	lookupHost = func(context.Context, string) ([]string, error) { return []string{"127.0.0.2", "127.0.0.3"}, nil }
+	defer func() { lookupHost = originalLookup }()
+	client, _ := NewClient(Config{Endpoints: []string{"http://servers:" + port}})
+	defer client.Close()
+	if _, err := client.Put(t.Context(), "key", nil); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -4,8 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"iter"
+	"maps"
 	"strings"
 	"time"
+)
+
+const (
+	defaultProcessingTimeout = time.Minute
+	maxProcessingTimeout     = 24 * time.Hour
 )
 
 // Change is a committed change, or a row of the current state if Snapshot is true.
@@ -77,16 +83,20 @@ func (c *Client) ReadFeed(ctx context.Context, options FeedOptions) iter.Seq2[Ba
 // leaving it does not, and ends the instance.
 func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptions) iter.Seq2[Batch, error] {
 	path := buildPath("consumers", name)
-	batches := openStream(ctx, streamRequest{client: c, method: "POST", path: path + "/feed", parameters: options.encodeFields(), isConsumer: true})
+	firstRequest := streamRequest{client: c, method: "POST", path: path + "/feed", parameters: options.encodeFields(), isConsumer: true}
+	firstBatches := openStream(ctx, firstRequest)
 	return func(yield func(Batch, error) bool) {
-		for {
+		for r, batches := firstRequest, firstBatches; ; batches = openStream(ctx, r) {
 			var err error
 			for batch, streamErr := range batches {
+				startTime := readClock()
 				if !yield(batch, streamErr) || streamErr != nil {
 					return
 				}
+				processingTime := readClock() - startTime
 				body := fields{"receipt": batch.receipt}.encodeJSON()
 				if err = c.call(ctx, request{method: "POST", target: path + "/acknowledge", body: body, repeatable: true}, &struct{}{}); err != nil {
+					r.parameters = adaptBatchLimits(r.parameters, len(batch.Changes), processingTime)
 					break
 				}
 			}
@@ -98,6 +108,22 @@ func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptio
 			}
 		}
 	}
+}
+
+// adaptBatchLimits returns a consumer's parameters after a refused acknowledgement, with which a batch ends in time.
+func adaptBatchLimits(parameters fields, changeCount int, processingTime time.Duration) fields {
+	timeout := defaultProcessingTimeout
+	if millis, ok := parameters["processing_timeout_ms"].(int64); ok {
+		timeout = time.Duration(millis) * time.Millisecond
+	}
+	if processingTime < timeout/2 {
+		return parameters
+	}
+	changeTime := processingTime / time.Duration(max(1, changeCount))
+	adapted := maps.Clone(parameters)
+	adapted["max_batch_changes"] = max(1, int64(timeout/4/changeTime))
+	adapted["processing_timeout_ms"] = min(max(timeout, 2*changeTime), maxProcessingTimeout).Milliseconds()
+	return adapted
 }
 
 func decodeBatch(event map[string]string) (Batch, error) {

@@ -155,7 +155,7 @@ func (s *stream) connect(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		s.reader = bufio.NewReader(idleTimeoutReader{body, timer})
+		s.reader = bufio.NewReader(idleTimeoutReader{body, timer, streamIdleTimeout})
 	}
 	return err
 }
@@ -169,12 +169,13 @@ func (s *stream) disconnect() {
 
 // idleTimeoutReader runs its timer only during a read, so that the caller's processing time does not count.
 type idleTimeoutReader struct {
-	reader io.Reader
-	timer  *time.Timer
+	reader  io.Reader
+	timer   *time.Timer
+	timeout time.Duration
 }
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(streamIdleTimeout)
+	r.timer.Reset(r.timeout)
 	defer r.timer.Stop()
 	return r.reader.Read(buffer)
 }

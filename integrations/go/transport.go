@@ -23,6 +23,8 @@ const (
 	// Servers deduplicate the attempts that are sent within retryWindow of the first.
 	retryWindow           = 60 * time.Second
 	defaultAttemptTimeout = 5 * time.Second
+	// A retry allows for an upload at this rate, because socket buffers hide its progress.
+	minUploadBytesPerSecond = 50_000
 )
 
 // Error is a failed call. Code is the HTTP API's "error"; only "outcome_unknown" may have had an effect.
@@ -125,6 +127,7 @@ type request struct {
 	repeatable           bool // It needs no idempotency key.
 	sendOnce             bool // Servers cannot deduplicate it, so an attempt that may still take effect is the last.
 	wait, attemptTimeout time.Duration
+	uploadTime           time.Duration
 	idempotencyKey       string
 	firstAttemptMillis   int64 // With it, servers refuse an attempt that arrives after they have forgotten its key.
 }
@@ -167,6 +170,7 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
 		if isRetryable(err) && !(ambiguous && r.sendOnce) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
 			previousErr = err
+			r.uploadTime = time.Duration(len(r.body)) * time.Second / minUploadBytesPerSecond
 			continue
 		}
 		// An attempt that the call's timeout ended does not show why the others failed.
@@ -184,14 +188,17 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 }
 
 func (c *Client) attemptCall(ctx context.Context, index int64, r request, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.attemptTimeout, defaultAttemptTimeout)+r.wait)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := cmp.Or(r.attemptTimeout, defaultAttemptTimeout)
+	timer := time.AfterFunc(timeout+r.wait+r.uploadTime, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	body, err := c.sendRequest(ctx, index, r)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	content, err := io.ReadAll(body)
+	content, err := io.ReadAll(idleTimeoutReader{body, timer, timeout})
 	if err == nil {
 		err = json.Unmarshal(content, result)
 	}
@@ -206,7 +213,8 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 	if err := context.Cause(c.lifetime); err != nil {
 		return nil, err
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, r.method, c.endpoints[index]+r.target, bytes.NewReader(r.body))
+	endpoint := c.endpoints[index%int64(len(c.endpoints))]
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, endpoint+r.target, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, wrapError("invalid_argument", err)
 	}
@@ -217,7 +225,7 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 	}
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
-		return nil, wrapTransportError(fmt.Errorf("%s: %w", c.endpoints[index], err))
+		return nil, wrapTransportError(fmt.Errorf("%s: %w", endpoint, err))
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
@@ -235,7 +243,9 @@ func (c *Client) failOver(ctx context.Context, failedIndex int64, failureCount i
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return false
 	}
-	c.endpointIndex.CompareAndSwap(failedIndex, (failedIndex+1)%int64(len(c.endpoints)))
+	c.endpointIndex.CompareAndSwap(failedIndex, failedIndex+1)
+	// Behind a load balancer, they may lead to the failed server.
+	c.transport.CloseIdleConnections()
 	if failureCount%len(c.endpoints) == 0 {
 		delay := time.Duration(min(failureCount, 10)) * 25 * time.Millisecond
 		return sleepFor(ctx, delay+mathrand.N(delay))

@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
-from typing import Self, cast
+from typing import Self, TypeVar, cast
 
 from ._clock import read_clock
 from ._lock import Lock
@@ -30,8 +30,12 @@ from ._transport import RETRY_WINDOW, Transport, add_query, build_path
 
 CLAIMS_PATH = "/v1/claims"
 MAX_PAGE_SIZE = 1000
+DEFAULT_PROCESSING_TIMEOUT_MS = 60_000
+MAX_PROCESSING_TIMEOUT = 86_400
 # A grant that was never returned has no holder, and expires with its lease.
 REPEATED_WAIT_CODES = {"lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown"}
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -45,7 +49,7 @@ class LockSet:
     """The locks that one client has acquired in one process."""
 
     def __init__(self) -> None:
-        self._mutex = threading.Lock()
+        self._mutex = threading.RLock()  # A signal handler may close the client.
         self._locks: weakref.WeakSet[Lock] = weakref.WeakSet()
 
     def add_lock(self, lock: Lock) -> None:
@@ -180,7 +184,8 @@ class Client:
         on_lost: Callable[[], object] | None = None,
     ) -> Lock:
         """Raises `lock_held` after `wait`. `on_lost` runs on a background thread when `Lock.lost` is set."""
-        return self._request_grant(build_path("locks", name), {"holder": holder}, ttl, wait, on_lost)[0]
+        path = build_path("locks", name)
+        return self._request_grant(path, {"holder": holder}, ttl, wait, on_lost, lambda lock, _: lock)
 
     def claim_next(
         self,
@@ -193,12 +198,13 @@ class Client:
     ) -> Job | None:
         """Locks the first unlocked key with the hash-tagged `prefix`, or returns None after `wait`."""
         try:
-            lock, grant = self._request_grant(CLAIMS_PATH, {"prefix": prefix, "holder": holder}, ttl, wait, on_lost)
+            return self._request_grant(
+                CLAIMS_PATH, {"prefix": prefix, "holder": holder}, ttl, wait, on_lost, decode_job
+            )
         except TenureError as error:
             if error.code == "not_found":
                 return None
             raise
-        return Job(grant["key"], decode_value(grant), grant["version"], lock)
 
     def watch(
         self, *, key: str | None = None, lock: str | None = None, prefix: str | None = None, cursor: str | None = None
@@ -242,13 +248,16 @@ class Client:
                         yield None
                         continue
                     fields, cursor = event
+                    start_time = read_clock()
                     yield decode_batch(fields, cursor)
+                    processing_time = read_clock() - start_time
                     try:
                         body = {"receipt": fields["receipt"]}
                         self._transport.call("POST", f"{path}/acknowledge", body, repeatable=True)
                     except TenureError as error:
                         if error.code != "lease_not_found":
                             raise
+                        parameters = adapt_batch_limits(parameters, len(fields["changes"]), processing_time)
                         break
                 else:
                     return
@@ -262,8 +271,14 @@ class Client:
                     yield None
 
     def _request_grant(
-        self, path: str, parameters: Json, ttl: float, wait: float, on_lost: Callable[[], object] | None
-    ) -> tuple[Lock, Json]:
+        self,
+        path: str,
+        parameters: Json,
+        ttl: float,
+        wait: float,
+        on_lost: Callable[[], object] | None,
+        create_result: Callable[[Lock, Json], T],
+    ) -> T:
         if not wait >= 0:
             raise ValueError(f"wait must be at least 0, but is {wait}")
         wait_deadline = read_clock() + wait
@@ -289,8 +304,30 @@ class Client:
                 if not wait_id and (error.code not in REPEATED_WAIT_CODES or read_clock() >= wait_deadline):
                     raise (create_unknown_outcome(error) if possibly_granted else error) from None
             else:
-                self._locks.get().add_lock(lock)
-                return lock, grant
+                try:
+                    self._locks.get().add_lock(lock)
+                    lock._start_threads()
+                    return create_result(lock, grant)
+                except BaseException:
+                    # A signal handler can raise here. The caller gets no lock, so the grant must expire.
+                    lock._stop_renewal(lost=False)
+                    raise
+
+
+def decode_job(lock: Lock, grant: Json) -> Job:
+    return Job(grant["key"], decode_value(grant), grant["version"], lock)
+
+
+def adapt_batch_limits(parameters: Json, change_count: int, processing_time: float) -> Json:
+    """Returns a consumer's parameters after a refused acknowledgement, with which a batch ends in time."""
+    timeout = parameters.get("processing_timeout_ms", DEFAULT_PROCESSING_TIMEOUT_MS) / 1000
+    if processing_time < timeout / 2:
+        return parameters
+    change_time = processing_time / change_count
+    return parameters | {
+        "max_batch_changes": max(1, int(timeout / 4 / change_time)),
+        "processing_timeout_ms": to_milliseconds(min(max(timeout, 2 * change_time), MAX_PROCESSING_TIMEOUT)),
+    }
 
 
 def open_stream(events: Generator[Batch | None, None, None]) -> Generator[Batch, None, None]:

@@ -21,11 +21,13 @@ class HoldState:
     """A hold as one process sees it."""
 
     def __init__(self, *, lost: bool) -> None:
-        self.mutex = threading.Lock()
+        self.mutex = threading.RLock()  # A signal handler may release the lock.
+        self.stopping = False
         self.stopped = threading.Event()
         self.lost = threading.Event()
         self.callback_thread: threading.Thread | None = None
         if lost:
+            self.stopping = True
             self.stopped.set()
             self.lost.set()
 
@@ -58,6 +60,8 @@ class Lock:
         # A wait or a retry can consume the period before the holder has started.
         while self._deadline - read_clock() < ttl / 2:
             self._deadline = self._renew_lease(None)
+
+    def _start_threads(self) -> None:
         threading.Thread(target=self._renew_until_stopped, name="tenure-renewal", daemon=True).start()
         # This has its own thread, so that a blocked renewal cannot delay the notification.
         threading.Thread(target=self._enforce_deadline, name="tenure-deadline", daemon=True).start()
@@ -80,7 +84,7 @@ class Lock:
         """Returns the seconds until the holder's deadline, or 0 after a loss or release."""
         state = self._state.get()
         with state.mutex:
-            time_left = 0 if state.stopped.is_set() else self._deadline - read_clock()
+            time_left = 0 if state.stopping else self._deadline - read_clock()
         if time_left > 0:
             return time_left
         # The caller may end the program before the deadline thread runs.
@@ -111,8 +115,9 @@ class Lock:
     def _stop_renewal(self, *, lost: bool) -> None:
         state = self._state.get()
         with state.mutex:
-            if state.stopped.is_set():
+            if state.stopping:
                 return
+            state.stopping = True
             state.stopped.set()
             if not lost and read_clock() < self._deadline:
                 return

@@ -4,12 +4,13 @@ import json
 import os
 import random
 import secrets
+import socket
 import ssl
 import threading
 from collections.abc import Generator, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from urllib.parse import quote, urlencode, urlsplit
+from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 from ._clock import read_clock, read_wall_milliseconds
 from ._model import Json, TenureError, create_unknown_outcome, decode_error, omit_none
@@ -20,6 +21,8 @@ RETRY_WINDOW = 60.0
 ATTEMPT_TIMEOUT = 5.0
 STREAM_IDLE_TIMEOUT = 15.0
 MAX_IDLE_CONNECTIONS = 32
+# A retry allows for an upload at this rate, because socket buffers hide its progress.
+MIN_UPLOAD_BYTES_PER_SECOND = 50_000
 # With it, servers refuse an attempt that arrives after they have forgotten its idempotency key.
 FIRST_ATTEMPT_HEADER = "Tenure-First-Attempt-Ms"
 AMBIGUOUS_CODES = {"outcome_unknown", "internal"}
@@ -56,6 +59,10 @@ def add_query(path: str, parameters: Json) -> str:
     return f"{path}?{query}" if query else path
 
 
+def encode_body(body: Json | bytes | None) -> bytes | None:
+    return json.dumps(omit_none(body)).encode() if isinstance(body, dict) else body
+
+
 def read_json(response: HTTPResponse) -> Json:
     """Returns the body of a response with status 200, and raises the error of any other."""
     content = response.read()
@@ -85,11 +92,22 @@ def read_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
     raise HTTPException("the server closed the stream")
 
 
+def open_socket(host_and_port: tuple[str, int], address_offset: int, timeout: float) -> socket.socket:
+    """Tries the host's addresses from `address_offset` on, because that of a paused server accepts connections."""
+    hosts = [str(entry[4][0]) for entry in socket.getaddrinfo(*host_and_port, type=socket.SOCK_STREAM)]
+    first_index = address_offset % len(hosts)
+    *earlier_hosts, last_host = hosts[first_index:] + hosts[:first_index]
+    for host in earlier_hosts:
+        with suppress(OSError):
+            return socket.create_connection((host, host_and_port[1]), timeout)
+    return socket.create_connection((last_host, host_and_port[1]), timeout)
+
+
 class Session:
     """The connections and the release secret of one client in one process."""
 
     def __init__(self) -> None:
-        self.mutex = threading.Lock()
+        self.mutex = threading.RLock()  # A signal handler may call the client.
         self.idle_connections: list[HTTPConnection] = []
         self.release_secret = secrets.token_hex(16)
         self.backoff_canceled = threading.Event()
@@ -119,6 +137,7 @@ class Transport:
         self._ssl_context = ssl_context
         self._timeout = timeout
         self._session = ProcessLocal(Session(), Session)
+        # Counts failovers. Each pass through the URLs starts at the next address of their names.
         self._endpoint_index = 0
         self._server_clock_offset_ms = 0
         self._closed = False
@@ -151,6 +170,7 @@ class Transport:
             headers["Idempotency-Key"] = secrets.token_hex(16)
             headers[FIRST_ATTEMPT_HEADER] = str(read_wall_milliseconds() + self._server_clock_offset_ms)
         deadline = read_clock() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
+        content = encode_body(body)
         ambiguous = False
         failure_count = 0
         error = TenureError("unavailable", "the timeout expired before the first attempt")
@@ -159,18 +179,20 @@ class Transport:
             index, connection = self._take_connection(reuse=not send_once)
             connected = False
             try:
-                self._connect(connection, min(time_left, attempt_timeout))
+                self._connect(index, connection, min(time_left, attempt_timeout))
                 time_left = deadline - read_clock()
                 if time_left <= 0:
                     raise TimeoutError("the timeout expired while connecting")
                 connected = True
-                connection.sock.settimeout(time_left if send_once else min(time_left, attempt_timeout + wait))
-                with self._send_request(connection, method, target, body, headers) as response:
+                upload_time = len(content or b"") / MIN_UPLOAD_BYTES_PER_SECOND if failure_count else 0
+                response_timeout = time_left if send_once else attempt_timeout + wait + upload_time
+                connection.sock.settimeout(min(time_left, response_timeout))
+                with self._send_request(connection, method, target, content, headers) as response:
                     fields = read_json(response)
             except (OSError, HTTPException) as cause:
                 # An attempt that the call's timeout ended does not show why the others failed.
                 previous = f"; previous error: {error}" if failure_count and read_clock() >= deadline else ""
-                error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}{previous}")
+                error = TenureError("unavailable", f"{self._get_url(index).netloc}: {cause!r}{previous}")
                 ambiguous |= connected
             except TenureError as cause:
                 error = cause
@@ -208,7 +230,7 @@ class Transport:
             target, body = (add_query(path, parameters), None) if method == "GET" else (path, parameters)
             try:
                 with closing(connection):
-                    self._connect(connection, ATTEMPT_TIMEOUT)
+                    self._connect(index, connection, ATTEMPT_TIMEOUT)
                     connection.sock.settimeout(STREAM_IDLE_TIMEOUT)
                     with self._send_request(connection, method, target, body, self._headers) as response:
                         if response.status != 200:
@@ -231,7 +253,7 @@ class Transport:
                                 break
                 continue
             except (OSError, HTTPException) as cause:
-                error = TenureError("unavailable", f"{self._urls[index].netloc}: {cause!r}")
+                error = TenureError("unavailable", f"{self._get_url(index).netloc}: {cause!r}")
             except TenureError as cause:
                 error = cause
             if failure_count == 0:
@@ -253,23 +275,27 @@ class Transport:
             index = self._endpoint_index
             if reuse and session.idle_connections:
                 return index, session.idle_connections.pop()
-        url = self._urls[index]
+        url = self._get_url(index)
         if url.scheme == "https":
             return index, HTTPSConnection(url.netloc, context=self._ssl_context)
         return index, HTTPConnection(url.netloc)
 
-    def _connect(self, connection: HTTPConnection, timeout: float) -> None:
+    def _get_url(self, index: int) -> SplitResult:
+        return self._urls[index % len(self._urls)]
+
+    def _connect(self, index: int, connection: HTTPConnection, timeout: float) -> None:
         self._check_open()
         if connection.sock is None:
-            connection.timeout = timeout
+            address_offset = index // len(self._urls)
+            # http.client has no public way to select an address and still verify the name.
+            vars(connection)["_create_connection"] = lambda address, *_: open_socket(address, address_offset, timeout)
             connection.connect()
 
     @staticmethod
     def _send_request(
         connection: HTTPConnection, method: str, target: str, body: Json | bytes | None, headers: dict[str, str]
     ) -> HTTPResponse:
-        content = json.dumps(omit_none(body)).encode() if isinstance(body, dict) else body
-        connection.request(method, target, content, headers)
+        connection.request(method, target, encode_body(body), headers)
         return connection.getresponse()
 
     def _return_connection(self, index: int, connection: HTTPConnection) -> None:
@@ -286,7 +312,7 @@ class Transport:
         session = self._session.get()
         with session.mutex:
             if self._endpoint_index == failed_index:
-                self._endpoint_index = (failed_index + 1) % len(self._urls)
+                self._endpoint_index = failed_index + 1
                 session.close_idle_connections()
         if failure_count % len(self._urls) == 0:
             session.backoff_canceled.wait(random.uniform(0.5, 1) * min(0.05 * failure_count, 0.5))

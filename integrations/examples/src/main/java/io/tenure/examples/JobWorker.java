@@ -5,6 +5,7 @@ import io.tenure.client.ConditionFailedException;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
+import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
@@ -56,11 +57,19 @@ public final class JobWorker {
   public void drainQueue() {
     LockOptions options = lockOptions.waitUpTo(Duration.ofMillis(500));
     while (true) {
-      Optional<ClaimedKey> claim = client.claimNext(QUEUE_PREFIX, options);
-      if (claim.isPresent()) {
-        runJob(claim.get().entry(), claim.get().lock());
-      } else if (client.scan(QUEUE_PREFIX, ScanOptions.defaults().limit(1)).nextPage().isEmpty()) {
-        return; // No other worker has a job that could return to the queue.
+      try {
+        Optional<ClaimedKey> claim = client.claimNext(QUEUE_PREFIX, options);
+        if (claim.isPresent()) {
+          runJob(claim.get().entry(), claim.get().lock());
+        } else if (client
+            .scan(QUEUE_PREFIX, ScanOptions.defaults().limit(1))
+            .nextPage()
+            .isEmpty()) {
+          return; // No other worker has a job that could return to the queue.
+        }
+      } catch (OutcomeUnknownException exception) {
+        // An unfinished job stays in the queue, and is claimed again.
+        progressListener.accept("retrying: " + exception.getMessage());
       }
     }
   }

@@ -3,6 +3,7 @@ package io.tenure.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.LockOptions;
+import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureClient;
 import io.tenure.embedded.TenureExtension;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,6 +96,22 @@ final class JobWorkerTest {
 
     assertThat(machine.getExecutedSteps("again")).containsExactly("cut", "drill", "paint");
     assertThat(client.get("{jobs}/done/again").orElseThrow().valueAsString()).isEqualTo("paint");
+  }
+
+  @Test
+  void claimsAJobAgainAfterAnUnknownOutcome() throws Exception {
+    client.put("{jobs}/queue/unknown", "cut,drill,paint");
+    AtomicBoolean failed = new AtomicBoolean();
+    startWorker(
+            LockOptions.defaults(),
+            message -> {
+              if (!failed.getAndSet(true)) {
+                throw new OutcomeUnknownException("injected");
+              }
+            })
+        .get();
+
+    assertJobRanOnce("unknown");
   }
 
   private Future<Boolean> startWorker(LockOptions lockOptions, Consumer<String> progressListener) {
