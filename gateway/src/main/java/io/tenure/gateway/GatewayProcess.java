@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,8 +64,14 @@ public final class GatewayProcess extends ServerProcess {
     return clusterId.copy();
   }
 
-  public List<Address> getEndpoints() {
-    return endpoints;
+  /** Blocks for the addresses of the nodes that the map shows as up, followed by the endpoints. */
+  public List<Address> listNodeAddresses() {
+    Parts started = parts;
+    List<Address> addresses =
+        started == null
+            ? List.of()
+            : started.loop().submit(started.gateway()::listNodeAddresses).join();
+    return Stream.concat(addresses.stream(), endpoints.stream()).distinct().toList();
   }
 
   /** Returns the cluster's partition count, or the limit until the first map has arrived. */

@@ -50,7 +50,9 @@ public final class HttpService {
   public static HttpServer serveNode(HttpConfig http, NodeProcess process, NodeConfig config) {
     GatewayClients clients =
         new GatewayClients(
-            List.of(config.advertisedAddress()), process.findSecurity(), /* insideNode= */ true);
+            () -> List.of(config.advertisedAddress()),
+            process.findSecurity(),
+            /* insideNode= */ true);
     ConsumerMonitor consumers = new ConsumerMonitor(clients);
     NodeMonitor monitor = new NodeMonitor(process, config, consumers);
     return new HttpServer(
@@ -67,7 +69,8 @@ public final class HttpService {
   public static HttpServer serveGateway(
       HttpConfig http, GatewayProcess process, Address mainAddress) {
     GatewayClients clients =
-        new GatewayClients(process.getEndpoints(), process.findSecurity(), /* insideNode= */ false);
+        new GatewayClients(
+            process::listNodeAddresses, process.findSecurity(), /* insideNode= */ false);
     GatewayMonitor monitor = new GatewayMonitor(process);
     return new HttpServer(
             Stream.concat(listApiRoutes(clients).stream(), monitor.listRoutes().stream()).toList(),

@@ -7,6 +7,7 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.protocol.map.NodeInfo;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
@@ -93,6 +94,16 @@ public final class Gateway {
 
   public Forwarder.Usage measureUsage() {
     return forwarder == null ? new Forwarder.Usage(0, 0, 0, 0, 0, 0, 0) : forwarder.measureUsage();
+  }
+
+  /** Returns those of the nodes that are up. */
+  public List<Address> listNodeAddresses() {
+    return forwarder == null
+        ? List.of()
+        : forwarder.getMaps().getMap().getNodes().stream()
+            .filter(NodeInfo::up)
+            .map(NodeInfo::address)
+            .toList();
   }
 
   /** Returns 0 until the first map has arrived. */

@@ -15,6 +15,7 @@ import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
 import io.tenure.server.process.BootClock;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -43,7 +44,15 @@ final class ClaimRequest {
       // An empty result proves that no copy had a record yet, so none is forgotten by this time.
       long nextDeadlineNanos = System.nanoTime() + Exchange.MAX_WRITE_DELAY.toNanos();
       Operation.ClaimNext poll = claim.createPoll(claim.waitMillis() - elapsedMillis);
-      Result result = client.submitOperation(poll, key).join();
+      CompletableFuture<Result> pendingResult = client.submitOperation(poll, key);
+      if (key != null) {
+        // Its grant could not be released, so a caller that has left must stop waiting at once.
+        CompletableFuture.anyOf(pendingResult, exchange.getDisconnection()).join();
+        if (!pendingResult.isDone()) {
+          throw new ApiException(ApiError.OUTCOME_UNKNOWN, "the caller disconnected");
+        }
+      }
+      Result result = pendingResult.join();
       if (pollIndex > 0 && key != null && result.isTransient()) {
         // A delayed attempt of an earlier poll can still take effect.
         throw new ApiException(
@@ -54,11 +63,12 @@ final class ClaimRequest {
         throw new ApiException(
             ApiError.OUTCOME_UNKNOWN, "the wait was interrupted by a step of the primary's clock");
       }
-      if (!(exchange.checkInWindow(result) instanceof Result.Written)) {
+      boolean ended = exchange.checkInWindow(result) instanceof Result.NotFound;
+      if (!ended && !(result instanceof Result.Written)) {
         return createResponse(
             ResultJson.requireResult(result, Result.Claimed.class), elapsedMillis);
       }
-      if (!poll.isLongPoll()) {
+      if (ended || !poll.isLongPoll()) {
         throw new ApiException(
             ApiError.NOT_FOUND,
             "no key with prefix %s was unlocked within wait_ms %d"
@@ -82,10 +92,19 @@ final class ClaimRequest {
           "this request's claim of key %s has ended".formatted(Keys.formatKey(row.key())));
     }
     // With an idempotency key, the caller may hold the grant through another server.
-    if (exchange.findIdempotencyKey() == null && !exchange.checkConnected().join()) {
+    boolean keyed = exchange.findIdempotencyKey() != null;
+    boolean disconnected = !keyed && !exchange.checkConnected().join();
+    boolean hasRoom = exchange.hasResponseRoom(row.value().length);
+    if (!keyed && (disconnected || !hasRoom)) {
       client
           .submitOperation(new Mutation.Release(row.key(), grant.token(), claim.secret()), null)
           .join();
+    }
+    if (!hasRoom) {
+      throw new ApiException(
+          ApiError.OUTCOME_UNKNOWN,
+          "key %s was claimed, but unread responses leave no memory for its value; repeat the request"
+              .formatted(Keys.formatKey(row.key())));
     }
     String name = new String(row.key(), StandardCharsets.UTF_8);
     ObjectNode json =

@@ -107,7 +107,11 @@ final class EventStream {
         });
   }
 
+  /** A heartbeat keeps the reader here, so a server that is cut off ends the stream instead. */
   void sendHeartbeat() {
+    if (exchange.isStreaming()) {
+      exchange.checkServerReady();
+    }
     exchange.sendEventBytes(encodeText(":" + formatEnding(exchange.isStreaming() ? "" : lastId)));
   }
 

@@ -196,6 +196,7 @@ public final class FeedApi {
     String lastEventId = exchange.getHeader("Last-Event-ID");
     EventStream stream = new EventStream(exchange);
     try {
+      exchange.beginLongRequest();
       writer.accept(stream);
     } catch (RuntimeException exception) {
       ApiException failure = ApiException.from(exception);

@@ -13,6 +13,7 @@ import io.tenure.server.security.ServerSecurity;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,13 @@ public final class GatewayClients {
 
   private record Engine(SharedClient client, LocalCallers callers) {}
 
-  private final List<Address> endpoints;
+  private final Supplier<List<Address>> endpoints;
   private final @Nullable ServerSecurity security;
   private final boolean insideNode;
   private @Nullable CompletableFuture<Engine> engine;
 
   public GatewayClients(
-      List<Address> endpoints, @Nullable ServerSecurity security, boolean insideNode) {
+      Supplier<List<Address>> endpoints, @Nullable ServerSecurity security, boolean insideNode) {
     this.endpoints = endpoints;
     this.security = security;
     this.insideNode = insideNode;
@@ -74,7 +75,7 @@ public final class GatewayClients {
     if (engine == null || engine.isCompletedExceptionally()) {
       ClientOptions options =
           ClientOptions.endpoints(
-                  endpoints.stream().map(Address::toString).collect(Collectors.joining(",")))
+                  endpoints.get().stream().map(Address::toString).collect(Collectors.joining(",")))
               .callTimeout(CALL_TIMEOUT);
       engine =
           SharedClient.connectAsync(options, security == null ? null : security.getTlsContexts())

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
+import io.tenure.client.system.Conversions;
 import io.tenure.client.system.LimitedDeletion;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
@@ -12,6 +13,7 @@ import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
+import io.tenure.protocol.Slots;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -115,7 +117,13 @@ public final class ListingApi {
         });
   }
 
+  /** A listing of one partition takes no permit, so the outage of another cannot delay it. */
   private void sendInTurn(Exchange exchange, Supplier<ObjectNode> listing) {
+    if (Slots.hasHashTag(
+        Conversions.encodeText("prefix", exchange.getQuery().getText("prefix", "")))) {
+      exchange.sendJson(listing.get());
+      return;
+    }
     permits.acquireUninterruptibly();
     try {
       if (exchange.getDisconnection().isDone()) {

@@ -62,6 +62,9 @@ public final class LockApi {
             body.getText("holder", ""),
             body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0),
             secret.value());
+    if (claim.isLongPoll()) {
+      exchange.beginLongRequest();
+    }
     exchange.sendJson(
         secret.addToResponse(
             new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext()));
@@ -82,6 +85,9 @@ public final class LockApi {
     }
     Mutation.Acquire acquire =
         createAcquire(encodeName(exchange), body, waitMillis > 0, secret.value());
+    if (waitMillis > 0) {
+      exchange.beginLongRequest();
+    }
     LockRequest request =
         new LockRequest(
             exchange,

@@ -52,6 +52,8 @@ final class LockRequest {
   /** On a clock that is not slewed, because the response credits the caller with the wait (R21). */
   private final long startNanos = BootClock.getNanos();
 
+  private long nextRenewalMillis;
+
   LockRequest(
       Exchange exchange,
       OperationClient client,
@@ -125,34 +127,58 @@ final class LockRequest {
   private Result awaitGrant(Result.Queued queued) {
     long leaseId = queued.leaseId();
     long pollMillis = Math.min(MAX_POLL_MILLIS, acquire.periodMillis() / 3);
-    long renewedMillis = 0;
-    while (!isDisconnected()
-        && !exchange.getStopRequest().isDone()
-        && getElapsedMillis() < waitMillis) {
-      // A repeated request takes over a lease of unknown age.
-      if (createsLease
-          && (idempotencyKey != null || getElapsedMillis() - renewedMillis >= pollMillis / 2)) {
-        renewedMillis = getElapsedMillis();
-        var _ = startRenewal(leaseId);
-      }
+    // A repeated request takes over a lease of unknown age.
+    nextRenewalMillis = idempotencyKey != null ? 0 : getRenewalIntervalMillis();
+    while (!isInterrupted() && getElapsedMillis() < waitMillis) {
       long timeoutMillis = Math.clamp(waitMillis - getElapsedMillis(), 1, pollMillis);
-      CompletableFuture<Boolean> timeout =
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS);
+      CompletableFuture<Boolean> timeout = startTimer(timeoutMillis);
+      renewIfDue(leaseId);
       CompletableFuture<Result> poll =
           client.submitOperation(
               new Operation.AwaitGrant(acquire.name(), leaseId, timeoutMillis, queued.claimId()),
               createStepKey());
-      CompletableFuture.anyOf(poll, exchange.getDisconnection(), exchange.getStopRequest()).join();
+      renewUntilDone(leaseId, poll);
       if (poll.isDone() && isFinal(poll.join())) {
         timeout.complete(true);
         return completeWait(poll.join(), queued);
       }
       // The polls of two copies of a request replace each other, which must not become a busy loop.
-      CompletableFuture.anyOf(timeout, exchange.getDisconnection(), exchange.getStopRequest())
-          .join();
+      renewUntilDone(leaseId, timeout);
     }
     return endWait(queued, /* stayQueued= */ keepQueued && !isDisconnected());
+  }
+
+  /** Renews on a timer of its own, because a failover prolongs a poll. */
+  private void renewUntilDone(long leaseId, CompletableFuture<?> step) {
+    while (!step.isDone() && !isInterrupted()) {
+      renewIfDue(leaseId);
+      CompletableFuture<Boolean> timer = startTimer(nextRenewalMillis - getElapsedMillis());
+      CompletableFuture.anyOf(step, timer, exchange.getDisconnection(), exchange.getStopRequest())
+          .join();
+      timer.complete(true);
+    }
+  }
+
+  private void renewIfDue(long leaseId) {
+    if (getElapsedMillis() >= nextRenewalMillis) {
+      nextRenewalMillis = getElapsedMillis() + getRenewalIntervalMillis();
+      if (createsLease) {
+        var _ = startRenewal(leaseId);
+      }
+    }
+  }
+
+  private long getRenewalIntervalMillis() {
+    return Math.min(MAX_POLL_MILLIS, acquire.periodMillis() / 4);
+  }
+
+  private static CompletableFuture<Boolean> startTimer(long delayMillis) {
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private boolean isInterrupted() {
+    return isDisconnected() || exchange.getStopRequest().isDone();
   }
 
   /** Returns the request's result after the final {@code pollResult}. */

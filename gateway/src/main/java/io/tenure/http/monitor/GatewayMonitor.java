@@ -27,7 +27,7 @@ public final class GatewayMonitor extends ProcessMonitor {
   }
 
   @Override
-  @Nullable String findReadinessError() {
+  public @Nullable String findReadinessError() {
     GatewayProcess.Parts parts = process.findParts();
     if (parts == null || process.isStopping()) {
       return "the gateway is starting or stopping";

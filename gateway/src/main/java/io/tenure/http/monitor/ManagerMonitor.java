@@ -33,7 +33,7 @@ public final class ManagerMonitor extends ProcessMonitor {
   }
 
   @Override
-  @Nullable String findReadinessError() {
+  public @Nullable String findReadinessError() {
     ManagerProcess.Parts parts = process.findParts();
     return parts != null
             && callOnLoop(

@@ -66,7 +66,7 @@ public final class NodeMonitor extends ProcessMonitor {
   }
 
   @Override
-  @Nullable String findReadinessError() {
+  public @Nullable String findReadinessError() {
     NodeProcess.Parts parts = process.findParts();
     if (parts == null || process.isStopping()) {
       return "the node is starting or stopping";

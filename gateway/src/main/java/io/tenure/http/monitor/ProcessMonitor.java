@@ -81,8 +81,8 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
   /** Returns null while the process starts. */
   abstract @Nullable NettyEventLoop findLoop();
 
-  /** Returns why the process should get no requests, or null if it is ready. */
-  abstract @Nullable String findReadinessError();
+  @Override
+  public abstract @Nullable String findReadinessError();
 
   abstract void addMetrics(MetricList metrics);
 

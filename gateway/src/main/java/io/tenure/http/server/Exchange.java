@@ -53,6 +53,7 @@ public final class Exchange {
   private final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
   private byte[] body = new byte[0];
   private volatile boolean streaming;
+  private boolean longRequest;
   private int status;
 
   Exchange(
@@ -70,7 +71,7 @@ public final class Exchange {
     this.headers = headers;
     this.principal = principal;
     this.arrivalNanos = startNanos;
-    this.arrivalWallMillis = connection.getWallClock().toWallMillis(startNanos);
+    this.arrivalWallMillis = connection.getServer().getWallClock().toWallMillis(startNanos);
   }
 
   public Principal getPrincipal() {
@@ -168,7 +169,10 @@ public final class Exchange {
     }
     boolean dated = headers.contains(FIRST_ATTEMPT_HEADER);
     if (!dated) {
-      connection.getWallClock().recordRefusal(arrivalNanos, connection.getNanos(), wallMillis);
+      connection
+          .getServer()
+          .getWallClock()
+          .recordRefusal(arrivalNanos, connection.getNanos(), wallMillis);
     }
     ApiException failure =
         new ApiException(
@@ -215,16 +219,33 @@ public final class Exchange {
     return disconnection;
   }
 
+  /** Call this before a stream or a wait has any effect. It throws if there are too many. */
+  public void beginLongRequest() {
+    connection.getServer().getLongRequests().addRequest(this);
+    longRequest = true;
+  }
+
+  /** Throws while the server's readiness probe fails. */
+  public void checkServerReady() {
+    String error = connection.getServer().findReadinessError();
+    if (error != null) {
+      throw new ApiException(ApiError.UNAVAILABLE, error + "; resume on another server");
+    }
+  }
+
+  /** Returns whether slow readers leave room for a response of {@code byteCount}. */
+  public boolean hasResponseRoom(long byteCount) {
+    return connection.getServer().getBudget().hasRoom(principal.getName(), byteCount);
+  }
+
   public void sendJson(JsonNode json) {
-    beginResponse();
-    connection.sendResponse(Responses.createJson(status, json));
+    sendSuccess(Responses.createJson(200, json));
   }
 
   public void sendBytes(String contentType, byte[] content, Map<String, String> extraHeaders) {
-    beginResponse();
-    var response = Responses.create(status, contentType, Unpooled.wrappedBuffer(content));
+    var response = Responses.create(200, contentType, Unpooled.wrappedBuffer(content));
     extraHeaders.forEach(response.headers()::set);
-    connection.sendResponse(response);
+    sendSuccess(response);
   }
 
   /**
@@ -247,11 +268,16 @@ public final class Exchange {
     return streaming;
   }
 
-  private void beginResponse() {
+  /** Only a read can be refused this late. */
+  private void sendSuccess(LastHttpContent response) {
     if (route.method().equals("GET") && route.access() != Route.Access.OPEN) {
-      connection.checkResponseBudget();
+      connection
+          .getServer()
+          .getBudget()
+          .checkRoom(principal.getName(), response.content().readableBytes());
     }
     status = 200;
+    connection.sendResponse(principal.getName(), response);
   }
 
   /** Runs the handler, and completes the response. */
@@ -265,11 +291,14 @@ public final class Exchange {
       connection.auditRefusal(failure, principal.getName(), route.method() + " " + route.path());
       if (status == 0) {
         status = failure.getError().getStatus();
-        connection.sendResponse(Responses.createError(failure));
+        connection.sendResponse(principal.getName(), Responses.createError(failure));
       }
     }
+    if (longRequest) {
+      connection.getServer().getLongRequests().removeRequest(this);
+    }
     if (streaming) {
-      connection.sendResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      connection.sendResponse(principal.getName(), LastHttpContent.EMPTY_LAST_CONTENT);
     }
     listener.onResponse(route.method(), route.path(), status, System.nanoTime() - receivedNanos);
   }

@@ -44,9 +44,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Holds the largest transaction in Base64. */
   private static final int MAX_BODY_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
-  /** The budget never refuses a renewal or release, whose body is at most an empty JSON object. */
-  private static final int MAX_EXEMPT_BODY_BYTES = 16;
-
   private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -150,6 +147,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             "%.20s %.200s".formatted(request.method(), request.uri().split("\\?", 2)[0]));
       }
       sendResponse(
+          principalName,
           message instanceof HttpRequest request
                   && BrowserGuard.isForStatusPage(request)
                   && request.headers().get("Accept", "").contains("text/html")
@@ -162,7 +160,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    server.addBufferedBytes(-body.size());
+    server.getBudget().addBytes(principalName, -body.size());
     server.removeConnection(this);
     caller.release();
     if (exchange != null) {
@@ -212,15 +210,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     channel.close();
   }
 
-  /** Refuses a read whose result has arrived while slow readers exhaust the budget. Thread-safe. */
-  void checkResponseBudget() {
-    server.checkBufferedBytes();
+  HttpServer getServer() {
+    return server;
   }
 
   /** Sends a whole response or the end of a stream. Thread-safe. */
-  void sendResponse(LastHttpContent response) {
-    server.addBufferedBytes(response.content().readableBytes());
-    channel.eventLoop().execute(() -> writeResponse(response));
+  void sendResponse(String principal, LastHttpContent response) {
+    server.getBudget().addBytes(principal, response.content().readableBytes());
+    channel.eventLoop().execute(() -> writeResponse(principal, response));
   }
 
   /** Sends the headers of an event stream, which end the response to a HEAD request. */
@@ -262,10 +259,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     loop.execute(
         () -> loop.schedule(() -> connected.complete(channel.isActive()), 0, TimeUnit.NANOSECONDS));
     return connected;
-  }
-
-  WallClockBound getWallClock() {
-    return server.getWallClock();
   }
 
   String getPeerAddress() {
@@ -352,9 +345,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         throw new IllegalArgumentException(
             "a %s request must have no body".formatted(request.method()));
       }
-      if (credential != null) {
-        server.checkBufferedBytes();
-      }
     } else if (request.headers().contains("If-Match")
         || request.headers().contains("If-None-Match")
         || request.headers().contains("If-Unmodified-Since")) {
@@ -380,10 +370,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     int byteCount = content.content().readableBytes();
     if (byteCount > 0) {
       checkBodySize((long) body.size() + byteCount);
-      if (body.size() + byteCount > MAX_EXEMPT_BODY_BYTES) {
-        server.checkBufferedBytes();
-      }
-      server.addBufferedBytes(byteCount);
+      server.getBudget().checkRoom(principalName, (long) body.size() + byteCount);
+      server.getBudget().addBytes(principalName, byteCount);
       body.writeBytes(ByteBufUtil.getBytes(content.content()));
     }
     if (content instanceof LastHttpContent) {
@@ -402,6 +390,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     Exchange started = Objects.requireNonNull(exchange);
+    String principal = principalName;
     byte[] bytes = body.toByteArray();
     body = new ByteArrayOutputStream(0);
     started.getCaller().retain();
@@ -411,12 +400,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             started.runHandler(bytes, server.getListener());
           } finally {
             started.getCaller().release();
-            server.addBufferedBytes(-bytes.length);
+            server.getBudget().addBytes(principal, -bytes.length);
           }
         });
   }
 
-  private void writeResponse(LastHttpContent response) {
+  private void writeResponse(String principal, LastHttpContent response) {
     keepAlive &= !server.isStopping();
     if (!keepAlive && response instanceof HttpResponse head) {
       head.headers().set("Connection", "close");
@@ -429,7 +418,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .writeAndFlush(response)
         .addListener(
             write -> {
-              server.addBufferedBytes(-byteCount);
+              server.getBudget().addBytes(principal, -byteCount);
               if (keepAlive && write.isSuccess()) {
                 state = State.AWAITING_HEADERS;
                 server.markIdle(this);

@@ -47,7 +47,6 @@ public final class HttpServer {
   private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 256;
-  private static final long MAX_BUFFERED_BYTES = 64L << 20;
 
   /** A handler can outlive its connection by a call timeout. */
   private static final int MAX_HANDLERS = 32_768;
@@ -58,6 +57,11 @@ public final class HttpServer {
    */
   public interface Listener {
     void onResponse(String method, String routePath, int status, long durationNanos);
+
+    /** Returns why the process should get no requests, or null if it is ready. It may block. */
+    default @Nullable String findReadinessError() {
+      return null;
+    }
   }
 
   private final EventLoopGroup group =
@@ -69,13 +73,14 @@ public final class HttpServer {
   /** The connections without a complete request, longest idle first. */
   private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
 
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final BufferBudget budget = new BufferBudget();
   private final AtomicLong handlerCount = new AtomicLong();
   private final List<Route> routes;
   private final @Nullable ServerSecurity security;
   private final BrowserGuard guard;
   private final IntSupplier maxHeaderBytes;
   private final Listener listener;
+  private final ReadinessCache readiness;
   private @Nullable Channel serverChannel;
   private final LongSupplier clock;
   private final ArrivalBound acceptQueue;
@@ -84,6 +89,7 @@ public final class HttpServer {
   private volatile boolean used;
   private volatile boolean stopping;
   private int maxConnections = MAX_CONNECTIONS;
+  private LongRequests longRequests = new LongRequests(MAX_CONNECTIONS);
 
   /** Creates a server. {@code clock} returns nanoseconds, and counts the time suspended. */
   public HttpServer(
@@ -102,6 +108,7 @@ public final class HttpServer {
     this.guard = new BrowserGuard(allowedHosts, security != null);
     this.maxHeaderBytes = maxHeaderBytes;
     this.listener = listener;
+    this.readiness = new ReadinessCache(listener::findReadinessError);
   }
 
   /**
@@ -135,6 +142,7 @@ public final class HttpServer {
   /** Call this before {@link #listen}. */
   void setMaxConnections(int maxConnections) {
     this.maxConnections = maxConnections;
+    this.longRequests = new LongRequests(maxConnections);
   }
 
   void recordRequest(boolean probe) {
@@ -191,6 +199,10 @@ public final class HttpServer {
     return wallClock;
   }
 
+  @Nullable String findReadinessError() {
+    return readiness.findError();
+  }
+
   Listener getListener() {
     return listener;
   }
@@ -226,18 +238,12 @@ public final class HttpServer {
     return failure;
   }
 
-  /** Accounts for request bodies and unsent responses. Thread-safe. */
-  void addBufferedBytes(long byteCount) {
-    bufferedBytes.addAndGet(byteCount);
+  BufferBudget getBudget() {
+    return budget;
   }
 
-  void checkBufferedBytes() {
-    if (bufferedBytes.get() > MAX_BUFFERED_BYTES) {
-      throw new ApiException(
-          ApiError.OVERLOADED,
-          "this server's HTTP requests and responses exceed %d bytes"
-              .formatted(MAX_BUFFERED_BYTES));
-    }
+  LongRequests getLongRequests() {
+    return longRequests;
   }
 
   void checkHandlerCount() {

@@ -39,6 +39,14 @@ class HttpServerTest {
     List<Route> routes =
         List.of(
             Route.create("GET", "/fast", exchange -> exchange.sendJson(Json.createObject())),
+            Route.create(
+                "GET",
+                "/stream",
+                exchange -> {
+                  exchange.beginLongRequest();
+                  exchange.sendEventBytes("{}".getBytes(StandardCharsets.UTF_8));
+                  exchange.getDisconnection().join();
+                }),
             Route.create("PUT", "/fast", exchange -> exchange.sendJson(Json.createObject())),
             Route.create(
                 "GET",
@@ -76,6 +84,17 @@ class HttpServerTest {
     assertThat(longestIdle.getInputStream().read()).isEqualTo(-1);
     answerAllowed.complete(true);
     assertThat(readResponse(busy)).contains("200 OK");
+  }
+
+  @Test
+  void leavesAConnectionToShortRequests() throws IOException {
+    for (int count = 1; count < MAX_CONNECTIONS; count++) {
+      assertThat(readResponse(sendRequest("/stream"))).startsWith("HTTP/1.1 200");
+    }
+    try (Socket refused = sendRequest("/stream")) {
+      assertThat(readResponse(refused)).startsWith("HTTP/1.1 429");
+    }
+    assertThat(readResponse(sendRequest("/fast"))).startsWith("HTTP/1.1 200");
   }
 
   @Test

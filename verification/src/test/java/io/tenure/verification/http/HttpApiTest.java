@@ -400,6 +400,7 @@ class HttpApiTest {
         node.expectSuccess("POST", "/v1/leases", "{'partition_key': 'k', 'ttl_ms': 600000}")
             .get("lease")
             .asText();
+    node.expectSuccess("PUT", "/v1/keys/budgeted", "x".repeat(8_192));
     List<Socket> uploads = new ArrayList<>();
     try {
       for (int i = 0; i < 17; i++) {
@@ -408,7 +409,8 @@ class HttpApiTest {
                 "PUT /v1/keys/stalled HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n"
                     + "x".repeat(i == 0 ? 1 : 4 << 20)));
       }
-      waitUntil(() -> node.getStatusCode("/v1/keys/stalled") == 429);
+      waitUntil(() -> node.getStatusCode("/v1/keys/budgeted") == 429);
+      assertThat(node.getStatusCode("/v1/keys/stalled")).isEqualTo(404);
       assertThat(node.sendBytes("POST", "/v1/leases/" + lease + "/renew", new byte[0]).statusCode())
           .isEqualTo(200);
       node.expectSuccess("POST", "/v1/leases/" + lease + "/renew", "{}");
@@ -417,7 +419,7 @@ class HttpApiTest {
         upload.close();
       }
     }
-    waitUntil(() -> node.getStatusCode("/v1/keys/stalled") == 404);
+    waitUntil(() -> node.getStatusCode("/v1/keys/budgeted") == 200);
   }
 
   @Test

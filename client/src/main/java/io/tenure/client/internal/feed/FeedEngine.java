@@ -301,6 +301,11 @@ public final class FeedEngine implements FollowerHost {
   }
 
   @Override
+  public long getFreeBytes() {
+    return MAX_BUFFERED_BYTES - reader.getBufferedBytes();
+  }
+
+  @Override
   public boolean isReading() {
     return reading && !stopped;
   }

@@ -30,6 +30,9 @@ interface FollowerHost {
   /** Returns whether the consumer's queue has room. */
   boolean isReading();
 
+  /** Returns how much the consumer's queue takes before it is full. */
+  long getFreeBytes();
+
   void onFollowerPrepared();
 
   void onTargetReached();

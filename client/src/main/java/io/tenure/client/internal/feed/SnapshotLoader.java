@@ -19,7 +19,9 @@ import java.util.Objects;
  * has room.
  */
 final class SnapshotLoader {
-  private static final int MAX_PENDING_PAGES = 16;
+  /** A page ends with the row that passes 1 MiB. */
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+
   private static final int PAGE_ROWS = 1_000;
 
   private final FollowerHost host;
@@ -51,10 +53,16 @@ final class SnapshotLoader {
   }
 
   void fetchPages() {
-    while (pendingPageCount < MAX_PENDING_PAGES && !waiting.isEmpty() && host.isReading()) {
+    while (hasRoomForPage() && !waiting.isEmpty() && host.isReading()) {
       pendingPageCount++;
       fetchPage(waiting.removeFirst());
     }
+  }
+
+  /** A pending page is queued when it arrives, however full the queue is by then. */
+  private boolean hasRoomForPage() {
+    return pendingPageCount
+        < Math.max(1, (host.getFreeBytes() + MAX_PAGE_BYTES - 1) / MAX_PAGE_BYTES);
   }
 
   private static SnapshotBound getBound(PartitionFollower follower) {

@@ -269,6 +269,11 @@ final class WatchEngine implements FollowerHost {
   }
 
   @Override
+  public long getFreeBytes() {
+    return MAX_BUFFERED_BYTES - reader.getBufferedBytes();
+  }
+
+  @Override
   public boolean isReading() {
     return !stopped
         && !reader.isFull()

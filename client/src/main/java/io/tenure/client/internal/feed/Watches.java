@@ -104,6 +104,9 @@ public final class Watches implements PushListener {
       timer.cancel();
       timer = null;
     }
+    if (watches.isEmpty()) {
+      addBufferedBytes(-bufferedBytes);
+    }
   }
 
   int addStream(WatchEngine watch) {
@@ -117,12 +120,16 @@ public final class Watches implements PushListener {
     watchesByStreamId.remove(streamId);
   }
 
-  void addBufferedBytes(int byteCount) {
-    bufferedBytes += byteCount;
+  /** A server has one client per HTTP connection, so the runtime's limit applies too. */
+  void addBufferedBytes(long byteCount) {
+    long addedBytes = watches.isEmpty() ? -bufferedBytes : byteCount;
+    bufferedBytes += addedBytes;
+    client.getRuntime().scanMemory().addUsage(addedBytes);
   }
 
   boolean hasBufferRoom() {
-    return bufferedBytes < MAX_BUFFERED_BYTES;
+    return bufferedBytes < MAX_BUFFERED_BYTES
+        && client.getRuntime().scanMemory().getFreeBytes() > 0;
   }
 
   long getTickCount() {
@@ -157,7 +164,7 @@ public final class Watches implements PushListener {
       byteCount += watch.runTick();
       settled &= watch.isSettled();
     }
-    bufferedBytes = byteCount;
+    addBufferedBytes(byteCount - bufferedBytes);
     if (timer == null && !watches.isEmpty()) {
       scheduleTick(settled ? TICKS_PER_SLOW_TICK : 1);
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param callbackExecutor completes users' futures; called on the event loop only
  * @param nanoTimeOffsets {@link System#nanoTime} less the loop's clock, which also counts suspend
  * @param unslewedClock a clock that counts suspend and that NTP does not adjust, or null (R21)
- * @param scanMemory limits the rows that scans buffer
+ * @param scanMemory limits what scans and watches buffer
  * @param resultMemory limits the values that wait in {@code callbackExecutor}
  */
 public record ClientRuntime(

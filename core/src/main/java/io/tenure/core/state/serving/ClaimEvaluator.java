@@ -49,6 +49,11 @@ final class ClaimEvaluator {
       repeatClaim(call, claimed.grant());
     } else if (recorded instanceof Result.LockGranted grant) {
       repeatClaim(call, grant);
+    } else if (recorded instanceof Result.Written
+        && call.getRequest().hasIdempotencyKey()
+        && call.getRequest().operation().isLongPoll()) {
+      // The recorded end of the wait must differ from a poll's empty result, which is repeated.
+      responder.sendObservedResult(call, state.getLastIndex(), new Result.NotFound(0));
     } else if (call.isConnected()) {
       return admission.admitCall(call);
     } else {

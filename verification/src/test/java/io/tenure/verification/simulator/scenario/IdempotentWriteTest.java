@@ -8,6 +8,8 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.system.OperationClient;
 import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WallClockWindow;
 import io.tenure.verification.simulator.SimulatedClient;
@@ -53,6 +55,25 @@ class IdempotentWriteTest extends ScriptedPartition {
     assertThat(cluster.awaitResult(client.getAsync(KEY)).map(KeyValue::valueAsString))
         .contains("new");
     assertThat(delayedAttempt.join()).isInstanceOf(Result.OutsideWindow.class);
+  }
+
+  @Test
+  void tellsARepeatedClaimThatItsWaitHasEnded() {
+    SimulatedClient gateway = cluster.connectClient();
+    OperationClient operations = OperationClient.of(gateway.getApi());
+    IdempotencyKey key =
+        IdempotencyKey.fromHash(
+            "a request's hash".getBytes(UTF_8),
+            gateway.getMachine().getNanos() + ofSeconds(20).toNanos());
+    Operation.ClaimNext claim =
+        new Operation.ClaimNext("{jobs}/".getBytes(UTF_8), 10_000, "", 0, ReleaseSecret.NONE);
+
+    assertThat(cluster.awaitResult(operations.submitOperation(claim.createPoll(5_000), key)))
+        .isInstanceOf(Result.Written.class);
+    assertThat(cluster.awaitResult(operations.submitOperation(claim, key)))
+        .isInstanceOf(Result.Written.class);
+    assertThat(cluster.awaitResult(operations.submitOperation(claim.createPoll(5_000), key)))
+        .isInstanceOf(Result.NotFound.class);
   }
 
   /** The window ends 20 s from now on the primary's wall clock. */

@@ -1,0 +1,55 @@
+package io.tenure.http.server;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * The streams and waits of a server, which leave a sixteenth of its connections to short requests
+ * such as renewals and probes. Thread-safe.
+ */
+final class LongRequests {
+  private final Map<String, SequencedSet<Exchange>> requestsByPrincipal = new HashMap<>();
+  private final int maxCount;
+  private int count;
+
+  LongRequests(int maxConnections) {
+    this.maxCount = maxConnections - Math.ceilDiv(maxConnections, 16);
+  }
+
+  /** At the limit, it replaces the newest request of a principal that has more, or is refused. */
+  synchronized void addRequest(Exchange exchange) {
+    String principal = exchange.getPrincipal().getName();
+    if (count >= maxCount) {
+      SequencedSet<Exchange> largest =
+          Collections.max(
+              requestsByPrincipal.values(), Comparator.comparingInt(SequencedSet::size));
+      SequencedSet<Exchange> own = requestsByPrincipal.get(principal);
+      if (largest.size() <= (own == null ? 0 : own.size()) + 1) {
+        throw new ApiException(
+            ApiError.OVERLOADED,
+            "this server runs its limit of %d HTTP streams and waits; use another server"
+                .formatted(maxCount));
+      }
+      Exchange replaced = largest.getLast();
+      removeRequest(replaced);
+      replaced.closeConnection();
+    }
+    requestsByPrincipal.computeIfAbsent(principal, _ -> new LinkedHashSet<>()).add(exchange);
+    count++;
+  }
+
+  synchronized void removeRequest(Exchange exchange) {
+    String principal = exchange.getPrincipal().getName();
+    SequencedSet<Exchange> requests = requestsByPrincipal.get(principal);
+    if (requests != null && requests.remove(exchange)) {
+      count--;
+      if (requests.isEmpty()) {
+        requestsByPrincipal.remove(principal);
+      }
+    }
+  }
+}

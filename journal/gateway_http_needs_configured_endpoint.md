@@ -1,0 +1,15 @@
+# A ready gateway refused HTTP calls without its endpoints
+
+**Found** by a model tester of the HTTP API and its clients. The nodes in a standby gateway's `--endpoints` died before its first
+HTTP call. Every call then got 503, while `/readyz` passed.
+
+**Cause.** The HTTP API starts its own client at the first request, and took the configured list.
+
+**Fix.** It takes the nodes that the gateway's current map shows as up, followed by that list.
+
+**Not fixed.** That client refreshes its map only through its own calls. By reading, it is stuck if every node that it knows is
+replaced while it is idle.
+
+**Cost.** None.
+
+**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.

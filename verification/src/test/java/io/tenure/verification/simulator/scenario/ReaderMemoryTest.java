@@ -1,0 +1,89 @@
+package io.tenure.verification.simulator.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.TenureClient;
+import io.tenure.client.WatchOptions;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.SharedMemoryLimit;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.runtime.EventLoop;
+import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a process buffers for readers that do not poll. */
+class ReaderMemoryTest {
+  private static final int PARTITION_COUNT = 16;
+  private static final int WATCH_COUNT = 8;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, spec -> spec.partitionCount = PARTITION_COUNT);
+  private final SimulatedClient host = cluster.connectClient();
+
+  @Test
+  void limitsTheWatchesOfAllClientsTogether() {
+    SharedMemoryLimit memory = new SharedMemoryLimit(1 << 20);
+    List<FeedReader> watches =
+        Stream.generate(
+                () ->
+                    cluster.awaitResult(connectClient(memory).watchAsync(WatchOptions.key("key"))))
+            .limit(WATCH_COUNT)
+            .toList();
+    for (int count = 0; count < 10; count++) {
+      cluster.awaitResult(host.getApi().putAsync("key", new byte[100_000]));
+    }
+    cluster.runFor(ofSeconds(1));
+    assertThat(memory.getUsedBytes()).isBetween(1L << 20, 2L << 20);
+
+    watches.forEach(FeedReader::close);
+    cluster.runFor(ofSeconds(1));
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void countsPendingSnapshotPagesAgainstTheQueue() {
+    int[] valueCounts = new int[PARTITION_COUNT];
+    for (int index = 0; index < 20 * PARTITION_COUNT; index++) {
+      if (valueCounts[cluster.getPartition("key-" + index)]++ < 2) {
+        cluster.awaitResult(host.getApi().putAsync("key-" + index, new byte[1_000_000]));
+      }
+    }
+    AtomicLong responseBytes = new AtomicLong();
+    cluster
+        .getFrameRules()
+        .addListener(
+            frame -> {
+              if (frame.type() == FrameTypes.RESPONSE) {
+                responseBytes.addAndGet(frame.body().getRemaining());
+              }
+            });
+    cluster.awaitResult(host.getApi().openFeedAsync(FeedOptions.fromSnapshot()));
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(responseBytes.get()).isBetween(14L << 20, 20L << 20);
+  }
+
+  private TenureClient connectClient(SharedMemoryLimit memory) {
+    EventLoop loop = host.getProcess().getEventLoop();
+    return cluster.awaitResult(
+        Clients.connectAsync(
+            new ClientRuntime(
+                loop,
+                host.getProcess().getNetwork(),
+                loop,
+                loop::execute,
+                () -> 0,
+                null,
+                memory,
+                new SharedMemoryLimit(64 << 20)),
+            cluster.createClientOptions()));
+  }
+}
