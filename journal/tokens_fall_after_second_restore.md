@@ -15,7 +15,9 @@ A restored cluster's first window is 2^18 indexes, by the new field `follows_clo
 | Start a constant ahead of the clock | Both restores add it |
 | Serve only once the clock has passed the window | Right, but delays every small restore by 17 s |
 
-**Limit.** If most clocks are wrong together and still later than the backup, two restores have inputs that no rule can order. A forced recovery keeps its margin of 2^24 above the highest
-reported index, so it can be 17 s ahead of the clock.
+**Limit.** If most clocks are wrong together and still later than the backup, two restores have inputs that no rule can order.
+
+I first kept a forced recovery's margin of 2^24 above the highest reported index, taking a restore within 17 s of it for unrealistic. The script's `--recovery` case does just that, and
+still failed. The limit index already bounds what such a cluster has issued, so it needs no margin.
 
 **Test.** `ManifestTest.refusesAClockThatIsFarBehindTheBackup`, `GroupClientTest.outvotesOneWrongWallClock` and `RestoredClusterIndexTest`, whose bound lost its allowance of a minute.

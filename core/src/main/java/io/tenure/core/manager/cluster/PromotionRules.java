@@ -164,8 +164,10 @@ public final class PromotionRules {
         config.generationIndex()
             + Math.ceilDiv(highestIndex - config.generationIndex() + step / 2, step) * step;
     boolean restored = state.getSettings().getBaseIndex() > 0;
+    // Every primary of a cluster that follows the clock index has obeyed the limit index.
+    long marginIndexCount = state.getSettings().getFollowsClockIndex() ? 0 : MIN_SKIPPED_INDEXES;
     return restored && recovery.getClockIndex() > highestIndex
-        ? Math.clamp(recovery.getClockIndex(), highestIndex + MIN_SKIPPED_INDEXES, baseIndex)
+        ? Math.clamp(recovery.getClockIndex(), highestIndex + marginIndexCount, baseIndex)
         : baseIndex;
   }
 

@@ -7,6 +7,7 @@ import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.Liveness;
+import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,9 +25,11 @@ final class RecoveryBaseIndexTest {
   }
 
   @Test
-  void keepsAMarginIfTheClockIsJustAboveAReportedIndex() {
+  void passesTheClockOnlyToStayAboveTheLimitIndex() {
     long highestIndex = RESTORE_INDEX + RECORD_COUNT;
-    assertThat(forceRecovery(RESTORE_INDEX, highestIndex + 1)).isEqualTo(highestIndex + (1L << 24));
+    long limitIndex = IndexWindow.createSmall(RESTORE_INDEX).limitIndex();
+    assertThat(forceRecovery(RESTORE_INDEX, highestIndex + 1)).isEqualTo(limitIndex);
+    assertThat(forceRecovery(RESTORE_INDEX, limitIndex + 1)).isEqualTo(limitIndex + 1);
   }
 
   @Test
@@ -58,6 +61,7 @@ final class RecoveryBaseIndexTest {
                     .setBaseEpoch(cluster.state.getConfig(0).epoch())
                     .setMember(ManagerMessages.toMemberId(new Member(2, 1)))
                     .setHighestIndex(firstBaseIndex + RECORD_COUNT)
+                    .setLimitIndex(cluster.state.getConfig(0).window().limitIndex())
                     .setClockIndex(clockIndex)));
     return cluster.state.getConfig(0).generationIndex();
   }
