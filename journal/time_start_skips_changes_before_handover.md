@@ -7,6 +7,6 @@ began after it, once 140 s had passed.
 estimate drifts backward, and the search moved past changes that it had not read.
 
 **Fix.** Only a record of effects moves a bound. A probe without one reads on until it finds one. The estimate remains for undated records of earlier releases, and for
-whether a time lies after the start of a generation; it is now discounted for the permitted drift, so it errs towards repeating or refusing.
+whether a time lies after the start of a generation; it is now discounted for the permitted drift, so it errs towards refusing.
 
 **Test.** `FeedTimeTest.startsJustBeforeFailoverLongAfterItOnDriftingClocks`.

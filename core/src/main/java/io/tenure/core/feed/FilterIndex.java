@@ -26,6 +26,11 @@ final class FilterIndex<T> {
   private final Name probe = new Name();
   private long lookupCount;
 
+  interface MatchListener<T> {
+    /** {@code effect}, the record's effect number {@code ordinal}, passes the value's filter. */
+    void onMatch(T value, int ordinal, EffectReader effect);
+  }
+
   private static final class Entry<T> {
     final FeedFilter filter;
     final T value;
@@ -115,17 +120,18 @@ final class FilterIndex<T> {
 
   /**
    * Adds to {@code matches}, once each, the values of the filters that a change of {@code record}
-   * passes.
+   * passes. {@code listener} gets each such change.
    */
-  void collectMatches(LogRecord record, List<T> matches) {
+  void collectMatches(LogRecord record, List<T> matches, MatchListener<T> listener) {
     lookupCount++;
     EffectReader effect = RecordBody.openEffects(record);
-    while (effect.readNext()) {
-      collectMatches(effect, matches);
+    for (int ordinal = 0; effect.readNext(); ordinal++) {
+      collectMatches(effect, ordinal, matches, listener);
     }
   }
 
-  private void collectMatches(EffectReader effect, List<T> matches) {
+  private void collectMatches(
+      EffectReader effect, int ordinal, List<T> matches, MatchListener<T> listener) {
     probe.array = effect.getArray();
     probe.offset = effect.getKeyOffset();
     probe.length = 0;
@@ -141,11 +147,13 @@ final class FilterIndex<T> {
         continue;
       }
       for (Entry<T> entry : entries) {
-        if (entry.lastLookup != lookupCount
-            && entry.filter.includesKind(effect.getKind())
+        if (entry.filter.includesKind(effect.getKind())
             && (entry.filter.exact() ? length == keyLength : !internal)) {
-          entry.lastLookup = lookupCount;
-          matches.add(entry.value);
+          listener.onMatch(entry.value, ordinal, effect);
+          if (entry.lastLookup != lookupCount) {
+            entry.lastLookup = lookupCount;
+            matches.add(entry.value);
+          }
         }
       }
     }

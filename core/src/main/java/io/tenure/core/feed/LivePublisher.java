@@ -120,7 +120,7 @@ final class LivePublisher {
     }
     List<LiveGroup> matchedGroups = new ArrayList<>();
     for (LogRecord record : records) {
-      feed.prefixGroups.collectMatches(record, matches);
+      feed.prefixGroups.collectMatches(record, matches, (_, _, _) -> {});
       for (LiveGroup group : matches) {
         if (group.matchedRecords.isEmpty()) {
           matchedGroups.add(group);

@@ -167,12 +167,15 @@ final class TimeSearch {
         if (record.getKind() != LogRecord.Kind.EFFECTS) {
           continue;
         }
-        if (!earlier) {
+        boolean dated = RecordMetadata.findWallMillis(record) != 0;
+        if (dated && !earlier) {
           bounded = true;
           highIndex = Math.max(lowIndex, probeIndex - 1);
           probeOrAnswer();
           return;
         }
+        // Undated changes precede all dated ones, and a time among them cannot be found.
+        covered = earlier;
         lowIndex = record.getIndex();
         lowEpoch = record.getPrimaryEpoch();
       }

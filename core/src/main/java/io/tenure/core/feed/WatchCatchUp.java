@@ -127,7 +127,7 @@ final class WatchCatchUp {
         watch -> groups.getOrCreateValue(watch.filter, WatchGroup::new).watches.add(watch));
     List<WatchGroup> matches = new ArrayList<>();
     for (LogRecord record : records) {
-      groups.collectMatches(record, matches);
+      groups.collectMatches(record, matches, WatchGroup::addMatch);
       for (WatchGroup group : matches) {
         for (Watch watch : owner.pushChanges(group, record)) {
           group.watches.remove(watch);

@@ -132,16 +132,16 @@ public final class WatchSession {
   }
 
   WatchPush createPush(int streamId, WatchGroup.Changes changes) {
-    outboxBytes += PUSH_BYTES + changes.bytes().length;
-    memory.charge(PUSH_BYTES + changes.bytes().length);
+    outboxBytes += PUSH_BYTES + changes.countBytes();
+    memory.charge(PUSH_BYTES + changes.countBytes());
     return new WatchPush(
-        streamId, changes.index(), changes.primaryEpoch(), changes.count(), changes.bytes());
+        streamId, changes.index(), changes.primaryEpoch(), changes.count(), changes.encoded());
   }
 
   void sendQueuedFrame(Message frame) {
     if (frame instanceof WatchPush push) {
-      outboxBytes -= PUSH_BYTES + push.changes().length;
-      memory.release(PUSH_BYTES + push.changes().length);
+      outboxBytes -= PUSH_BYTES + push.changes().payload().length;
+      memory.release(PUSH_BYTES + push.changes().payload().length);
     }
     sendFrame(frame);
   }

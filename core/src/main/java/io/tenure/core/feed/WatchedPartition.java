@@ -53,7 +53,7 @@ final class WatchedPartition {
 
   void publishRecord(LogRecord record) {
     catchUp.addCommittedRecord(record);
-    liveGroups.collectMatches(record, matches);
+    liveGroups.collectMatches(record, matches, WatchGroup::addMatch);
     for (WatchGroup group : matches) {
       for (Watch watch : pushChanges(group, record)) {
         leaveGroup(watch);
@@ -74,7 +74,7 @@ final class WatchedPartition {
       if (record.getIndex() <= watch.queuedIndex || record.getIndex() > watch.lastIndex) {
         continue;
       }
-      if (watch.session.hasRoom(changes.bytes().length)) {
+      if (watch.session.hasRoom(changes.countBytes())) {
         queuePush(watch, changes, group.watches.size());
       } else {
         // The watch lacks nothing before this record, so it need not read that again.

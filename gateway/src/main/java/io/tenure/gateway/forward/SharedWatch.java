@@ -131,10 +131,10 @@ final class SharedWatch implements ConnectionHandler {
 
   private void handlePush(WatchPush push) {
     recentPushes.add(push);
-    recentBytes += push.changes().length;
+    recentBytes += push.changes().payload().length;
     while (recentPushes.size() > MAX_RECENT_PUSHES || recentBytes > MAX_RECENT_BYTES) {
       WatchPush oldest = recentPushes.remove();
-      recentBytes -= oldest.changes().length;
+      recentBytes -= oldest.changes().payload().length;
       if (oldest.changeCount() > 0) {
         replayIndex = oldest.lastIndex();
       }

@@ -88,7 +88,7 @@ final class WatchMember {
               push.primaryEpoch(),
               push.changeCount(),
               push.changes()),
-          push.changes().length);
+          push.changes().payload().length);
     }
   }
 

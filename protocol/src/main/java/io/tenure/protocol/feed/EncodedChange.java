@@ -113,7 +113,7 @@ public class EncodedChange {
   }
 
   /** Writes the current effect of {@code record}, without the fields that only nodes need. */
-  private static void writeEffect(
+  public static void writeEffect(
       ByteWriter writer, LogRecord record, int ordinal, EffectReader effect) {
     EffectKind kind = effect.getKind();
     long deadlineOrToken = effect.getDeadlineMicros();

@@ -24,6 +24,12 @@ public record FeedChanges(List<IndexRange> ranges, int plainBytes, byte[] payloa
   /** Also serves as the heartbeat. */
   public static final FeedChanges EMPTY = new FeedChanges(List.of(), 0, new byte[0]);
 
+  /**
+   * Exceeds a frame, because each of a record's up to 131,072 changes repeats the record's index,
+   * time and principal. Compression removes that repetition.
+   */
+  private static final int MAX_PLAIN_BYTES = 2 * Connection.MAX_FRAME_BYTES;
+
   private static final int MIN_COMPRESSED_BYTES = 512;
   private static final int MAX_LZ4_RATIO = 255;
 
@@ -74,14 +80,16 @@ public record FeedChanges(List<IndexRange> ranges, int plainBytes, byte[] payloa
     for (IndexRange range : frame.ranges) {
       changeCount += range.changeCount();
     }
-    long maxPlainBytes =
-        Math.min(Connection.MAX_FRAME_BYTES, (long) frame.payload.length * MAX_LZ4_RATIO);
-    if (frame.plainBytes > maxPlainBytes
-        || frame.plainBytes < Math.max(changeCount, frame.payload.length)) {
+    frame.checkSize(changeCount);
+    return frame;
+  }
+
+  void checkSize(long changeCount) {
+    if (plainBytes > Math.min(MAX_PLAIN_BYTES, (long) payload.length * MAX_LZ4_RATIO)
+        || plainBytes < Math.max(changeCount, payload.length)) {
       throw new MalformedDataException(
           "plainBytes %d does not match %d changes in a payload of %d bytes"
-              .formatted(frame.plainBytes, changeCount, frame.payload.length));
+              .formatted(plainBytes, changeCount, payload.length));
     }
-    return frame;
   }
 }

@@ -291,7 +291,9 @@ class WireFormatTest {
             new FeedSubscribe(3, 300, 302, new LogPosition(2, 301))),
         WatchOpen::decode);
     addFrame(new WatchClose(7), WatchClose::decode);
-    addFrame(new WatchPush(7, 301, 2, 1, VALUE), WatchPush::decode);
+    addFrame(
+        new WatchPush(7, 301, 2, 1, new FeedChanges(List.of(), VALUE.length, VALUE)),
+        WatchPush::decode);
     addFrame(
         new WatchNotice(7, new FeedNotice(2, FeedNotice.Kind.MOVED, 1, 0, null)),
         WatchNotice::decode);

@@ -7,6 +7,7 @@ import static io.tenure.verification.formats.FixtureGenerator.LOCK_NAME;
 import static io.tenure.verification.formats.FixtureGenerator.TTL;
 import static io.tenure.verification.formats.FixtureGenerator.TTL_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.backup.RestoreOptions;
 import io.tenure.client.Change;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,22 @@ class PinnedFormatsTest {
           .isDirectoryContaining("glob:**/archive-*");
       assertThat(FIXTURE.resolve("cluster", name, "state")).isDirectoryContaining("glob:**.sst");
       assertThat(directory.resolve("cluster", name, "damaged")).doesNotExist();
+    }
+  }
+
+  /** Partition time omits the upgrade's downtime, so it cannot date the records of version 1. */
+  @Test
+  void startsAtATimeOnlyAfterTheUndatedRecords() throws Exception {
+    copyFixture();
+    Instant earlierTime = Instant.now().minus(Duration.ofDays(1));
+    try (FixtureCluster cluster = startCluster();
+        TenureClient client = cluster.connectClient()) {
+      assertKeys(client);
+      FeedOptions options = FeedOptions.fromTime(Instant.now().plusSeconds(1)).prefix("key/");
+
+      assertThat(readChanges(client, options)).isEmpty();
+      assertThatThrownBy(() -> readChanges(client, FeedOptions.fromTime(earlierTime)))
+          .hasMessageContaining("does not reach back");
     }
   }
 

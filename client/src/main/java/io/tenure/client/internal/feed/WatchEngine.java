@@ -7,7 +7,6 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
-import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
@@ -153,11 +152,7 @@ final class WatchEngine implements FollowerHost {
                 push.primaryEpoch(),
                 push.changeCount()));
     if (started && (push.changeCount() > 0 || ++progressCount % PROGRESS_INTERVAL == 0)) {
-      addDelivery(
-          new Delivery(
-              List.of(advance),
-              new FeedChanges(List.of(), push.changes().length, push.changes()),
-              /* snapshot= */ false));
+      addDelivery(new Delivery(List.of(advance), push.changes(), /* snapshot= */ false));
     }
     follower.checkProgress();
   }
