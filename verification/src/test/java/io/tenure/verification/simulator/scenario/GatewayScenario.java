@@ -10,6 +10,7 @@ import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedGateway;
 import io.tenure.verification.simulator.SimulatedHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -23,6 +24,7 @@ abstract class GatewayScenario {
       SimulatedCluster.startCluster(
           1,
           spec -> {
+            spec.nodeSettings.readLease = Duration.ofMillis(100);
             spec.gatewayCount = 2;
             spec.gatewayMemoryBytes = GATEWAY_MEMORY_BYTES;
             spec.nodeSettings.journalSegmentBytes = 4 << 20;

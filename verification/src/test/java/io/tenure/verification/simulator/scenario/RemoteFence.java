@@ -36,6 +36,7 @@ abstract class RemoteFence {
       SimulatedCluster.startCluster(
           1,
           spec -> {
+            spec.nodeSettings.readLease = Duration.ofMillis(100);
             spec.nodeCount = 6;
             spec.partitionCount = 12;
           });
