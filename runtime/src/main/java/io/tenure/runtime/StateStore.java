@@ -61,6 +61,11 @@ public interface StateStore extends Closeable {
 
   void flush() throws IOException;
 
+  /** Returns the free space that the store needs to merge the data that it has. Thread-safe. */
+  default long getCompactionBytes() {
+    return 0;
+  }
+
   /**
    * Like {@link #flush}, but may be slow until the next batch, to leave the disk and the CPU to
    * requests.

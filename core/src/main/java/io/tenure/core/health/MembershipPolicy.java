@@ -84,7 +84,7 @@ final class MembershipPolicy implements MembershipAdvisor {
       PeerHealth peer = health.getPeerHealth(stream);
       if (membership.isInSync(stream) && peer.isResponsive() && !stream.isDivergent()) {
         responsive.add(stream);
-        if (peer.canStayInSync() || isNeededForSpace(stream)) {
+        if ((peer.canStayInSync() && !mustLeaveForSpace(stream)) || isNeededForSpace(stream)) {
           secondaries.add(stream);
         }
       }
@@ -155,6 +155,27 @@ final class MembershipPolicy implements MembershipAdvisor {
         && !health.getPeerHealth(follower).getLink().isDiskNearlyFull();
   }
 
+  /**
+   * Returns whether puts would spend the rest of the reserve of {@code follower}, which its other
+   * partitions need for deletes and renewals (R16). As a learner it stops storing them.
+   */
+  private boolean mustLeaveForSpace(FollowerStream follower) {
+    if (!health.getPeerHealth(follower).getLink().isReserveLow()
+        || health.getLocalHealth().isDiskNearlyFull()) {
+      return false;
+    }
+    for (FollowerStream stream : membership.getStreams()) {
+      PeerHealth peer = health.getPeerHealth(stream);
+      if (membership.isInSync(stream)
+          && peer.isResponsive()
+          && !stream.isDivergent()
+          && !peer.getLink().isDiskNearlyFull()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean shouldHandOver() {
     LocalHealth local = health.getLocalHealth();
     return cannotServe() || local.isSuppressed() || local.isDiskNearlyFull();
@@ -170,6 +191,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     for (FollowerStream stream : membership.getStreams()) {
       if (!membership.isInSync(stream)
           || !health.getPeerHealth(stream).canStayInSync()
+          || mustLeaveForSpace(stream)
           || stream.isDivergent()) {
         return false;
       }
@@ -229,7 +251,7 @@ final class MembershipPolicy implements MembershipAdvisor {
         return false;
       }
     }
-    if (!learner.isStreaming()) {
+    if (!learner.isStreaming() || mustLeaveForSpace(learner)) {
       return false;
     }
     PeerHealth peer = health.getPeerHealth(learner);

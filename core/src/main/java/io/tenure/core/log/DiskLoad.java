@@ -36,6 +36,10 @@ public final class DiskLoad {
     return logs.getStore().isNearlyFull();
   }
 
+  public boolean isReserveLow() {
+    return logs.getStore().isReserveLow();
+  }
+
   /** Returns whether so much waits for the disk that further records from peers must be dropped. */
   public boolean isDiskBehind() {
     return logs.getUnsyncedBytes() > maxQueuedBytes

@@ -77,6 +77,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private long leaseStartNanos = NO_LEASE;
 
   private boolean diskNearlyFull;
+  private boolean reserveLow;
 
   /** The next sample of {@link #delay} is the first ping above this sequence. */
   private long sampledPingSequence;
@@ -159,6 +160,11 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   @Override
   public boolean isDiskNearlyFull() {
     return diskNearlyFull;
+  }
+
+  /** Returns whether the peer has spent half of its disk's reserve. */
+  public boolean isReserveLow() {
+    return reserveLow;
   }
 
   void recordActivity() {
@@ -366,6 +372,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
         Limits.discountDrift(Math.min(pong.leaseNanos(), node.settings().readLease.toNanos()));
     leaseStartNanos = pong.ping().sentNanos();
     diskNearlyFull = pong.diskNearlyFull();
+    reserveLow = pong.reserveLow();
     long nowNanos = node.loop().getNanos();
     long roundTripNanos = nowNanos - pong.ping().sentNanos();
     sampleDelay(pong, nowNanos);

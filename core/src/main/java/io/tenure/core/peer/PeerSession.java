@@ -75,6 +75,16 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
   }
 
   @Override
+  public boolean isDiskNearlyFull() {
+    return diskLoad.isNearlyFull();
+  }
+
+  @Override
+  public boolean isReserveLow() {
+    return diskLoad.isReserveLow();
+  }
+
+  @Override
   public void awaitDisk(Runnable task) {
     peers.awaitDisk(task);
   }
@@ -115,7 +125,8 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
             leaseNanos,
             diskLoad.getSyncLatencyNanos(nowNanos),
             diskLoad.isNearlyFull(),
-            nowNanos));
+            nowNanos,
+            diskLoad.isReserveLow()));
   }
 
   private void recordActivity() {

@@ -19,6 +19,12 @@ public interface PrimaryLink {
   /** Returns whether so much waits for this node's disk that further records must be dropped. */
   boolean isDiskBehind();
 
+  /** Returns whether this node's free space is below its reserve. */
+  boolean isDiskNearlyFull();
+
+  /** Returns whether half of that reserve is spent. */
+  boolean isReserveLow();
+
   /** Runs {@code task} once the disk has caught up. */
   void awaitDisk(Runnable task);
 

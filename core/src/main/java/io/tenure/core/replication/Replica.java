@@ -35,6 +35,7 @@ public final class Replica implements ReplicaLog.Listener {
   private final ProgressListener listener;
   private final ReplicaLog log;
   private final ReplicaTransfer transfer;
+  private final ReserveGuard reserveGuard;
   private final int partition;
   private long highestEpoch;
   private long highestPrimaryEpoch;
@@ -76,6 +77,7 @@ public final class Replica implements ReplicaLog.Listener {
     this.log = log;
     this.partition = log.getPartition();
     this.transfer = transferFactory.apply(this);
+    this.reserveGuard = new ReserveGuard(node.loop(), this);
     this.lastRecordNanos = startNanos;
     log.setListener(this);
     log.getState().setDamageListener(this::handleStateDamage);
@@ -305,6 +307,18 @@ public final class Replica implements ReplicaLog.Listener {
   public boolean isInSync() {
     PartitionConfig config = map.findConfig(partition);
     return config != null && config.inSync().contains(self);
+  }
+
+  ReserveGuard getReserveGuard() {
+    return reserveGuard;
+  }
+
+  /** Returns whether the in-sync set lacks this node, and has two members that run. */
+  boolean isSpareLearner() {
+    PartitionConfig config = map.findConfig(partition);
+    return config != null
+        && config.findInSync(self.nodeId()) == null
+        && config.inSync().stream().filter(map::isRunning).count() >= PartitionConfig.MIN_IN_SYNC;
   }
 
   private void observeEpochs(long epoch, long primaryEpoch) {

@@ -76,6 +76,9 @@ public final class Secondary {
           link.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ true);
       return;
     }
+    if (!replica.getReserveGuard().admitAppend(link, append)) {
+      return;
+    }
     switch (append.order()) {
       case APPEND, COMMIT -> acceptRecords(append);
       case DOWNLOAD_SNAPSHOT, DOWNLOAD_SNAPSHOT_URGENTLY ->

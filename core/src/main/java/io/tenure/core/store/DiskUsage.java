@@ -1,7 +1,7 @@
 package io.tenure.core.store;
 
 /**
- * A measurement of the journal's volume, about a second old.
+ * A measurement of the state's volume, about a second old.
  *
  * @param spareBytes the free space above {@code disk_reserve_bytes}, negative below it
  */

@@ -148,6 +148,9 @@ public interface LogStore {
   /** Returns whether the remaining space is reserved for deletes, renewals and releases (R16). */
   boolean isNearlyFull();
 
+  /** Returns whether half of that reserve is spent. */
+  boolean isReserveLow();
+
   DiskUsage getDiskUsage();
 
   /**

@@ -15,8 +15,10 @@ import io.tenure.http.server.ApiException;
 import io.tenure.http.server.HttpServer;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Route;
+import io.tenure.server.process.NodeProcess;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.transport.NettyEventLoop;
+import java.io.File;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,8 +145,9 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
     MetricList metrics = new MetricList();
     metrics.addFlag("ready", findReadinessError() == null);
     if (dataDirectory != null) {
-      metrics.addGauge("disk_free_bytes", dataDirectory.toFile().getUsableSpace());
-      metrics.addGauge("disk_size_bytes", dataDirectory.toFile().getTotalSpace());
+      File fullest = NodeProcess.findFullestDirectory(dataDirectory);
+      metrics.addGauge("disk_free_bytes", fullest.getUsableSpace());
+      metrics.addGauge("disk_size_bytes", fullest.getTotalSpace());
     }
     metrics.addGauge(
         "certificate_expiry_timestamp_seconds",

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,13 +36,14 @@ final class NodeDirectory implements NodeStorage, Closeable {
   static final String IDENTITY_FILE = "identity";
   private static final String JOURNAL_DIRECTORY = "journal";
   private static final String STATE_DIRECTORY = "state";
-  private static final List<String> STORE_DIRECTORIES = List.of(JOURNAL_DIRECTORY, STATE_DIRECTORY);
+  static final List<String> STORE_DIRECTORIES = List.of(JOURNAL_DIRECTORY, STATE_DIRECTORY);
 
   private final DataDirectory dataDirectory;
   private final String nodeName;
   private final List<StoreVolume> volumes;
   private final DamagedCopies damagedCopies;
   private @Nullable NodeIdentity identity;
+  private @Nullable DiskLogStore logStore;
 
   private NodeDirectory(DataDirectory dataDirectory, String nodeName) {
     this.dataDirectory = dataDirectory;
@@ -92,14 +94,21 @@ final class NodeDirectory implements NodeStorage, Closeable {
     checkPath();
     DiskLogStore store =
         DiskLogStore.open(
-            context, FileSystemDirectory.open(getJournalPath()), BootClock.readBootId());
+            context,
+            FileSystemDirectory.open(getJournalPath()),
+            FileSystemDirectory.open(getStatePath()),
+            BootClock.readBootId());
     resources.add(store);
+    logStore = store;
     return store;
   }
 
   @Override
   public StateStore openStateStore(NodeContext context) throws IOException {
-    return StateStores.openStore(getStatePath(), context.clusterId(), context.settings());
+    StateStore store =
+        StateStores.openStore(getStatePath(), context.clusterId(), context.settings());
+    Objects.requireNonNull(logStore).setCompactionSource(store::getCompactionBytes);
+    return store;
   }
 
   @Override

@@ -14,15 +14,19 @@ import io.tenure.storage.DiskErrors;
 import io.tenure.storage.log.DiskFullException;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +80,19 @@ public final class NodeProcess extends ServerProcess {
     NodeProcess process = new NodeProcess(config, security, directory, startListener);
     process.startThread(config.name(), directory);
     return process;
+  }
+
+  /** Returns {@code dataDirectory} or the store in it whose disk has the least share free. */
+  public static File findFullestDirectory(Path dataDirectory) {
+    return Stream.concat(
+            Stream.of(dataDirectory),
+            NodeDirectory.STORE_DIRECTORIES.stream().map(dataDirectory::resolve))
+        .map(Path::toFile)
+        .filter(File::exists)
+        .min(
+            Comparator.comparingDouble(
+                file -> (double) file.getUsableSpace() / file.getTotalSpace()))
+        .orElse(dataDirectory.toFile());
   }
 
   /** Returns null until the process has started. */

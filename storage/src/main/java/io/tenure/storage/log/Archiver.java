@@ -133,9 +133,9 @@ final class Archiver {
 
   private void measureFreeSpace(Runnable callback) {
     worker.submit(
-        directory.directory()::getFreeBytes,
-        freeBytes -> {
-          space.setFreeBytes(freeBytes);
+        space::measureFreeSpace,
+        measured -> {
+          space.setFreeSpace(measured);
           callback.run();
           journal.retryWrites();
           startNextJob();

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * A {@link LogStore} made of one journal for all partitions and an archive. docs/formats/storage.md
@@ -106,10 +107,17 @@ public final class DiskLogStore implements LogStore, Closeable {
    */
   public static DiskLogStore open(NodeContext context, Directory directory, UUID bootId)
       throws IOException {
+    return open(context, directory, directory, bootId);
+  }
+
+  /** Opens a store that also watches the free space of {@code stateDirectory}. */
+  public static DiskLogStore open(
+      NodeContext context, Directory directory, Directory stateDirectory, UUID bootId)
+      throws IOException {
     return new DiskLogStore(
         context,
         bootId,
-        new DiskSpace(context.settings(), directory),
+        new DiskSpace(context.settings(), directory, stateDirectory),
         Recovery.recoverStore(context, directory));
   }
 
@@ -278,6 +286,11 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public boolean isReserveLow() {
+    return space.isReserveLow();
+  }
+
+  @Override
   public boolean mayLackHistory(int partition) {
     PartitionLog log = table.findLog(partition);
     return log != null
@@ -353,6 +366,14 @@ public final class DiskLogStore implements LogStore, Closeable {
   @Override
   public Duration estimateRetention() {
     return retention.estimateWindow();
+  }
+
+  /**
+   * Adds {@link io.tenure.runtime.StateStore#getCompactionBytes} to the reserve of the state's
+   * disk.
+   */
+  public void setCompactionSource(LongSupplier source) {
+    space.setCompactionSource(source);
   }
 
   /** Returns the size of the archive's files. */

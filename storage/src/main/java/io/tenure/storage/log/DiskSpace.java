@@ -7,24 +7,54 @@ import io.tenure.runtime.Worker;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last measured free space and the limits that derive from the size of the disk. Used on the
- * event loop.
+ * The last measured free space and the limits that derive from the size of the disk. History
+ * depends only on the journal's disk, and puts also on the state's. Used on the event loop.
  */
 final class DiskSpace {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
 
+  /**
+   * One measurement. The first two values are equal if both stores are on one disk.
+   *
+   * @param compactionBytes the part of {@code stateBytes} that the state store needs for itself
+   */
+  record FreeSpace(long journalBytes, long stateBytes, long compactionBytes) {}
+
+  private final Directory directory;
+  private final Directory stateDirectory;
   private final long totalBytes;
   private final long reserveBytes;
+  private final long stateTotalBytes;
+  private final long stateReserveBytes;
   private long freeBytes = Long.MAX_VALUE;
+  private long stateFreeBytes = Long.MAX_VALUE;
+  private long compactionBytes;
+  private volatile LongSupplier compactionSource = () -> 0;
 
-  DiskSpace(NodeSettings settings, Directory directory) throws IOException {
+  DiskSpace(NodeSettings settings, Directory directory, Directory stateDirectory)
+      throws IOException {
+    this.directory = directory;
+    this.stateDirectory = stateDirectory;
     totalBytes = directory.getTotalBytes();
     reserveBytes = settings.computeDiskReserveBytes(totalBytes);
-    setFreeBytes(directory.getFreeBytes());
+    stateTotalBytes = stateDirectory.getTotalBytes();
+    stateReserveBytes = settings.computeDiskReserveBytes(stateTotalBytes);
+    setFreeSpace(measureFreeSpace());
+  }
+
+  void setCompactionSource(LongSupplier source) {
+    compactionSource = source;
+  }
+
+  /** Blocks. Thread-safe. */
+  FreeSpace measureFreeSpace() throws IOException {
+    return new FreeSpace(
+        directory.getFreeBytes(), stateDirectory.getFreeBytes(), compactionSource.getAsLong());
   }
 
   /**
@@ -48,16 +78,33 @@ final class DiskSpace {
   }
 
   void setFreeBytes(long newFreeBytes) {
+    setFreeSpace(new FreeSpace(newFreeBytes, stateFreeBytes, compactionBytes));
+  }
+
+  void setFreeSpace(FreeSpace measured) {
     boolean wasNearlyFull = isNearlyFull();
-    freeBytes = newFreeBytes;
+    freeBytes = measured.journalBytes();
+    stateFreeBytes = measured.stateBytes();
+    compactionBytes = measured.compactionBytes();
     if (isNearlyFull() && !wasNearlyFull) {
-      LOGGER.warn(
-          "The disk has {} free bytes, below disk_reserve_bytes {}: refusing puts and deleting feed"
-              + " history",
-          freeBytes,
-          reserveBytes);
+      if (freeBytes < reserveBytes) {
+        LOGGER.warn(
+            "The disk has {} free bytes, below disk_reserve_bytes {}: refusing puts and deleting"
+                + " feed history",
+            freeBytes,
+            reserveBytes);
+      } else {
+        LOGGER.warn(
+            "The disk of {} has {} free bytes, below disk_reserve_bytes {} and {} bytes for a"
+                + " compaction: refusing puts",
+            stateDirectory,
+            stateFreeBytes,
+            stateReserveBytes,
+            compactionBytes);
+      }
     } else if (wasNearlyFull && !isNearlyFull()) {
-      LOGGER.info("The disk has {} free bytes: accepting puts again", freeBytes);
+      LOGGER.info(
+          "The disk has {} free bytes: accepting puts again", Math.min(freeBytes, stateFreeBytes));
     }
   }
 
@@ -74,11 +121,17 @@ final class DiskSpace {
   }
 
   DiskUsage getUsage() {
-    return new DiskUsage(Math.max(0, totalBytes - freeBytes), freeBytes - reserveBytes);
+    return new DiskUsage(
+        Math.max(0, stateTotalBytes - stateFreeBytes),
+        stateFreeBytes - compactionBytes - stateReserveBytes);
   }
 
   boolean isNearlyFull() {
-    return freeBytes < reserveBytes;
+    return freeBytes < reserveBytes || stateFreeBytes - compactionBytes < stateReserveBytes;
+  }
+
+  boolean isReserveLow() {
+    return freeBytes < reserveBytes / 2 || stateFreeBytes < stateReserveBytes / 2;
   }
 
   boolean isFull() {

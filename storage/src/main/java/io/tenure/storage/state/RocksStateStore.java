@@ -54,6 +54,9 @@ final class RocksStateStore implements StateStore {
   private static final int WRITE_BUFFER_COUNT = 2;
   private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
+  private static final long MIN_TABLE_BYTES = 1 << 20;
+  private static final int TABLES_PER_RESERVE = 32;
+
   /** The level below level 0 may grow to this many write buffers. */
   private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
 
@@ -79,6 +82,7 @@ final class RocksStateStore implements StateStore {
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final EncodedBatch encodedBatch;
   private final RocksScanner scanner;
+  private final SpaceReclaimer reclaimer;
   private final FlushBarrier flushBarrier;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
   private @Nullable SharedSnapshot lastSnapshot;
@@ -89,7 +93,9 @@ final class RocksStateStore implements StateStore {
       FlushBarrier flushBarrier,
       Options options,
       RocksDB database,
+      SpaceReclaimer reclaimer,
       long indexBudgetBytes) {
+    this.reclaimer = reclaimer;
     this.databasePath = databasePath;
     this.rateLimiter = rateLimiter;
     this.flushBarrier = flushBarrier;
@@ -108,6 +114,12 @@ final class RocksStateStore implements StateStore {
    * @throws IOException if the store has another cluster id or format version
    */
   static RocksStateStore open(Path path, UUID clusterId, long memoryBytes) throws IOException {
+    return open(path, clusterId, memoryBytes, /* reserveBytes= */ 0);
+  }
+
+  /** Opens a store whose compactions fit in {@code reserveBytes}, unless that is 0. */
+  static RocksStateStore open(Path path, UUID clusterId, long memoryBytes, long reserveBytes)
+      throws IOException {
     FileSystemDirectory directory = FileSystemDirectory.open(path);
     List<String> names = directory.listFiles();
     Path headerPath = path.resolve(HEADER_FILE_NAME);
@@ -133,15 +145,20 @@ final class RocksStateStore implements StateStore {
             .setRateLimiter(rateLimiter)
             .setListeners(List.of(flushBarrier))
             .setCreateIfMissing(!exists);
+    if (reserveBytes > 0) {
+      limitCompactions(options, reserveBytes);
+    }
     RocksStateStore store;
     try {
+      RocksDB database = RocksDB.open(options, databasePath.getName());
       store =
           new RocksStateStore(
               databasePath,
               rateLimiter,
               flushBarrier,
               options,
-              RocksDB.open(options, databasePath.getName()),
+              database,
+              new SpaceReclaimer(database, directory, reserveBytes),
               computeIndexBudgetBytes(memoryBytes));
     } catch (RocksDBException failure) {
       options.close();
@@ -191,6 +208,21 @@ final class RocksStateStore implements StateStore {
   /** By default a buffer takes about one checkpoint, so that a read probes few files of level 0. */
   private static long computeWriteBufferBytes(long memoryBytes) {
     return Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes / 4);
+  }
+
+  /**
+   * A compaction needs room for its output beside its input. After one has filled the disk, RocksDB
+   * refuses each one whose input exceeds the free space. The defaults suit a reserve of 2 GiB.
+   */
+  private static void limitCompactions(Options options, long reserveBytes) {
+    long tableBytes =
+        Math.clamp(reserveBytes / TABLES_PER_RESERVE, MIN_TABLE_BYTES, MAX_WRITE_BUFFER_BYTES);
+    long writeBufferBytes = Math.min(options.writeBufferSize(), tableBytes);
+    options
+        .setTargetFileSizeBase(tableBytes)
+        .setMaxCompactionBytes(tableBytes * TABLES_PER_RESERVE / 2)
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxBytesForLevelBase(BASE_LEVEL_WRITE_BUFFERS * writeBufferBytes);
   }
 
   private static Options createOptions(long memoryBytes) {
@@ -274,6 +306,15 @@ final class RocksStateStore implements StateStore {
     }
   }
 
+  @Override
+  public long getCompactionBytes() {
+    return reclaimer.measureCompactionBytes();
+  }
+
+  SpaceReclaimer getReclaimer() {
+    return reclaimer;
+  }
+
   /** Sets what must succeed before any batch becomes durable. */
   void setFlushBarrier(FlushBarrier.Action action) {
     flushBarrier.action = action;
@@ -343,6 +384,7 @@ final class RocksStateStore implements StateStore {
    */
   @Override
   public void close() {
+    reclaimer.close();
     openViews.forEach(RocksView::close);
     database.close();
     cachingReadOptions.close();

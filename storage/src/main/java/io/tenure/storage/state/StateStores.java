@@ -31,15 +31,18 @@ public final class StateStores {
     ValueLogOptions options =
         new ValueLogOptions(
             indexBytes, ValueLogOptions.MAX_SEGMENT_BYTES, 2 * settings.stateMemoryBytes);
-    return openStore(path, clusterId, settings.stateMemoryBytes - indexBytes, options);
+    long reserveBytes =
+        settings.computeDiskReserveBytes(FileSystemDirectory.open(path).getTotalBytes());
+    return openStore(
+        path, clusterId, settings.stateMemoryBytes - indexBytes, reserveBytes, options);
   }
 
   static StateStore openStore(
-      Path path, UUID clusterId, long rocksMemoryBytes, ValueLogOptions options)
+      Path path, UUID clusterId, long rocksMemoryBytes, long reserveBytes, ValueLogOptions options)
       throws IOException {
     Path valuesPath = path.resolve(VALUES_DIRECTORY);
     Directory values = FileSystemDirectory.open(valuesPath);
-    RocksStateStore ordered = RocksStateStore.open(path, clusterId, rocksMemoryBytes);
+    RocksStateStore ordered = RocksStateStore.open(path, clusterId, rocksMemoryBytes, reserveBytes);
     ValueLogStore store =
         ValueLogStore.open(
             ordered,
@@ -49,6 +52,7 @@ public final class StateStores {
             new SecureRandom());
     ordered.setFlushBarrier(store::syncValues);
     store.startBackgroundWork();
+    ordered.getReclaimer().start();
     return store;
   }
 }

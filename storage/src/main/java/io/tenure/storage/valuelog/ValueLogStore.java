@@ -196,6 +196,11 @@ public final class ValueLogStore implements StateStore {
   }
 
   @Override
+  public long getCompactionBytes() {
+    return ordered.getCompactionBytes();
+  }
+
+  @Override
   public void flushPaced() throws IOException {
     index.flushChanges(/* paced= */ true);
   }

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -283,6 +284,32 @@ final class RocksStateStoreTest {
         writeNumberedBatch(store, batchIndex);
       }
       assertThat(namesAtBarrier.get(1, TimeUnit.MINUTES)).noneMatch(name -> name.endsWith(".sst"));
+    }
+  }
+
+  /** No disk has {@code Long.MAX_VALUE} bytes free, and every disk has one. */
+  @ParameterizedTest
+  @CsvSource({"9223372036854775807, false", "9223372036854775807, true", "1, false"})
+  void freesDeletedRowsOnlyBelowReserve(long reserveBytes, boolean deletesRange) throws Exception {
+    try (RocksStateStore store = RocksStateStore.open(path, CLUSTER_ID, 16 << 20, reserveBytes)) {
+      for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+        writeNumberedBatch(store, batchIndex);
+      }
+      store.flush();
+      store.writeBatch(
+          batch -> {
+            if (deletesRange) {
+              batch.deleteRange(createKey(1), MAX_KEY);
+            } else {
+              IntStream.range(1, 10 * KEYS_PER_BATCH).forEach(i -> batch.delete(createKey(i)));
+            }
+          });
+      store.flush();
+      assertThat(store.getCompactionBytes()).isGreaterThan(500_000);
+      store.getReclaimer().runStep();
+      assertThat(store.getProperty("rocksdb.live-sst-files-size") < 10_000)
+          .isEqualTo(reserveBytes > 1);
+      assertThat(scanRows(store.openView(), new byte[0], MAX_KEY)).hasSize(1);
     }
   }
 

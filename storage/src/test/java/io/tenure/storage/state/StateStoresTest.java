@@ -40,7 +40,11 @@ final class StateStoresTest {
   /** The index has memory for most rows, and the log turns over every few dozen batches. */
   private static StateStore openStore(Path path) throws IOException {
     return StateStores.openStore(
-        path, CLUSTER_ID, 1 << 20, new ValueLogOptions(40_000, 256 << 10, 0));
+        path,
+        CLUSTER_ID,
+        1 << 20,
+        /* reserveBytes= */ 0,
+        new ValueLogOptions(40_000, 256 << 10, 0));
   }
 
   @Test

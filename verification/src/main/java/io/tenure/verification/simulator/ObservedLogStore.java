@@ -222,6 +222,11 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public boolean isReserveLow() {
+    return store.isReserveLow();
+  }
+
+  @Override
   public boolean mayLackHistory(int partition) {
     return store.mayLackHistory(partition);
   }

@@ -11,9 +11,15 @@ import io.tenure.runtime.Message;
  *
  * @param syncLatencyNanos the recent duration of a sync, or 0 if the journal is idle
  * @param clockNanos the sender's node clock
+ * @param reserveLow whether half of the disk's reserve is spent; it is encoded only if true
  */
 public record Pong(
-    Ping ping, long leaseNanos, long syncLatencyNanos, boolean diskNearlyFull, long clockNanos)
+    Ping ping,
+    long leaseNanos,
+    long syncLatencyNanos,
+    boolean diskNearlyFull,
+    long clockNanos,
+    boolean reserveLow)
     implements Message {
   @Override
   public int getType() {
@@ -27,6 +33,9 @@ public record Pong(
     writer.writeVarLong(syncLatencyNanos);
     writer.writeBoolean(diskNearlyFull);
     writer.writeLong(clockNanos);
+    if (reserveLow) {
+      writer.writeBoolean(true);
+    }
   }
 
   public static Pong decode(ByteReader reader) {
@@ -35,6 +44,7 @@ public record Pong(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.readLong());
+        reader.readLong(),
+        reader.getRemaining() > 0 && reader.readBoolean());
   }
 }

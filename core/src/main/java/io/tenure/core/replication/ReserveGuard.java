@@ -1,0 +1,132 @@
+package io.tenure.core.replication;
+
+import io.tenure.core.replication.message.Append;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.EffectReader;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.RecordBody;
+import io.tenure.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Suspends a learner whose disk has spent half of its reserve, as long as two other replicas serve
+ * the partition. The rest of the reserve is for partitions that need this node (R16).
+ *
+ * <p>It resumes from a snapshot. The missed records may hold far more than the state does, as when
+ * the space has returned because keys were deleted. No deletion reaches it meanwhile, so while the
+ * disk stays nearly full it asks the primary to discard its outdated data.
+ */
+final class ReserveGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReserveGuard.class);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Covers the time in which deleted keys free their space. */
+  private static final long MIN_DISCARD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The requests to discard are spread over this time, so that they end once there is space. */
+  private static final long MAX_DISCARD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private enum State {
+    STREAMING,
+    SUSPENDED,
+    AWAITING_SNAPSHOT
+  }
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private State state = State.STREAMING;
+
+  /** The commit index that the snapshot reaches at least, or 0 until an append has stated it. */
+  private long snapshotIndex;
+
+  private long discardNanos;
+  private boolean checkScheduled;
+
+  ReserveGuard(EventLoop loop, Replica replica) {
+    this.loop = loop;
+    this.replica = replica;
+  }
+
+  /** Returns false if the secondary must ignore {@code append}. */
+  boolean admitAppend(PrimaryLink link, Append append) {
+    if (state == State.STREAMING
+        && link.isReserveLow()
+        && replica.isSpareLearner()
+        && hasPut(append)) {
+      LOGGER.warn(
+          "Partition {} stops storing records until the disk is above disk_reserve_bytes",
+          replica.getLog().getPartition());
+      state = State.SUSPENDED;
+      scheduleDiscard();
+    }
+    if (append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY) {
+      state = State.STREAMING; // The partition is blocked without this replica.
+    }
+    if (state == State.STREAMING || append.order() == Append.Order.DISCARD) {
+      return true;
+    }
+    if (state == State.AWAITING_SNAPSHOT) {
+      snapshotIndex = snapshotIndex == 0 ? append.commitIndex() : snapshotIndex;
+      if (replica.getLog().getCommitIndex() >= snapshotIndex) {
+        state = State.STREAMING;
+        return true;
+      }
+      replica
+          .getTransfer()
+          .downloadSnapshot(link.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ false);
+    }
+    scheduleCheck();
+    return false;
+  }
+
+  private static boolean hasPut(Append append) {
+    for (LogRecord record : append.records()) {
+      for (EffectReader effects = RecordBody.openEffects(record); effects.readNext(); ) {
+        if (effects.getKind() == EffectKind.PUT) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      loop.schedule(CHECK_INTERVAL_NANOS, this::checkConditions);
+    }
+  }
+
+  private void checkConditions() {
+    checkScheduled = false;
+    Secondary secondary = replica.getSecondary();
+    if (state == State.STREAMING || secondary == null) {
+      return; // The next append schedules the check again.
+    }
+    if (!replica.isSpareLearner()) {
+      state = State.STREAMING;
+      replica.getTransfer().cancelSnapshotDownload();
+      secondary.requestResend();
+      return;
+    }
+    if (state == State.SUSPENDED && !secondary.getLink().isDiskNearlyFull()) {
+      state = State.AWAITING_SNAPSHOT;
+      snapshotIndex = 0;
+      secondary.requestResend();
+    } else if (state == State.SUSPENDED && loop.getNanos() >= discardNanos) {
+      scheduleDiscard();
+      if (replica.getLog().getLastIndex() > 0) {
+        replica.requestDiscard();
+      }
+    }
+    scheduleCheck();
+  }
+
+  private void scheduleDiscard() {
+    discardNanos =
+        loop.getNanos()
+            + loop.getRandom().nextLong(MIN_DISCARD_DELAY_NANOS, MAX_DISCARD_DELAY_NANOS);
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.verification.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.TenureClient;
+import io.tenure.core.Counters;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Puts that two other replicas can store leave a node half of its reserve (R16). */
+class DiskReserveTest {
+  private static final long RESERVE_BYTES = 16 << 20;
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(10);
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1,
+          spec -> {
+            spec.nodeSettings.diskReserveBytes = RESERVE_BYTES;
+            spec.nodeSettings.journalSegmentBytes = 256 << 10;
+            spec.managerSettings.primaryBalanceDelay = Duration.ofDays(1);
+          });
+  private final TenureClient client = cluster.connectClient().getApi();
+  private final List<SimulatedNode> secondaries = cluster.getSecondaries(0);
+  private final SimulatedNode fullNode = secondaries.getFirst();
+
+  @Test
+  void fullNodeStopsStoringPutsAndRejoinsWithSpace() {
+    suspendFullNode();
+    fullNode.setFreeBytes(1L << 40);
+    cluster.awaitHealthy();
+    assertThat(cluster.getConfig(0).inSync()).contains(fullNode.getMember());
+    assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+  }
+
+  @Test
+  void suspendedNodeJoinsWhenAnotherMemberFails() {
+    suspendFullNode();
+    secondaries.getLast().kill();
+    cluster.awaitResult(client.deleteAsync("key"));
+    assertThat(cluster.getConfig(0).inSync()).contains(fullNode.getMember());
+  }
+
+  @Test
+  void suspendedNodeDiscardsOutdatedDataWhileItsDiskStaysFull() {
+    suspendFullNode();
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isOne();
+    fullNode.setFreeBytes(1L << 40);
+    cluster.awaitHealthy();
+  }
+
+  private void suspendFullNode() {
+    fullNode.setFreeBytes(RESERVE_BYTES / 4);
+    cluster.runFor(SETTLE_TIME);
+    long lastIndex = fullNode.getLog(0).getLastIndex();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 20; index++) {
+      byte[] value = new byte[10_000];
+      random.nextBytes(value);
+      cluster.awaitResult(client.putAsync("key", value));
+    }
+    cluster.runFor(SETTLE_TIME);
+    assertThat(cluster.getConfig(0).inSync()).doesNotContain(fullNode.getMember());
+    assertThat(fullNode.getLog(0).getLastIndex()).isLessThanOrEqualTo(lastIndex);
+  }
+}
