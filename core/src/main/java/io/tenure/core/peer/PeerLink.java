@@ -222,6 +222,13 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   }
 
   @Override
+  public void confirmDigest(DigestReport report) {
+    if (connection != null) {
+      connection.send(report);
+    }
+  }
+
+  @Override
   public boolean useLease(long nowNanos, ClockRange clockRange) {
     if (nowNanos - lastPingNanos > leaseNanos / 2) {
       deferPing();

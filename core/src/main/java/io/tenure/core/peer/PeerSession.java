@@ -5,6 +5,7 @@ import io.tenure.core.RunningClock;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.replication.PrimaryLink;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.DigestReport;
 import io.tenure.core.replication.message.Ping;
 import io.tenure.core.replication.message.Pong;
 import io.tenure.protocol.FrameTypes;
@@ -96,6 +97,10 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
       case FrameTypes.APPEND -> {
         Append append = Append.decode(body);
         peers.getReplica(append.partition()).handleAppend(this, append);
+      }
+      case FrameTypes.DIGEST -> {
+        DigestReport report = DigestReport.decode(body);
+        peers.getReplica(report.partition()).confirmDigest(report);
       }
       case FrameTypes.PING -> grantLease(Ping.decode(body));
       default ->

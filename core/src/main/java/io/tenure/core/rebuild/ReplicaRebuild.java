@@ -116,7 +116,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
    * Installs the staged snapshot, unless the log reaches it: that log may hold acknowledged records
    * beyond it (R6).
    */
-  void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink) {
+  void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink, int sourceNodeId) {
     snapshotDownload = null;
     Secondary secondary = replica.getSecondary();
     if (secondary == null || !secondary.isTimeCountedThrough(position.index())) {
@@ -130,6 +130,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
       return;
     }
     beginReplacement();
+    log.getState().setSourceNodeId(sourceNodeId);
     // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
     store.requestSync(() -> commitSnapshot(sink));
   }

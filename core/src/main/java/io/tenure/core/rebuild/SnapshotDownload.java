@@ -17,6 +17,7 @@ final class SnapshotDownload extends Download {
   private final SnapshotSpace space;
   private final ReplicaRebuild rebuild;
   private final ReplicaLog log;
+  private final int sourceNodeId;
   private final long primaryEpoch;
   private final ByteWriter receivedRows = new ByteWriter();
   private PartitionState.@Nullable SnapshotSink sink;
@@ -34,6 +35,7 @@ final class SnapshotDownload extends Download {
     this.space = transfers.getSnapshotSpace();
     this.rebuild = rebuild;
     this.log = log;
+    this.sourceNodeId = sourceNodeId;
     this.primaryEpoch = primaryEpoch;
   }
 
@@ -86,7 +88,7 @@ final class SnapshotDownload extends Download {
       receivedRows.truncate(0);
     } else {
       end();
-      rebuild.installSnapshot(chunk.position(), sink);
+      rebuild.installSnapshot(chunk.position(), sink, sourceNodeId);
     }
   }
 

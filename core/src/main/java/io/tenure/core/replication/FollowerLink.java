@@ -1,6 +1,7 @@
 package io.tenure.core.replication;
 
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.DigestReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.request.ClockRange;
 
@@ -38,6 +39,11 @@ public interface FollowerLink {
 
   /** Sends {@code append}, or drops it if there is no connection. */
   void sendAppend(Append append);
+
+  /**
+   * Returns the follower's {@code report}, which all replicas have confirmed, if it is connected.
+   */
+  void confirmDigest(DigestReport report);
 
   /** Returns whether a stream may send records without bypassing a blocked one. */
   boolean isWritable();

@@ -49,6 +49,9 @@ public final class Replica implements ReplicaLog.Listener {
   /** When a primary last sent records, or else when this incarnation started (R11). */
   private long lastRecordNanos;
 
+  /** The scrub record of the last digest, or 0 if the state was replaced since. */
+  private long digestIndex;
+
   private @Nullable Divergence divergence;
   private boolean hadRole;
   private @Nullable Primary primary;
@@ -250,6 +253,15 @@ public final class Replica implements ReplicaLog.Listener {
     }
   }
 
+  /**
+   * Notes that all digests equalled {@code report}, so this state no longer depends on its source.
+   */
+  public void confirmDigest(DigestReport report) {
+    if (report.index() == digestIndex && !transfer.isReplacing()) {
+      log.getState().setSourceNodeId(PartitionConfig.NO_NODE);
+    }
+  }
+
   Acknowledgement createAcknowledgement(
       long round,
       Acknowledgement.Status status,
@@ -279,6 +291,7 @@ public final class Replica implements ReplicaLog.Listener {
   }
 
   public void reportLogReset() {
+    digestIndex = 0;
     listener.onLogReset(partition);
   }
 
@@ -298,9 +311,13 @@ public final class Replica implements ReplicaLog.Listener {
     }
     listener.onCommitted(partition, record);
     if (record.getKind() == LogRecord.Kind.SCRUB && isInSync()) {
+      int sourceNodeId = log.getState().getSourceNodeId();
+      digestIndex = record.getIndex();
       log.getState()
           .computeDigest(
-              digest -> handleDigest(self, new DigestReport(partition, record.getIndex(), digest)));
+              digest ->
+                  handleDigest(
+                      self, new DigestReport(partition, record.getIndex(), digest, sourceNodeId)));
     }
   }
 

@@ -23,6 +23,7 @@ final class Scrub {
   private final Membership membership;
   private final Replica replica;
   private final Map<Member, Long> digests = new LinkedHashMap<>();
+  private final Map<Member, DigestReport> copyReports = new LinkedHashMap<>();
   private List<Member> members = List.of();
   private long index;
   private long dueNanos;
@@ -46,6 +47,7 @@ final class Scrub {
     dueNanos = nowNanos + node.settings().scrubInterval.toNanos();
     members = membership.getConfig().inSync();
     digests.clear();
+    copyReports.clear();
   }
 
   void addDigest(Member member, DigestReport report) {
@@ -57,10 +59,14 @@ final class Scrub {
               : Divergence.DAMAGED);
     } else if (report.index() == index
         && members.contains(member)
-        && digests.put(member, report.digest()) == null
-        && digests.size() == members.size()) {
-      node.counters().increment(Counters.Event.SCRUBS_COMPLETED);
-      compareDigests();
+        && digests.put(member, report.digest()) == null) {
+      if (report.hasSource()) {
+        copyReports.put(member, report);
+      }
+      if (digests.size() == members.size()) {
+        node.counters().increment(Counters.Event.SCRUBS_COMPLETED);
+        compareDigests();
+      }
     }
   }
 
@@ -73,6 +79,7 @@ final class Scrub {
                         <= members.size())
             .toList();
     if (outvoted.isEmpty()) {
+      copyReports.forEach(this::confirmCopy);
       return;
     }
     node.counters().increment(Counters.Event.SCRUB_MISMATCHES);
@@ -81,10 +88,32 @@ final class Scrub {
         membership.getConfig().partition(),
         index,
         digests);
-    if (outvoted.size() == members.size()) {
-      return;
+    if (members.stream().filter(member -> outvotes(member, outvoted)).count() > outvoted.size()) {
+      outvoted.forEach(member -> markDivergent(member, Divergence.OUTVOTED));
+    } else {
+      LOGGER.error(
+          "Partition {} keeps all replicas, because no independent majority agrees; unconfirmed"
+              + " copies: {}",
+          membership.getConfig().partition(),
+          copyReports);
     }
-    outvoted.forEach(member -> markDivergent(member, Divergence.OUTVOTED));
+  }
+
+  /** A snapshot copies a wrong row too, so its receiver counts only against its own source. */
+  private boolean outvotes(Member member, List<Member> outvoted) {
+    DigestReport copy = copyReports.get(member);
+    return !outvoted.contains(member)
+        && (copy == null
+            || outvoted.stream().anyMatch(other -> other.nodeId() == copy.sourceNodeId()));
+  }
+
+  private void confirmCopy(Member member, DigestReport report) {
+    FollowerStream stream = membership.findStream(member);
+    if (stream != null) {
+      stream.getLink().confirmDigest(report);
+    } else if (member.equals(membership.getConfig().primary())) {
+      replica.confirmDigest(report);
+    }
   }
 
   private void markDivergent(Member member, Divergence divergence) {

@@ -60,6 +60,15 @@ public interface PartitionState {
   void checkRows(Consumer<Boolean> callback);
 
   /**
+   * Returns the node from whose snapshot this state descends. Returns {@code
+   * PartitionConfig.NO_NODE} if there is none, or if a scrub has since found all replicas equal.
+   */
+  int getSourceNodeId();
+
+  /** Replaces that node id. It becomes durable no later than any subsequent change. */
+  void setSourceNodeId(int nodeId);
+
+  /**
    * Moves the applied position to {@code position} after a forced recovery, ends all leases and
    * locks (R15), and deletes the rows that fail their checksum.
    *

@@ -231,6 +231,43 @@ class LatentDamageTest {
         .isEqualTo(version);
   }
 
+  @Test
+  void keepsIntactReplicaThatWrongReplicaAndItsCopyOutvote() {
+    startWithShortHistory();
+    SimulatedNode primary = cluster.getPrimary(0);
+    SimulatedNode learner = cluster.getSecondaries(0).getFirst();
+    SimulatedNode intact = cluster.getSecondaries(0).getLast();
+    Runnable reversion = prepareLostWrite(primary);
+    learner.kill();
+    learner.wipeDisk();
+    cluster.runFor(Duration.ofSeconds(1));
+    reversion.run();
+    learner.start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(learner.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    learner.kill();
+    learner.start();
+    long mismatchCount = cluster.getCount(Counters.Event.SCRUB_MISMATCHES);
+    cluster.runFor(SETTLE_TIME.multipliedBy(2));
+    assertThat(cluster.getCount(Counters.Event.SCRUB_MISMATCHES)).isGreaterThan(mismatchCount);
+    assertThat(intact.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
+  }
+
+  @Test
+  void countsVoteOfCopyOnceScrubHasConfirmedIt() {
+    startWithShortHistory();
+    SimulatedNode learner = cluster.getSecondaries(0).getFirst();
+    SimulatedNode third = cluster.getSecondaries(0).getLast();
+    learner.kill();
+    learner.wipeDisk();
+    learner.start();
+    cluster.runFor(SETTLE_TIME.multipliedBy(2));
+    assertThat(learner.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    prepareLostWrite(third).run();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(third.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rebuildsFromAnotherReplicaIfSnapshotFindsDamage(boolean storeReportsDamage) {
@@ -319,6 +356,27 @@ class LatentDamageTest {
               spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
             });
     writePartitions();
+  }
+
+  /** Starts one partition whose new replicas need a snapshot. */
+  private void startWithShortHistory() {
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            spec -> {
+              spec.nodeSettings.retentionBytes = 1024;
+              spec.nodeSettings.scrubInterval = Duration.ofSeconds(2);
+              spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
+            });
+    writePartitions();
+  }
+
+  /** Changes a key, and returns the action that undoes that in the store of {@code node}. */
+  private Runnable prepareLostWrite(SimulatedNode node) {
+    Runnable reversion = node.prepareRowReversion(keys.getFirst());
+    cluster.awaitResult(client.putAsync(keys.getFirst(), "new"));
+    cluster.runFor(SETTLE_TIME);
+    return reversion;
   }
 
   private void writePartitions() {

@@ -13,6 +13,7 @@ import java.util.Arrays;
  * 1 partition                        keyspace number and {@link PartitionHeader}
  * 2 partition                        the number of a keyspace that is being staged
  * 3 partition number section suffix  the rows of a keyspace
+ * 4 partition                        the node whose snapshot the state is from, until a scrub confirms it
  * </pre>
  */
 public record Keyspace(int partition, byte number) {
@@ -20,6 +21,7 @@ public record Keyspace(int partition, byte number) {
   public static final byte HEADER_TAG = 1;
   public static final byte STAGING_TAG = 2;
   private static final byte ROW_TAG = 3;
+  public static final byte SOURCE_TAG = 4;
 
   // Sections, in the order in which they are restored.
   public static final int LEASES = 0;
@@ -65,6 +67,10 @@ public record Keyspace(int partition, byte number) {
 
   public byte[] getStagingKey() {
     return new byte[] {STAGING_TAG, (byte) (partition >> 8), (byte) partition};
+  }
+
+  public byte[] getSourceKey() {
+    return new byte[] {SOURCE_TAG, (byte) (partition >> 8), (byte) partition};
   }
 
   public byte[] getSectionStart(int section) {

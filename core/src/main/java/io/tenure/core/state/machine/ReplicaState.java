@@ -11,9 +11,11 @@ import io.tenure.core.state.serving.PrimaryState;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Invariants;
 import io.tenure.runtime.StateStore;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ final class ReplicaState implements PartitionState {
   private @Nullable PrimaryState primary;
   private @Nullable SnapshotInstaller installer;
   private byte lastKeyspaceNumber;
+  private int sourceNodeId = PartitionConfig.NO_NODE;
 
   ReplicaState(StateResources resources, CommittedState committed) {
     this.resources = resources;
@@ -125,6 +128,34 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public int getSourceNodeId() {
+    return sourceNodeId;
+  }
+
+  @Override
+  public void setSourceNodeId(int nodeId) {
+    if (nodeId == sourceNodeId) {
+      return;
+    }
+    sourceNodeId = nodeId;
+    byte[] key = committed.keyspace.getSourceKey();
+    byte[] value =
+        ByteBuffer.allocate(1 + Integer.BYTES)
+            .put(committed.keyspace.number())
+            .putInt(nodeId)
+            .array();
+    resources.writer.submitChange(
+        nodeId == PartitionConfig.NO_NODE
+            ? batch -> batch.delete(key)
+            : batch -> batch.put(key, value, 0, value.length),
+        () -> {});
+  }
+
+  void restoreSourceNodeId(int nodeId) {
+    sourceNodeId = nodeId;
+  }
+
+  @Override
   public void rebase(
       LogPosition position, long timeMicros, long lockHoldoffEndMicros, Runnable onDurable) {
     checkNotServing();
@@ -143,6 +174,7 @@ final class ReplicaState implements PartitionState {
   public void clear(Runnable onDurable) {
     byte[] headerKey = committed.keyspace.getHeaderKey();
     replaceState(createEmptyState(), batch -> batch.delete(headerKey), onDurable);
+    setSourceNodeId(PartitionConfig.NO_NODE);
   }
 
   /**

@@ -53,6 +53,15 @@ public final class StateMachines implements StateService {
           readKeyspaceRows(view, Keyspace.HEADER_TAG).entrySet()) {
         machines.restoreState(view, header.getKey(), header.getValue());
       }
+      for (Map.Entry<Keyspace, ByteReader> source :
+          readKeyspaceRows(view, Keyspace.SOURCE_TAG).entrySet()) {
+        ReplicaState replica = machines.replicas.get(source.getKey().partition());
+        if (replica != null) {
+          replica.restoreSourceNodeId(source.getValue().readInt());
+        } else {
+          rows.writeBatch(batch -> batch.delete(source.getKey().getSourceKey()));
+        }
+      }
       for (Keyspace staged : readKeyspaceRows(view, Keyspace.STAGING_TAG).keySet()) {
         rows.writeBatch(staged::deleteStagedRows);
       }
