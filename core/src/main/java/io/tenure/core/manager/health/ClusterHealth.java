@@ -164,7 +164,7 @@ public final class ClusterHealth {
             .sorted(Comparator.comparingInt(Member::nodeId))
             .toList();
     if (!failedMembers.isEmpty()) {
-      Remedy remedy = findRemedy(config, failedMembers);
+      Remedy remedy = findRemedy(config);
       return new PartitionHealth(
           HealthState.UNAVAILABLE,
           failedMembers.stream().map(this::describeFailure).collect(Collectors.joining(", "))
@@ -312,7 +312,7 @@ public final class ClusterHealth {
         + (unreachableNodeIds.contains(node.id()) ? " is unreachable" : " restarted");
   }
 
-  private Remedy findRemedy(PartitionConfig config, List<Member> failedMembers) {
+  private Remedy findRemedy(PartitionConfig config) {
     if (managerStatus == null) {
       return new Remedy(
           "failover needs a manager leader, and none answers",
