@@ -4,11 +4,16 @@ Found by a model tester of the storage engine. One sector of an archive file or 
 
 **Cause.** Only a bad checksum or a short file counted as damage. Disks and checksumming file systems report damage as a failed read.
 
-**Fix.** `FileSystemFile.read`, which all of Tenure's own store files use, repeats such a read once and then throws `DataDamagedException` with the file and offset. The existing repairs take over from there. The errors
-are `EIO`, `EBADMSG`, `EUCLEAN`, `ENODATA` and `EILSEQ`. RocksDB's two kinds of read are classified alike. A failed write or sync still ends the process.
+**First attempt.** Any read that failed twice counted as damage. That [destroyed intact data](read_errors_destroy_intact_data.md) when a device failed for some seconds.
 
-In the value log, such a failure is the damage of one row. The garbage collector, which reads many records at once, reads them again one by one and relocates an unreadable one as zeros. That fails its checksum later, and the bad sector is freed.
+**Fix.** Such a read throws `UnreadableDataException`, with the file and offset. It starts only the two repairs that give nothing up without another copy:
 
-**Cost.** A device that fails two reads and then recovers causes a needless repair. None deletes a last copy.
+- A row of the value log is damage of its replica, which is deleted only once two others are in sync. The garbage collector leaves the row where it is.
+- An archive block is replaced by a peer's records. If none arrive within 10 s, the process ends.
 
-**Tests.** `FileSystemDirectoryTest.reportsUnreadableSectorAsDamage`, `ValueLogStoreTest.confinesUnreadableRecordToItsRowAlsoWhenItIsRelocated` and `RocksStateStoreTest.classifiesErrorsOfOperatingSystem`.
+**Limit.** An unreadable sector in the journal, a manifest, an archive file's index or a RocksDB table still ends the process at each read. The only repair there gives up history or whole stores, and
+a node cannot tell a bad sector from an outage. The message names the file, and the operator deletes `identity` to have the node rebuilt.
+
+**Cost.** An outage of a device can cause the needless rebuild of a replica.
+
+**Tests.** `DamageDetectionTest.replacesUnreadableBlockFromPeer`, `ValueLogStoreTest.collectorKeepsRowsThatItCannotRead` and `FileSystemDirectoryTest.distinguishesFailedReadFromDamage`.

@@ -2,7 +2,6 @@ package io.tenure.storage.disk;
 
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 
-import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.DiskFile;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -107,11 +106,7 @@ public final class FileOperations {
         file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
   }
 
-  /**
-   * Returns the content of {@code file}.
-   *
-   * @throws DataDamagedException if the disk cannot read it
-   */
+  /** Returns the content of {@code file}, and names the file if the disk cannot read it. */
   public static byte[] readFile(Path file) throws IOException {
     try (DiskFile input = FileSystemFile.openForReading(file)) {
       byte[] content = new byte[Math.toIntExact(input.getSize())];

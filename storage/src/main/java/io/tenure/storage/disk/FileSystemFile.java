@@ -1,6 +1,6 @@
 package io.tenure.storage.disk;
 
-import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.runtime.DiskFile;
 import io.tenure.storage.DiskErrors;
 import java.io.EOFException;
@@ -51,7 +51,7 @@ final class FileSystemFile implements DiskFile {
     }
   }
 
-  /** A sector that the disk fails to read twice is damaged, like one that fails its checksum. */
+  /** Names the file and the offsets of a read that the disk fails twice. */
   private int readWithRetry(ByteBuffer target, long offset) throws IOException {
     for (boolean firstAttempt = true; ; firstAttempt = false) {
       try {
@@ -61,7 +61,7 @@ final class FileSystemFile implements DiskFile {
           throw failure;
         }
         if (!firstAttempt) {
-          throw new DataDamagedException(
+          throw new UnreadableDataException(
               "file %s is unreadable between offsets %d and %d: %s"
                   .formatted(path, offset, offset + target.remaining(), failure.getMessage()),
               failure);

@@ -1,6 +1,7 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Checksums;
@@ -71,7 +72,7 @@ final class ArchiveReader implements Closeable {
         location = header.previousLocation();
         lastIndex = Math.min(lastIndex, header.firstIndex() - 1);
       }
-    } catch (DataDamagedException failure) {
+    } catch (DataDamagedException | UnreadableDataException failure) {
       if (collector.isBackward()) {
         readBlocks(blocks, fromIndex, toIndex, collector); // They follow the damage.
       }
@@ -90,21 +91,21 @@ final class ArchiveReader implements Closeable {
       try {
         collector.addRecords(
             decodeRecords(block.header, readPayload(block.header), fromIndex, toIndex));
-      } catch (DataDamagedException failure) {
+      } catch (DataDamagedException | UnreadableDataException failure) {
         throw new DamagedBlockException(block.header.location(), block.lastIndex, failure);
       }
     }
   }
 
-  /** Returns those of {@code blocks} that fail a checksum. */
-  static Map<ArchiveBlock, DataDamagedException> findDamagedBlocks(
+  /** Returns those of {@code blocks} that fail a checksum or a read. */
+  static Map<ArchiveBlock, IOException> findDamagedBlocks(
       LogDirectory directory, List<ArchiveBlock> blocks) throws IOException {
-    Map<ArchiveBlock, DataDamagedException> failures = new LinkedHashMap<>();
+    Map<ArchiveBlock, IOException> failures = new LinkedHashMap<>();
     try (ArchiveReader reader = new ArchiveReader(directory)) {
       for (ArchiveBlock block : blocks) {
         try {
           reader.readPayload(reader.readHeader(block.location()));
-        } catch (DataDamagedException failure) {
+        } catch (DataDamagedException | UnreadableDataException failure) {
           failures.put(block, failure);
         }
       }

@@ -1,13 +1,15 @@
 package io.tenure.storage.log;
 
-import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.DiskFile;
+import io.tenure.storage.FileHeader;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +22,11 @@ final class ArchiveRewriter {
   /** No file has id 0, so recovery deletes this one. */
   private static final String TEMPORARY_NAME = ArchiveFile.formatName(0);
 
-  private static final int MIN_READ_BYTES = 4096;
-
   private ArchiveRewriter() {}
 
   /**
-   * Returns the bytes of {@code block} with its first {@code records}. Returns null if they are not
-   * that block's, or take more than {@code maxBytes}.
+   * Returns {@code block} with its first {@code records}, padded to {@code maxBytes}. Returns null
+   * if they are not that block's, or take more than {@code maxBytes}.
    */
   static byte @Nullable [] encodeBlock(ArchiveBlock block, List<LogRecord> records, int maxBytes) {
     ByteWriter raw = new ByteWriter();
@@ -60,26 +60,29 @@ final class ArchiveRewriter {
             Checksums.computeChecksum(payload, 0, payload.length))
         .encode(output);
     output.writeRaw(payload, 0, payload.length);
-    return output.toByteArray();
+    return Arrays.copyOf(output.toByteArray(), maxBytes);
   }
 
-  /** Replaces {@code file} atomically and durably. Blocks. */
+  /** Replaces {@code file} atomically and durably. It fails unless all else is readable. Blocks. */
   static void replaceBlocks(
-      LogDirectory directory, ArchiveFile file, Map<Long, byte[]> blocksByLocation)
+      LogDirectory directory, ArchiveFile file, NavigableMap<Long, byte[]> blocksByLocation)
       throws IOException {
     String name = ArchiveFile.formatName(file.id());
     try {
       try (DiskFile source = directory.openFile(name);
           DiskFile target = directory.openFile(TEMPORARY_NAME)) {
-        for (int offset = 0; offset < file.fileBytes(); offset += LogDirectory.BULK_SYNC_BYTES) {
-          int length = Math.min(LogDirectory.BULK_SYNC_BYTES, file.fileBytes() - offset);
-          directory.writeBytes(target, offset, readAvailable(source, name, offset, length), length);
-          target.sync();
-        }
+        byte[] header =
+            FileHeader.encode(ArchiveFile.MAGIC, directory.clusterId(), new ByteWriter(0));
+        directory.writeBytes(target, 0, header, header.length);
+        int offset = header.length;
         for (Map.Entry<Long, byte[]> block : blocksByLocation.entrySet()) {
+          int blockOffset = ArchiveBlock.toOffset(block.getKey());
+          copyRange(directory, name, source, target, offset, blockOffset);
           byte[] bytes = block.getValue();
-          directory.writeBytes(target, ArchiveBlock.toOffset(block.getKey()), bytes, bytes.length);
+          directory.writeBytes(target, blockOffset, bytes, bytes.length);
+          offset = blockOffset + bytes.length;
         }
+        copyRange(directory, name, source, target, offset, file.fileBytes());
         target.sync();
       }
       directory.renameFile(TEMPORARY_NAME, name);
@@ -90,19 +93,21 @@ final class ArchiveRewriter {
     directory.directory().sync();
   }
 
-  /** Returns zeros for an unreadable sector, whose blocks then fail their checksums. */
-  private static byte[] readAvailable(DiskFile file, String name, int offset, int length)
+  private static void copyRange(
+      LogDirectory directory,
+      String name,
+      DiskFile source,
+      DiskFile target,
+      int startOffset,
+      int endOffset)
       throws IOException {
-    try {
-      return LogDirectory.readBytes(file, name, offset, length);
-    } catch (DataDamagedException _) {
-      byte[] bytes = new byte[length];
-      for (int start = 0; length > MIN_READ_BYTES && start < length; start += MIN_READ_BYTES) {
-        int partBytes = Math.min(MIN_READ_BYTES, length - start);
-        System.arraycopy(
-            readAvailable(file, name, offset + start, partBytes), 0, bytes, start, partBytes);
+    for (int offset = startOffset; offset < endOffset; offset += LogDirectory.BULK_SYNC_BYTES) {
+      int length = Math.min(LogDirectory.BULK_SYNC_BYTES, endOffset - offset);
+      directory.writeBytes(
+          target, offset, LogDirectory.readBytes(source, name, offset, length), length);
+      if (length == LogDirectory.BULK_SYNC_BYTES) {
+        target.sync();
       }
-      return bytes;
     }
   }
 }

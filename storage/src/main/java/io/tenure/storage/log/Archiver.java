@@ -8,7 +8,6 @@ import io.tenure.storage.FileHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -386,7 +385,7 @@ final class Archiver {
     if (file == null || space.isFull()) {
       return false;
     }
-    Map<Long, byte[]> blocksByLocation = repairs.getReplacements(file.id());
+    NavigableMap<Long, byte[]> blocksByLocation = repairs.getReplacements(file.id());
     space.submitWrite(
         worker,
         () -> {

@@ -2,9 +2,11 @@ package io.tenure.storage.log;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
-import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.HistorySource;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.log.LogRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -25,10 +27,14 @@ import org.slf4j.LoggerFactory;
  * <p>Reads wait for a repair. If it takes long, the log's records up to the block are hidden: they
  * are not retained for this node's readers, but stay on disk and can repair other replicas. Only if
  * no replica has the block does {@link ArchiveDamage} drop them.
+ *
+ * <p>A block whose read has failed may be intact, so it is never hidden or dropped. If no peer
+ * replaces it, the process ends.
  */
 final class BlockRepairs {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockRepairs.class);
   private static final int MAX_WAIT_TICKS = 3;
+  private static final int MAX_UNREADABLE_TICKS = 10;
   private static final int MAX_CONCURRENT_FETCHES = 8;
   private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
@@ -47,6 +53,7 @@ final class BlockRepairs {
     /** Is null until the file's index has been read. */
     @Nullable ArchiveBlock block;
 
+    @Nullable UnreadableDataException readFailure;
     int maxBytes;
     byte @Nullable [] replacement;
     int tickCount;
@@ -66,7 +73,7 @@ final class BlockRepairs {
     }
 
     boolean isHiding() {
-      return tickCount >= MAX_WAIT_TICKS;
+      return tickCount >= MAX_WAIT_TICKS && readFailure == null;
     }
 
     boolean isObsolete() {
@@ -82,6 +89,9 @@ final class BlockRepairs {
 
   /** A block that fails again after its repair is dropped, so that no read repeats for ever. */
   private final Set<Long> repairedLocations = new HashSet<>();
+
+  /** The sizes of the unreadable blocks that no log needs, which a rewrite must not copy. */
+  private final NavigableMap<Long, Integer> unusedBytesByLocation = new TreeMap<>();
 
   private @Nullable HistorySource source;
   private int fetchCount;
@@ -101,7 +111,7 @@ final class BlockRepairs {
   /**
    * Reports a block whose damage makes the record of {@code log} at {@code lastIndex} unreadable.
    */
-  void reportBlock(PartitionLog log, long location, long lastIndex, @Nullable String reason) {
+  void reportBlock(PartitionLog log, long location, long lastIndex, IOException failure) {
     if (lastIndex < log.getFirstStoredIndex() || repairsByLocation.containsKey(location)) {
       return;
     }
@@ -110,8 +120,10 @@ final class BlockRepairs {
         "The archive is damaged; partition {} copies its records around index {} from peers: {}",
         log.partition,
         lastIndex,
-        reason);
+        failure.getMessage());
     Repair repair = new Repair(log, location, lastIndex);
+    Throwable cause = failure instanceof DamagedBlockException ? failure.getCause() : failure;
+    repair.readFailure = cause instanceof UnreadableDataException unreadable ? unreadable : null;
     if (source == null || repairedLocations.contains(location)) {
       abandonRepair(repair);
     } else {
@@ -132,24 +144,25 @@ final class BlockRepairs {
 
   /** Takes the result of verifying {@code file}, whose index is {@code blocks}. */
   void reportFile(
-      ArchiveFile file,
-      List<ArchiveBlock> blocks,
-      Map<ArchiveBlock, DataDamagedException> failures) {
+      ArchiveFile file, List<ArchiveBlock> blocks, Map<ArchiveBlock, IOException> failures) {
     failures.forEach(
         (block, failure) -> {
           PartitionLog log = table.getLog(block.partition());
-          reportBlock(log, block.location(), findLastIndex(log, block), failure.getMessage());
+          reportBlock(log, block.location(), findLastIndex(log, block), failure);
         });
     for (int i = 0; i < blocks.size(); i++) {
       ArchiveBlock block = blocks.get(i);
       Repair repair = repairsByLocation.get(block.location());
+      int endOffset =
+          i + 1 < blocks.size()
+              ? ArchiveBlock.toOffset(blocks.get(i + 1).location())
+              : file.indexOffset();
+      int byteCount = endOffset - ArchiveBlock.toOffset(block.location());
       if (repair != null && repair.log.partition == block.partition()) {
-        int endOffset =
-            i + 1 < blocks.size()
-                ? ArchiveBlock.toOffset(blocks.get(i + 1).location())
-                : file.indexOffset();
         repair.block = block;
-        repair.maxBytes = endOffset - ArchiveBlock.toOffset(block.location());
+        repair.maxBytes = byteCount;
+      } else if (repair == null && failures.get(block) instanceof UnreadableDataException) {
+        unusedBytesByLocation.put(block.location(), byteCount);
       }
     }
     for (Repair repair : listRepairs()) {
@@ -164,9 +177,13 @@ final class BlockRepairs {
   void onTick() {
     for (Repair repair : listRepairs()) {
       repair.fetchDue = true;
-      repair.tickCount = Math.min(MAX_WAIT_TICKS, repair.tickCount + 1);
+      repair.tickCount = Math.min(MAX_UNREADABLE_TICKS, repair.tickCount + 1);
       if (repair.isObsolete()) {
         removeRepair(repair);
+      } else if (repair.readFailure != null
+          && repair.replacement == null
+          && repair.tickCount == MAX_UNREADABLE_TICKS) {
+        abandonRepair(repair);
       } else if (repair.isHiding()) {
         if (repair.block != null) {
           // A truncation may have shortened the block.
@@ -201,7 +218,8 @@ final class BlockRepairs {
   int findRepairableFileId() {
     Set<Integer> awaitedFileIds = new HashSet<>();
     for (Repair repair : repairsByLocation.values()) {
-      if (repair.fetching && repair.tickCount == 0) {
+      if ((repair.fetching && repair.tickCount == 0)
+          || (repair.readFailure != null && repair.replacement == null)) {
         awaitedFileIds.add(repair.getFileId());
       }
     }
@@ -214,8 +232,11 @@ final class BlockRepairs {
   }
 
   /** Returns the fetched blocks of a file by their location. */
-  Map<Long, byte[]> getReplacements(int fileId) {
-    Map<Long, byte[]> blocksByLocation = new TreeMap<>();
+  NavigableMap<Long, byte[]> getReplacements(int fileId) {
+    NavigableMap<Long, byte[]> blocksByLocation = new TreeMap<>();
+    unusedBytesByLocation
+        .subMap(ArchiveBlock.toLocation(fileId, 0), ArchiveBlock.toLocation(fileId + 1, 0))
+        .forEach((location, byteCount) -> blocksByLocation.put(location, new byte[byteCount]));
     for (Repair repair : repairsByLocation.values()) {
       if (repair.getFileId() == fileId && repair.replacement != null) {
         blocksByLocation.put(repair.location, repair.replacement);
@@ -227,6 +248,7 @@ final class BlockRepairs {
   /** Notes that the blocks at {@code locations} are durable, and that reads use the new file. */
   void completeRepairs(Collection<Long> locations) {
     repairedLocations.addAll(locations);
+    unusedBytesByLocation.keySet().removeAll(locations);
     for (long location : locations) {
       Repair repair = repairsByLocation.get(location);
       if (repair != null) {
@@ -307,6 +329,9 @@ final class BlockRepairs {
 
   private void abandonRepair(Repair repair) {
     if (!repair.isObsolete()) {
+      if (repair.readFailure != null) {
+        throw new UncheckedIOException(repair.readFailure);
+      }
       long lastIndex =
           repair.block == null ? repair.lastIndex : findLastIndex(repair.log, repair.block);
       LOGGER.error(

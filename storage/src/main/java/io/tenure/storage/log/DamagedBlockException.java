@@ -1,6 +1,5 @@
 package io.tenure.storage.log;
 
-import io.tenure.core.store.DataDamagedException;
 import java.io.IOException;
 
 /** A partition's archived records up to {@link #lastIndex} cannot all be read. */
@@ -10,7 +9,7 @@ final class DamagedBlockException extends IOException {
   final long location;
   final long lastIndex;
 
-  DamagedBlockException(long location, long lastIndex, DataDamagedException cause) {
+  DamagedBlockException(long location, long lastIndex, IOException cause) {
     super(cause.getMessage(), cause);
     this.location = location;
     this.lastIndex = lastIndex;

@@ -84,8 +84,7 @@ final class LogReader implements Closeable {
           } else if (plan.failure == null) {
             callback.accept(records);
           } else {
-            repairs.reportBlock(
-                log, plan.failure.location, plan.failure.lastIndex, plan.failure.getMessage());
+            repairs.reportBlock(log, plan.failure.location, plan.failure.lastIndex, plan.failure);
             if (mode == Mode.INTACT_BACKWARD) {
               callback.accept(records);
             } else {

@@ -59,12 +59,7 @@ final class RocksCalls {
     String message = "state store: " + failure.getMessage();
     boolean corrupt =
         failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
-    // These are RocksDB's descriptions of its two kinds of read. A failed write or sync is no
-    // damage.
-    boolean unreadable =
-        (message.contains("While pread") || message.contains("While reading file"))
-            && DiskErrors.reportsUnreadableData(failure);
-    if (corrupt || unreadable || message.contains("No such file or directory")) {
+    if (corrupt || message.contains("No such file or directory")) {
       return new DataDamagedException(message, failure);
     }
     IOException translated = new IOException(message, failure);

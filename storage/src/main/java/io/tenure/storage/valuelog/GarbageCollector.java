@@ -1,6 +1,7 @@
 package io.tenure.storage.valuelog;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,8 @@ final class GarbageCollector {
   private static final int PASSES_PER_LOG = 32;
 
   private static final int MIN_PASS_SEGMENTS = 4;
+
+  private static final long UNREADABLE_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private record Move(RowGroup group, KeyHash hash, long source) {}
 
@@ -89,7 +93,7 @@ final class GarbageCollector {
     try {
       relocateRows(moves);
       return true;
-    } catch (DiskFullException _) {
+    } catch (DiskFullException | UnreadableDataException _) {
       finishPass();
       return false;
     }
@@ -127,7 +131,7 @@ final class GarbageCollector {
     record Candidate(Segment segment, long liveBytes, long byteCount) {}
     List<Candidate> candidates =
         log.getSegments().stream()
-            .filter(segment -> !log.isDead(segment))
+            .filter(segment -> !log.isDead(segment) && System.nanoTime() - segment.retryNanos >= 0)
             .map(segment -> new Candidate(segment, segment.liveBytes.get(), segment.byteCount))
             .filter(candidate -> candidate.liveBytes() < candidate.byteCount())
             .sorted(Comparator.comparingDouble(c -> (double) c.liveBytes() / c.byteCount()))
@@ -241,6 +245,11 @@ final class GarbageCollector {
         segment.readRange(offset, readBuffer, length);
       } catch (DataDamagedException _) {
         readRecordsSeparately(segment, offset, moves.subList(start, end));
+      } catch (UnreadableDataException failure) {
+        // Its rows may be intact, so they stay. A call or the scrub reports a bad sector.
+        LOGGER.error("The garbage collector skips a file: {}", failure.getMessage());
+        segment.retryNanos = System.nanoTime() + UNREADABLE_RETRY_NANOS;
+        throw failure;
       }
       if (evictsPages) {
         segment.cache.evictRange(offset, length);
@@ -253,7 +262,10 @@ final class GarbageCollector {
     return targets;
   }
 
-  /** An unreadable record becomes zeros, so that its row fails its checksum at the next read. */
+  /**
+   * A record beyond the end of its file becomes zeros, so that its row fails its checksum at the
+   * next read.
+   */
   private void readRecordsSeparately(Segment segment, int bufferOffset, List<Move> moves)
       throws IOException {
     for (Move move : moves) {

@@ -34,6 +34,9 @@ final class Segment {
   /** Whether the flushed index no longer refers to it. */
   volatile boolean obsolete;
 
+  /** When the collector may select it again after a failed read, by {@link System#nanoTime}. */
+  long retryNanos = System.nanoTime();
+
   private final DiskFile file;
   private final AtomicLong unsyncedBytes = new AtomicLong();
   private int evictedBytes;

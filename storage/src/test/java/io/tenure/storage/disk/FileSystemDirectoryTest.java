@@ -3,7 +3,7 @@ package io.tenure.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import java.io.EOFException;
@@ -95,11 +95,11 @@ class FileSystemDirectoryTest {
 
   /** The first page of a process is not mapped, so reading it fails with EIO. */
   @Test
-  void reportsUnreadableSectorAsDamage() throws IOException {
+  void distinguishesFailedReadFromDamage() throws IOException {
     NativeCalls.disableMessageTranslation();
     try (DiskFile file = FileSystemFile.openForReading(Path.of("/proc/self/mem"))) {
       assertThatThrownBy(() -> file.read(8, ByteBuffer.allocate(8)))
-          .isInstanceOf(DataDamagedException.class)
+          .isInstanceOf(UnreadableDataException.class)
           .hasMessageStartingWith("file /proc/self/mem is unreadable between offsets 8 and 16");
     }
   }

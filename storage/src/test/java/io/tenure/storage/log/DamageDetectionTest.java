@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.RecoveredLog;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.simulation.SimulatedIoException;
 import java.io.IOException;
@@ -13,10 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R16: damage to synced data is reported, and is never taken for a torn tail. */
 final class DamageDetectionTest {
@@ -190,5 +194,48 @@ final class DamageDetectionTest {
     assertThatThrownBy(node::openStore)
         .isExactlyInstanceOf(IOException.class)
         .hasMessage("file manifest-0 has format version 3; this build reads versions 1 to 2");
+  }
+
+  @Test
+  void replacesUnreadableBlockFromPeer() throws IOException {
+    node.openStore()
+        .setHistorySource(
+            (_, fromIndex, toIndex, callback) ->
+                node.process
+                    .getEventLoop()
+                    .execute(
+                        () ->
+                            callback.accept(
+                                Optional.of(records.subList((int) fromIndex - 1, (int) toIndex)))));
+    node.sectors.failReads("archive-0000000001", 0, 512);
+    assertThat(node.readRecords(0, RECORD_COUNT)).isEqualTo(records);
+    assertThat(failures).isEmpty();
+    assertThat(node.directory.copyFiles().get("archive-0000000001"))
+        .hasSameSizeAs(intactFiles.get("archive-0000000001"));
+  }
+
+  /** The range is one block, or also the file's index. */
+  @ParameterizedTest
+  @ValueSource(longs = {512, Long.MAX_VALUE})
+  void keepsUnreadableHistoryThatNoPeerReplaces(long endOffset) throws IOException {
+    node.openStore()
+        .setHistorySource(
+            (_, _, _, callback) ->
+                node.process.getEventLoop().execute(() -> callback.accept(Optional.of(List.of()))));
+    node.store.markCheckpointed(0, RECORD_COUNT);
+    node.sectors.failReads("archive-0000000001", 0, endOffset);
+    node.store.read(0, 1, RECORD_COUNT, 1 << 20, _ -> {});
+    node.runForSeconds(15);
+    assertThat(failures).singleElement().asString().contains("UnreadableDataException");
+    node.sectors.clearFault();
+    node.openStore();
+    assertThat(node.readRecords(0, RECORD_COUNT)).isEqualTo(records);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest-0", "journal-0000000003", "archive-0000000001"})
+  void takesNoFailedReadAtStartForDamage(String name) {
+    node.sectors.failReads(name, 0, Long.MAX_VALUE);
+    assertThatThrownBy(node::openStore).isInstanceOf(UnreadableDataException.class);
   }
 }

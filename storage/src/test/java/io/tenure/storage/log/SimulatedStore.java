@@ -13,6 +13,7 @@ import io.tenure.simulation.SimulatedDirectory;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.SimulatedProcess;
 import io.tenure.simulation.Simulation;
+import io.tenure.storage.UnreadableSectors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class SimulatedStore {
   final Simulation simulation;
   final SimulatedMachine machine;
   final SimulatedDirectory directory;
+  final UnreadableSectors sectors;
   final RandomGenerator random;
   final NodeSettings settings = new NodeSettings();
   UUID clusterId = new UUID(1, 2);
@@ -43,6 +45,7 @@ final class SimulatedStore {
     simulation = new Simulation(seed);
     machine = simulation.addMachine("host");
     directory = machine.getDirectory("log");
+    sectors = new UnreadableSectors(directory);
     random = simulation.getRandom();
     settings.journalSegmentBytes = 8192;
   }
@@ -61,7 +64,7 @@ final class SimulatedStore {
             process.getNetwork(),
             this::createWorker,
             new Counters());
-    store = DiskLogStore.open(context, directory, machine.getBootId());
+    store = DiskLogStore.open(context, sectors, machine.getBootId());
     durableSequence = 0;
     store.setSyncListener(sequence -> durableSequence = sequence);
     return store;

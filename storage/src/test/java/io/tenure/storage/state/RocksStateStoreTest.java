@@ -432,7 +432,7 @@ final class RocksStateStoreTest {
     assertThat(translateError("While appending to file: 17.sst: Disk quota exceeded"))
         .isInstanceOf(DiskFullException.class);
     assertThat(translateError("While pread offset 0 len 53: 17.sst: Input/output error"))
-        .isInstanceOf(DataDamagedException.class);
+        .isExactlyInstanceOf(IOException.class);
     assertThat(translateError("While fdatasync: 17.sst: Input/output error"))
         .isExactlyInstanceOf(IOException.class);
   }

@@ -10,6 +10,7 @@ import io.tenure.simulation.MemoryStateStore;
 import io.tenure.simulation.SimulatedDirectory;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.Simulation;
+import io.tenure.storage.UnreadableSectors;
 import io.tenure.storage.disk.FileCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,7 @@ final class SimulatedValueLog {
 
   final SimulatedMachine machine;
   final SimulatedDirectory directory;
+  final UnreadableSectors sectors;
   final RandomGenerator random;
   final MemoryStateStore orderedRows = new MemoryStateStore();
 
@@ -60,6 +62,7 @@ final class SimulatedValueLog {
     machine = simulation.addMachine("host");
     machine.getDisk().setTotalBytes(DISK_BYTES);
     directory = machine.getDirectory("values");
+    sectors = new UnreadableSectors(directory);
     random = simulation.getRandom();
   }
 
@@ -192,8 +195,8 @@ final class SimulatedValueLog {
     }
 
     @Override
-    public DiskFile openFile(String name) {
-      return directory.openFile(name);
+    public DiskFile openFile(String name) throws IOException {
+      return sectors.openFile(name);
     }
 
     @Override

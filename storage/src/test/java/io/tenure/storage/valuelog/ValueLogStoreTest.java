@@ -308,7 +308,7 @@ final class ValueLogStoreTest {
   }
 
   @Test
-  void confinesUnreadableRecordToItsRowAlsoWhenItIsRelocated() throws IOException {
+  void confinesTruncatedRecordToItsRowAlsoWhenItIsRelocated() throws IOException {
     ValueLogStore store = node.openStore();
     putRows(0, 1, 2, 300);
     long intactBytes = node.getUsedBytes();
@@ -324,6 +324,22 @@ final class ValueLogStoreTest {
     node.collectAllGarbage();
     assertThat(node.directory.listFiles()).doesNotContain(Segment.formatName(1));
     assertOnlyFirstRowIsDamaged(1);
+  }
+
+  @Test
+  void collectorKeepsRowsThatItCannotRead() throws IOException {
+    ValueLogStore store = node.openStore();
+    putRows(0, 0, 1000, 300);
+    byte[] value = node.getValue(createKey(0, 0));
+    node.cacheHitProbability = 0;
+    node.sectors.failReads(Segment.formatName(1), 0, Long.MAX_VALUE);
+    assertThatThrownBy(() -> node.getValue(createKey(0, 0)))
+        .isInstanceOf(DamagedRowException.class);
+    node.holdFreeBytes(10_000);
+    store.writeBatch(batch -> batch.deleteRange(createKey(0, 2), MAX_KEY));
+    node.collectAllGarbage();
+    node.sectors.clearFault();
+    assertThat(node.getValue(createKey(0, 0))).isEqualTo(value);
   }
 
   private void assertOnlyFirstRowIsDamaged(int intactCount) throws IOException {

@@ -1,6 +1,7 @@
 package io.tenure.core.state.format;
 
 import io.tenure.core.store.DataDamagedException;
+import java.io.IOException;
 import java.util.HexFormat;
 
 /** One row fails its checksum. The rows around it are readable. */
@@ -17,9 +18,9 @@ public final class DamagedRowException extends DataDamagedException {
   }
 
   /** Describes a row that cannot be read at all. */
-  public DamagedRowException(byte[] storeKey, DataDamagedException cause) {
+  public DamagedRowException(byte[] storeKey, IOException cause) {
     super(
-        "the state row with key %s is lost: %s"
+        "the state row with key %s cannot be read: %s"
             .formatted(HexFormat.of().formatHex(storeKey), cause.getMessage()),
         cause);
     this.storeKey = storeKey;
