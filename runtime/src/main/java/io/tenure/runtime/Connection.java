@@ -50,6 +50,11 @@ public interface Connection {
     return getQueuedBytes() <= WRITABLE_LIMIT_BYTES;
   }
 
+  /** Returns how many bytes of an incomplete inbound frame have arrived. */
+  default int getPartialFrameBytes() {
+    return 0;
+  }
+
   /** Stops or resumes reading from the socket. Frames that were already read may still arrive. */
   void setReading(boolean reading);
 

@@ -41,6 +41,11 @@ public abstract class ConnectionFilter implements Connection, ConnectionHandler 
   }
 
   @Override
+  public int getPartialFrameBytes() {
+    return connection.getPartialFrameBytes();
+  }
+
+  @Override
   public void setReading(boolean reading) {
     connection.setReading(reading);
   }

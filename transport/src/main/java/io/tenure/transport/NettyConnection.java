@@ -172,6 +172,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public int getPartialFrameBytes() {
+    return partialFrame == null
+        ? 0
+        : partialFrame.getFrameBytes() - partialFrame.countMissingBytes();
+  }
+
+  @Override
   public void setReading(boolean reading) {
     this.reading = reading;
     if (connected) {

@@ -13,6 +13,7 @@ import io.tenure.client.Credentials;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
+import io.tenure.client.WatchOptions;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.gateway.GatewayProcess;
 import io.tenure.http.HttpConfig;
@@ -165,8 +166,11 @@ class GatewayAccessTest {
     String token = cluster.createPrincipal("temporary", role -> role.read = SHOP);
     try (TenureClient client = connectToGateway(cluster.loadToken(token))) {
       assertThat(client.get("shop/absent")).isEmpty();
+      FeedReader watch = client.watch(WatchOptions.key("shop/absent"));
+      assertThat(watch.poll(Duration.ofMinutes(1))).isPresent();
       cluster.security.updateAccess(access -> access.principals.remove("temporary"));
       cluster.awaitReload();
+      assertNotAuthorized(() -> watch.poll(Duration.ofSeconds(45)));
       waitUntil(() -> catchThrowable(() -> client.get("shop/absent")) != null);
       assertNotAuthorized(() -> client.get("shop/absent"));
     }

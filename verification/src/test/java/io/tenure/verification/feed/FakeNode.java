@@ -6,6 +6,7 @@ import io.tenure.core.feed.CommittedLogs;
 import io.tenure.core.feed.ConsumerRegistrar;
 import io.tenure.core.feed.FeedService;
 import io.tenure.core.store.LogStore;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
@@ -321,7 +322,9 @@ final class FakeNode implements CommittedLogs {
               new Response(
                   request.sequence(),
                   request.attempt(),
-                  scanPartition(request.partition(), request.operation()),
+                  current
+                      ? scanPartition(request.partition(), request.operation())
+                      : new Result.Failure(ErrorCode.UNAVAILABLE, "this node is not current"),
                   machine.getNanos()));
         }
       }

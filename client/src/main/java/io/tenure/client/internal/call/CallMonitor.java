@@ -183,15 +183,18 @@ final class CallMonitor {
           || call.backoff == null
           || call.backoff.tryRetry(nowNanos, dispatcher.getLinks(call).getRetryTokens());
     }
+    // Bulk data can make a link look suspected, so this comes first.
+    if (hasWaited(call, links.getDelayEstimator().getTimeoutNanos(), nowNanos)
+        && dispatcher.getLinks(call).tryBypassBulkData(call)) {
+      return true;
+    }
     if (link == null || !isStalled(call, nowNanos)) {
       return false;
     }
-    if (link.isSuspected()) {
-      // The cluster would have replaced by now a primary that nobody reaches.
-      return (nowNanos - call.startNanos
-              >= Math.min(DelayEstimator.MAX_TIMEOUT_NANOS, call.timeoutNanos / TIMEOUT_DIVISOR))
-          && dispatcher.getLinks(call).tryForwarding(link, tick, nowNanos);
-    }
-    return dispatcher.getLinks(call).tryBypassBulkData(call);
+    // The cluster would have replaced by now a primary that nobody reaches.
+    return link.isSuspected()
+        && (nowNanos - call.startNanos
+            >= Math.min(DelayEstimator.MAX_TIMEOUT_NANOS, call.timeoutNanos / TIMEOUT_DIVISOR))
+        && dispatcher.getLinks(call).tryForwarding(link, tick, nowNanos);
   }
 }

@@ -53,6 +53,7 @@ public final class BufferedFeedReader implements FeedReader {
   /** Whether the start was resolved at open, and no batch has been made since. */
   private boolean startUnannounced;
 
+  private boolean unmetDemand;
   private boolean full;
   private boolean ended;
   private boolean closed;
@@ -102,6 +103,7 @@ public final class BufferedFeedReader implements FeedReader {
       return;
     }
     deliveries.add(delivery);
+    unmetDemand &= delivery.frame().plainBytes() == 0;
     bufferedBytes += delivery.getSize();
     full |= bufferedBytes >= maxBufferedBytes;
     batchDue |= delivery.frame().plainBytes() > 0 || bufferedBytes >= TARGET_BATCH_BYTES;
@@ -131,6 +133,11 @@ public final class BufferedFeedReader implements FeedReader {
     return bufferedBytes;
   }
 
+  /** Returns whether the consumer has taken every batch and polled again, even without waiting. */
+  synchronized boolean hasUnmetDemand() {
+    return unmetDemand;
+  }
+
   synchronized boolean hasWaitingPoll() {
     return waitingPoll != null && !waitingPoll.future.isDone();
   }
@@ -153,6 +160,7 @@ public final class BufferedFeedReader implements FeedReader {
         return;
       }
       Optional<FeedBatch> batch = Optional.ofNullable(closed ? null : peekBatch());
+      unmetDemand = batch.isEmpty();
       if (batch.isEmpty()
           && !ended
           && !closed

@@ -31,6 +31,7 @@ final class NodeStream implements ConnectionHandler {
   private static final int RECONNECT_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
   private static final int RECONNECT_DELAY_TICKS = FeedEngine.toTicks(100);
   private static final int IDLE_TIMEOUT_TICKS = FeedEngine.toTicks(10_000);
+  private static final int TLS_FAILURE_TIMEOUT_TICKS = FeedEngine.toTicks(5_000);
 
   // A failed node's partitions move gradually, so that all readers' subscriptions do not delay the
   // failover.
@@ -56,6 +57,9 @@ final class NodeStream implements ConnectionHandler {
   private int silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
   private int silentTicks;
   private int idleTicks;
+
+  /** The time since a gateway's TLS handshake first failed, or -1 if one has succeeded since. */
+  private int tlsFailureTicks = -1;
 
   NodeStream(FeedEngine engine, int nodeId) {
     this.engine = engine;
@@ -90,6 +94,9 @@ final class NodeStream implements ConnectionHandler {
   /** Called on each tick during which the engine reads. */
   void checkTimeouts() {
     silentTicks = Math.min(silentTicks + 1, MAX_SILENCE_TIMEOUT_TICKS);
+    if (tlsFailureTicks >= 0 && tlsFailureTicks < TLS_FAILURE_TIMEOUT_TICKS) {
+      tlsFailureTicks++;
+    }
     if (connection == null) {
       return;
     }
@@ -128,6 +135,7 @@ final class NodeStream implements ConnectionHandler {
     switch (type) {
       case FrameTypes.WELCOME -> {
         welcomed = true;
+        tlsFailureTicks = -1;
         failed = false;
       }
       case FrameTypes.REFUSAL -> handleRefusal(Refusal.decode(body));
@@ -180,7 +188,9 @@ final class NodeStream implements ConnectionHandler {
 
   @Override
   public void onClose(CloseReason reason, String detail) {
-    if (reason == CloseReason.TLS_FAILURE) {
+    if (reason == CloseReason.TLS_FAILURE && gateway != null) {
+      handleGatewayTlsFailure(gateway, detail);
+    } else if (reason == CloseReason.TLS_FAILURE) {
       failConnection(
           new Refusal(ErrorCode.NOT_AUTHORIZED, "node %d: %s".formatted(nodeId, detail)));
     } else if (reason == CloseReason.MALFORMED && welcomed) {
@@ -190,6 +200,21 @@ final class NodeStream implements ConnectionHandler {
     } else {
       failConnection(null);
     }
+  }
+
+  /** The handshake was with the gateway, whose established connection may still work. */
+  private void handleGatewayTlsFailure(Link failedGateway, String detail) {
+    closeConnection();
+    tlsFailureTicks = Math.max(tlsFailureTicks, 0);
+    boolean retried =
+        engine.getClient().getLinks().leaveGateway(failedGateway)
+            && tlsFailureTicks < TLS_FAILURE_TIMEOUT_TICKS;
+    failConnection(
+        retried
+            ? null
+            : new Refusal(
+                ErrorCode.NOT_AUTHORIZED,
+                "gateway %s: %s".formatted(failedGateway.getAddress(), detail)));
   }
 
   private void failConnection(@Nullable Refusal newRefusal) {

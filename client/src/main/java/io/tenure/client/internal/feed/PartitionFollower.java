@@ -11,11 +11,13 @@ import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.IndexRange;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.Result;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class PartitionFollower {
 
   /** How long a limit of the nodes may keep a partition unread before the consumer is told. */
   private static final int REFUSAL_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
+
+  /** The cluster would have replaced by now a primary that nobody reaches. */
+  static final int FORWARDING_DELAY_TICKS = FeedEngine.toTicks(2_000);
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
 
@@ -181,13 +186,7 @@ final class PartitionFollower {
                   "node %d cannot start a reader at a time; upgrade it".formatted(nodeId)));
           return;
         }
-        if (!reading) {
-          targetIndex = notice.value();
-        }
-        if (!position.isResolved()) {
-          position = position.advanceTo(notice.value(), notice.primaryEpoch());
-        }
-        enterPhase(Phase.PREPARED);
+        confirmIndex(notice.value(), notice.primaryEpoch());
       }
       case SUBSCRIBED -> {
         search = null;
@@ -212,6 +211,32 @@ final class PartitionFollower {
     }
   }
 
+  private void confirmIndex(long commitIndex, long primaryEpoch) {
+    if (!reading) {
+      targetIndex = commitIndex;
+    }
+    if (!position.isResolved()) {
+      position = position.advanceTo(commitIndex, primaryEpoch);
+    }
+    enterPhase(Phase.PREPARED);
+  }
+
+  /**
+   * Only the primary confirms a start. If no stream reaches it, a call does, which another node or
+   * gateway can forward. Returns whether that has succeeded.
+   */
+  private boolean tryConfirmByCall(ReplicaSearch round) {
+    CompletableFuture<Result> call = round.indexCall;
+    if (call != null && call.isDone() && call.join() instanceof Result.KeyPage page) {
+      confirmIndex(page.readIndex(), /* primaryEpoch= */ 0);
+      return true;
+    }
+    if (round.getDelayedTicks() >= FORWARDING_DELAY_TICKS && (call == null || call.isDone())) {
+      round.indexCall = host.getSnapshots().fetchEmptyPage(partition);
+    }
+    return false;
+  }
+
   void tryNextReplica(int delayTicks) {
     if (delayTicks == 0) {
       host.getClient().refreshMap();
@@ -234,6 +259,10 @@ final class PartitionFollower {
 
   void sendRequest() {
     leaveStream();
+    if (phase == Phase.PREPARED && position.snapshotBound() != null && pendingPage == null) {
+      host.getSnapshots().requestPage(this); // The last one was discarded.
+      return;
+    }
     Message request =
         switch (phase) {
           case FINDING_TIME -> new FeedConfirm(partition, Math.max(1, startTime.toEpochMilli()));
@@ -259,6 +288,9 @@ final class PartitionFollower {
   }
 
   private void endRound(ReplicaSearch round) {
+    if (phase == Phase.CONFIRMING && tryConfirmByCall(round)) {
+      return;
+    }
     boolean historyMissing = round.isHistoryMissingOnInSyncSet();
     List<Integer> unresolvedNodeIds = round.getUnresolvedNodeIds();
     List<Refusal> refusals =
@@ -287,6 +319,9 @@ final class PartitionFollower {
               refusal.code(), "partition %d: %s".formatted(partition, refusal.message())));
     } else {
       round.endRound(historyMissing, refusal != null);
+      if (round.getDelayedTicks() >= FORWARDING_DELAY_TICKS) {
+        discardPendingPage(); // Its slot is for a partition that is available.
+      }
       host.getClient().refreshMap();
       host.delaySearch(this);
     }
@@ -308,10 +343,7 @@ final class PartitionFollower {
           partition,
           position.index(),
           reason);
-      if (pendingPage != null) {
-        pendingPage = null;
-        host.getSnapshots().releasePage();
-      }
+      discardPendingPage();
       position = fallbackStart;
       enterPhase(Phase.CONFIRMING);
     } else {
@@ -320,6 +352,13 @@ final class PartitionFollower {
               ErrorCode.CURSOR_EXPIRED,
               "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get only the rows that changed since"
                   .formatted(partition, position.index(), reason)));
+    }
+  }
+
+  private void discardPendingPage() {
+    if (pendingPage != null) {
+      pendingPage = null;
+      host.getSnapshots().releasePage();
     }
   }
 

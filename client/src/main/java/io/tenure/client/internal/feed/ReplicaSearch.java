@@ -2,6 +2,7 @@ package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.Result;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,10 @@ final class ReplicaSearch {
   private int remainingDelayTicks;
   private int historyMissingTicks;
   private int refusedTicks;
+  private int delayedTicks;
+
+  /** The call that reads the commit index while no stream reaches the primary. */
+  @Nullable CompletableFuture<Result> indexCall;
 
   /** Adds candidates to this round, in order of preference. */
   void addCandidates(List<Integer> nodeIds) {
@@ -80,12 +86,18 @@ final class ReplicaSearch {
     return refusedTicks;
   }
 
+  /** Returns the sum of the delays between the rounds so far. */
+  int getDelayedTicks() {
+    return delayedTicks;
+  }
+
   void endRound(boolean historyMissing, boolean refused) {
     candidateNodeIds.clear();
     triedNodeIds.clear();
     retainedAfterIndexes.clear();
     roundCount++;
     remainingDelayTicks = Math.min(1 + roundCount / 3, MAX_DELAY_TICKS);
+    delayedTicks += remainingDelayTicks;
     historyMissingTicks = historyMissing ? historyMissingTicks + remainingDelayTicks : 0;
     refusedTicks = refused ? refusedTicks + remainingDelayTicks : 0;
   }

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Slots;
@@ -11,8 +12,11 @@ import io.tenure.protocol.request.Result;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Fetches snapshot pages with scans, a few partitions at a time and only while the consumer's queue
@@ -29,7 +33,14 @@ final class SnapshotLoader {
   private final FeedFilter filter;
   private final byte[][] prefixes;
   private final Deque<PartitionFollower> waiting = new ArrayDeque<>(1);
-  private int pendingPageCount;
+
+  /** The pages that have arrived, and wait for their partition's log. */
+  private int receivedPageCount;
+
+  /** The followers whose scans count as pending pages. Stalled scans do not. */
+  private final Set<PartitionFollower> fetching = new HashSet<>(0);
+
+  private long progressNanos;
 
   SnapshotLoader(FollowerHost host, ClientEngine client, FeedFilter filter) {
     this.host = host;
@@ -48,19 +59,31 @@ final class SnapshotLoader {
   }
 
   void releasePage() {
-    pendingPageCount--;
+    receivedPageCount--;
     fetchPages();
   }
 
   void fetchPages() {
-    while (hasRoomForPage() && !waiting.isEmpty() && host.isReading()) {
-      pendingPageCount++;
-      fetchPage(waiting.removeFirst());
+    if (waiting.isEmpty() || !host.isReading()) {
+      return;
+    }
+    long nowNanos = client.getLoop().getNanos();
+    NodeLinks links = client.getLinks();
+    // Unavailable partitions must not keep the others waiting, but a slow link gets no more scans.
+    if (nowNanos - Math.max(progressNanos, links.getSlowFrameNanos())
+        > links.getDelayEstimator().getTimeoutNanos()) {
+      fetching.clear();
+    }
+    while (hasRoomForPage(fetching.size() + receivedPageCount) && !waiting.isEmpty()) {
+      PartitionFollower follower = waiting.removeFirst();
+      fetching.add(follower);
+      progressNanos = nowNanos;
+      fetchPage(follower);
     }
   }
 
   /** A pending page is queued when it arrives, however full the queue is by then. */
-  private boolean hasRoomForPage() {
+  private boolean hasRoomForPage(int pendingPageCount) {
     return pendingPageCount
         < Math.max(1, (host.getFreeBytes() + MAX_PAGE_BYTES - 1) / MAX_PAGE_BYTES);
   }
@@ -102,14 +125,7 @@ final class SnapshotLoader {
    * Returns the prefixes that may have further rows in the follower's partition, or else its last.
    */
   private List<byte[]> listRemainingPrefixes(PartitionFollower follower) {
-    int partitionCount = client.getRoutes().getPartitionCount();
-    List<byte[]> candidates =
-        Arrays.stream(prefixes)
-            .filter(
-                prefix ->
-                    !Slots.hasHashTag(prefix)
-                        || Slots.getPartition(prefix, partitionCount) == follower.partition)
-            .toList();
+    List<byte[]> candidates = listPrefixes(follower.partition);
     SnapshotBound bound = getBound(follower);
     boolean skipsLocks = !bound.locksComplete() && !filter.includesKind(EffectKind.LOCK_GRANT);
     int index = 0;
@@ -120,6 +136,23 @@ final class SnapshotLoader {
       index++;
     }
     return candidates.subList(index, candidates.size());
+  }
+
+  private List<byte[]> listPrefixes(int partition) {
+    int partitionCount = client.getRoutes().getPartitionCount();
+    return Arrays.stream(prefixes)
+        .filter(
+            prefix ->
+                !Slots.hasHashTag(prefix)
+                    || Slots.getPartition(prefix, partitionCount) == partition)
+        .toList();
+  }
+
+  /** Scans after every name. The page's read index covers all writes that were acknowledged. */
+  CompletableFuture<Result> fetchEmptyPage(int partition) {
+    return client.call(
+        partition,
+        new Operation.Scan(listPrefixes(partition).get(0), computeUpperBound(new byte[0]), 1));
   }
 
   /** Returns bytes that follow every name with {@code prefix}: no UTF-8 text has the byte 0xFF. */
@@ -133,6 +166,7 @@ final class SnapshotLoader {
   private void acceptPage(
       PartitionFollower follower, SnapshotPage page, boolean locksComplete, boolean hasMore) {
     List<byte[]> remaining = listRemainingPrefixes(follower);
+    receivedPageCount++;
     follower.acceptPage(
         hasMore || remaining.size() == 1
             ? page
@@ -144,7 +178,13 @@ final class SnapshotLoader {
   }
 
   private void handleResult(PartitionFollower follower, Result result) {
-    if (result instanceof Result.KeyPage page) {
+    boolean hadSlot = fetching.remove(follower);
+    if (hadSlot) {
+      progressNanos = client.getLoop().getNanos();
+    }
+    if (!hadSlot && !hasRoomForPage(receivedPageCount) && !result.isTransient()) {
+      waiting.addFirst(follower); // The pages of all stalled scans could exceed the memory.
+    } else if (result instanceof Result.KeyPage page) {
       // A node may end a page after any row, but an exact name has only one.
       Result.KeyPage keys =
           filter.exact() ? new Result.KeyPage(page.rows(), false, page.readIndex()) : page;
@@ -159,7 +199,6 @@ final class SnapshotLoader {
     } else if (result.isTransient()) {
       // The host's next tick fetches again.
       waiting.addLast(follower);
-      pendingPageCount--;
     } else {
       host.stop(Errors.toException(result));
     }

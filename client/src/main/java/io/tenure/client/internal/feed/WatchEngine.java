@@ -34,10 +34,13 @@ final class WatchEngine implements FollowerHost {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   /**
-   * The consumer gets one in this many pushes without changes, so that a saved cursor does not
+   * The consumer gets an advance without changes this often, so that a saved cursor does not
    * expire.
    */
-  private static final int PROGRESS_INTERVAL = 30;
+  private static final int PROGRESS_INTERVAL_TICKS = FeedEngine.toTicks(60_000);
+
+  /** The first refusals of a connection leave time to move to another gateway. */
+  private static final int MIN_CONNECTION_REFUSALS = 3;
 
   /** The time that a stream gets on a link that was already suspected. */
   private static final int MIN_STREAM_TICKS = FeedEngine.toTicks(500);
@@ -55,7 +58,15 @@ final class WatchEngine implements FollowerHost {
   private long streamTick;
   private long startTick;
   private final Map<Integer, Refusal> refusalsByNodeId = new HashMap<>(0);
-  private int progressCount;
+  private long deliveryTick;
+
+  /** The last advance without changes since the last delivery. */
+  private @Nullable Delivery withheldProgress;
+
+  /** When the last stream that a node served directly has ended, or else the start. */
+  private long searchStartTick;
+
+  private boolean streamServed;
 
   /** Whether the consumer's cursor has a position. Changes before the current state are dropped. */
   private boolean started;
@@ -83,6 +94,8 @@ final class WatchEngine implements FollowerHost {
 
   void start() {
     startTick = watches.getTickCount();
+    deliveryTick = startTick;
+    searchStartTick = startTick;
     follower.prepareStart(FeedOptions.fromSnapshot());
   }
 
@@ -98,6 +111,10 @@ final class WatchEngine implements FollowerHost {
       follower.continueSearch();
     }
     checkReader();
+    if (withheldProgress != null
+        && watches.getTickCount() - deliveryTick >= PROGRESS_INTERVAL_TICKS) {
+      addDelivery(withheldProgress);
+    }
     long timeoutMillis = client.getOptions().getCallTimeout().toMillis();
     if (!opened.isDone()
         && watches.getTickCount() - startTick > FeedEngine.toTicks(timeoutMillis)) {
@@ -151,8 +168,11 @@ final class WatchEngine implements FollowerHost {
                 push.lastIndex(),
                 push.primaryEpoch(),
                 push.changeCount()));
-    if (started && (push.changeCount() > 0 || ++progressCount % PROGRESS_INTERVAL == 0)) {
-      addDelivery(new Delivery(List.of(advance), push.changes(), /* snapshot= */ false));
+    Delivery delivery = new Delivery(List.of(advance), push.changes(), /* snapshot= */ false);
+    if (started && push.changeCount() > 0) {
+      addDelivery(delivery);
+    } else if (started) {
+      withheldProgress = delivery;
     }
     follower.checkProgress();
   }
@@ -161,6 +181,7 @@ final class WatchEngine implements FollowerHost {
     boolean subscribed = notice.kind() == FeedNotice.Kind.SUBSCRIBED;
     if (subscribed || notice.kind() == FeedNotice.Kind.CONFIRMED) {
       refusalsByNodeId.clear();
+      streamServed = true;
     }
     follower.handleNotice(notice, Objects.requireNonNull(link).getNodeId());
     if (subscribed && follower.getPosition().snapshotBound() == null) {
@@ -181,16 +202,20 @@ final class WatchEngine implements FollowerHost {
     if (!failedLink.equals(link)) {
       return;
     }
-    ErrorCode code = failedLink.getFailureCode();
-    if (disconnected
-        && failedLink.getFailureCount() > 0
-        && (code == ErrorCode.NOT_AUTHORIZED
-            || code == ErrorCode.NOT_AUTHENTICATED
-            || code == ErrorCode.WRONG_CLUSTER)) {
-      refusalsByNodeId.put(failedLink.getNodeId(), new Refusal(code, failedLink.describeFailure()));
+    if (disconnected && failedLink.getFailureCount() > 0) {
+      recordConnectionRefusal(failedLink);
     }
     if (disconnected || watches.getTickCount() - streamTick >= MIN_STREAM_TICKS) {
       follower.tryNextReplica(1);
+    }
+  }
+
+  private void recordConnectionRefusal(NodeLink failedLink) {
+    ErrorCode code = failedLink.getFailureCode();
+    if (code == ErrorCode.NOT_AUTHORIZED
+        || code == ErrorCode.NOT_AUTHENTICATED
+        || code == ErrorCode.WRONG_CLUSTER) {
+      refusalsByNodeId.put(failedLink.getNodeId(), new Refusal(code, failedLink.describeFailure()));
     }
   }
 
@@ -208,6 +233,8 @@ final class WatchEngine implements FollowerHost {
       positions[follower.partition] = delivery.advances().get(0).from();
       reader.replaceStart(start.withPositions(positions));
     }
+    withheldProgress = null;
+    deliveryTick = watches.getTickCount();
     reader.addDelivery(delivery);
     watches.addBufferedBytes(delivery.getSize());
     if (delivery.frame().plainBytes() == 0) {
@@ -226,6 +253,13 @@ final class WatchEngine implements FollowerHost {
       return false;
     }
     NodeLink candidate = client.getLinks().getLink(nodeId, address);
+    if (nodeId == client.getRoutes().getPrimary(partition)
+        && watches.getTickCount() - searchStartTick >= PartitionFollower.FORWARDING_DELAY_TICKS) {
+      candidate =
+          client
+              .getLinks()
+              .selectStreamLink(candidate, watches.getTickCount(), client.getLoop().getNanos());
+    }
     streamId = watches.addStream(this);
     if (!candidate.sendStreamFrame(
         new WatchOpen(
@@ -233,6 +267,9 @@ final class WatchEngine implements FollowerHost {
             filter,
             request instanceof FeedSubscribe subscription ? subscription : null))) {
       watches.removeStream(streamId);
+      if (candidate.getFailureCount() >= MIN_CONNECTION_REFUSALS) {
+        recordConnectionRefusal(candidate);
+      }
       return false;
     }
     candidate.retain();
@@ -245,6 +282,10 @@ final class WatchEngine implements FollowerHost {
   public void leaveNode(int nodeId, int partition) {
     NodeLink left = Objects.requireNonNull(link);
     link = null;
+    if (streamServed && !left.isForwarded()) {
+      searchStartTick = watches.getTickCount();
+    }
+    streamServed = false;
     watches.removeStream(streamId);
     if (left.isOpen()) {
       left.sendStreamFrame(new WatchClose(streamId));
@@ -272,7 +313,7 @@ final class WatchEngine implements FollowerHost {
   public boolean isReading() {
     return !stopped
         && !reader.isFull()
-        && (watches.hasBufferRoom() || reader.hasWaitingPoll() || !started);
+        && (watches.hasBufferRoom() || reader.hasUnmetDemand() || !started);
   }
 
   @Override

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Watches implements PushListener {
   private static final int TICKS_PER_SLOW_TICK = FeedEngine.toTicks(250);
 
-  /** Above this, only a watch whose consumer is waiting takes changes. */
+  /** Above this, only a watch whose consumer has asked for more takes changes. */
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
 
   private final ClientEngine client;

@@ -124,7 +124,7 @@ final class GatewayConnector {
     }
   }
 
-  /** Starts a move, because another gateway reaches nodes while this one delivers no response. */
+  /** Starts a move, because this gateway fails in a way that its own connection does not show. */
   void markBypassed() {
     bypassed = true;
   }

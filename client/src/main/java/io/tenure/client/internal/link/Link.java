@@ -43,6 +43,8 @@ public abstract class Link implements ConnectionHandler {
   private long welcomeNanos;
   private long lastTick;
   private int silentTicks;
+  private int partialFrameBytes;
+  private boolean receivingSlowly;
 
   /** The value of {@link #silentTicks} when the unanswered probe was sent. */
   private int probeTicks = NO_PROBE;
@@ -172,6 +174,12 @@ public abstract class Link implements ConnectionHandler {
     if (!openConnection(nowNanos, priority.isFree()) || isQueued()) {
       return;
     }
+    measurePartialFrame();
+    if (receivingSlowly) {
+      pool.recordSlowFrame(nowNanos);
+      endSilence();
+      return;
+    }
     silentTicks++;
     int timeoutTicks = getTimeoutTicks();
     if (probeTicks == NO_PROBE) {
@@ -188,13 +196,31 @@ public abstract class Link implements ConnectionHandler {
     }
     suspected |= silentTicks - probeTicks >= timeoutTicks - 1;
     // The transport limits a handshake itself. The limit doubles, because a slow link is silent
-    // while it carries a large frame.
+    // while it sends a large frame.
     if (Objects.requireNonNull(connection).getPhase() == Connection.Phase.CONNECTING) {
       probeTicks = Math.max(probeTicks, silentTicks - timeoutTicks);
     } else if (disconnectTimeout.checkExpiry(
         silentTicks - probeTicks, priority.getDisconnectTicks())) {
       failConnection(ErrorCode.UNAVAILABLE, "no response", false);
     }
+  }
+
+  private void measurePartialFrame() {
+    int byteCount = getConnection().getPartialFrameBytes();
+    receivingSlowly = partialFrameBytes > 0 && byteCount > partialFrameBytes;
+    pool.addReceivedBytes(Math.max(0, byteCount - partialFrameBytes));
+    partialFrameBytes = byteCount;
+  }
+
+  /** Returns whether one frame has been arriving throughout the last tick. */
+  boolean isReceivingSlowly() {
+    return receivingSlowly;
+  }
+
+  private void endSilence() {
+    silentTicks = 0;
+    probeTicks = NO_PROBE;
+    suspected = false;
   }
 
   private int getProbeTimeoutCount(ProbePriority priority) {
@@ -312,9 +338,8 @@ public abstract class Link implements ConnectionHandler {
 
   @Override
   public void onFrame(int type, ByteReader body) {
-    silentTicks = 0;
-    probeTicks = NO_PROBE;
-    suspected = false;
+    endSilence();
+    partialFrameBytes = 0;
     if (type == FrameTypes.REFUSAL) {
       Refusal refusal = Refusal.decode(body);
       failConnection(refusal.code(), refusal.message(), false);

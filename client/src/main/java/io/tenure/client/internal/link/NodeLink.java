@@ -76,7 +76,7 @@ public final class NodeLink extends Link {
     return urgent;
   }
 
-  boolean isForwarded() {
+  public boolean isForwarded() {
     return forwarded;
   }
 
@@ -127,6 +127,7 @@ public final class NodeLink extends Link {
   /** Sends an attempt of {@code call} now, or when the connection and the window can take it. */
   public void sendCall(Call call, long nowNanos) {
     call.link = this;
+    call.receivedBytesAtSend = pool.getReceivedBytes();
     boolean open = openConnection(nowNanos, call.priority == Call.Priority.URGENT);
     if (open && ready && needsFreshSample(call, nowNanos)) {
       awaitingSample = true;
@@ -229,7 +230,8 @@ public final class NodeLink extends Link {
     if (connector != null) {
       pool.checkGateway(connector, tick, nowNanos, priority);
     }
-    if (!isGatewayDown()) {
+    // The node's answer may wait behind another channel's frame.
+    if (!isGatewayDown() && (connector == null || !getGateway().isReceivingSlowly())) {
       super.countSilentTick(tick, nowNanos, priority);
     }
   }
@@ -255,6 +257,7 @@ public final class NodeLink extends Link {
 
   @Override
   public void onFrame(int type, ByteReader body) {
+    pool.addReceivedBytes(body.getRemaining());
     firstUnansweredNanos = NEVER;
     downSinceLastFrame = false;
     super.onFrame(type, body);
@@ -265,7 +268,6 @@ public final class NodeLink extends Link {
     switch (type) {
       case FrameTypes.RESPONSE -> {
         recordResponse();
-        pool.addReceivedBytes(body.getRemaining());
         pool.getListener().onResponse(this, Response.decode(body));
         onWritable();
       }
@@ -407,7 +409,6 @@ public final class NodeLink extends Link {
     }
     lastUseNanos = nowNanos;
     call.sendNanos = nowNanos;
-    call.receivedBytesAtSend = pool.getReceivedBytes();
     getBacklog(call).addBytesInFlight(call.windowBytes);
     pool.addBytesInFlight(call.windowBytes);
     Request request =

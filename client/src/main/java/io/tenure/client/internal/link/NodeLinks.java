@@ -71,6 +71,7 @@ public final class NodeLinks {
   private @Nullable ScheduledTask idleTimer;
   private long bytesInFlight;
   private long receivedBytes;
+  private long slowFrameNanos = Long.MIN_VALUE;
   private long restoreId;
   private long nextForwarderChangeNanos = Long.MIN_VALUE;
   private boolean closed;
@@ -185,7 +186,7 @@ public final class NodeLinks {
     NodeLink link = call.link;
     if (link == null
         || !call.isRenewal()
-        || call.state != Call.State.SENT
+        || !link.isOpen()
         || link.isForwarded()
         || receivedBytes - call.receivedBytesAtSend <= BULK_BYTES) {
       return false;
@@ -214,6 +215,8 @@ public final class NodeLinks {
       forwardedLink =
           new NodeLink(this, link.getNodeId(), link.getAddress(), link.isUrgent(), true);
       link.forwardedLink = forwardedLink;
+    }
+    if (forwardedLink.getConnector() != forwarder) { // The link is new, or its forwarder is.
       forwardedLink.openConnection(nowNanos, false);
     }
     if (gateway == null && !forwardedLink.isOpen() && forwardedLink.getFailureCount() > 0) {
@@ -226,6 +229,28 @@ public final class NodeLinks {
       gateway.markBypassed();
     }
     return forwardedLink.isHealthy();
+  }
+
+  /** Returns the link on which a stream reaches the node of {@code link}, forwarded if need be. */
+  public NodeLink selectStreamLink(NodeLink link, long tick, long nowNanos) {
+    return link.isSuspected() && tryForwarding(link, tick, nowNanos)
+        ? Objects.requireNonNull(link.forwardedLink)
+        : link;
+  }
+
+  /**
+   * Moves to another gateway if {@code failedGateway} is still the current one. Returns false if
+   * there is no other.
+   */
+  public boolean leaveGateway(Link failedGateway) {
+    if (gateway == null || gateway.listAddresses().size() == 1) {
+      return false;
+    }
+    if (gateway.getCurrent() == failedGateway) {
+      gateway.markBypassed();
+      gateway.handleStateChange(gateway.getCurrent());
+    }
+    return true;
   }
 
   /** Opens a connection of {@code role} to the node, which a gateway splices. */
@@ -340,6 +365,9 @@ public final class NodeLinks {
       }
     }
     connector.checkLiveness(tick, nowNanos, gatewayPriority);
+    if (connector == forwarder && gateway == null) {
+      prepareForwarder(nowNanos); // Its connector has one address, so it cannot move by itself.
+    }
   }
 
   /** Returns the connector for the next channel of {@code link}, or null for a socket. */
@@ -396,11 +424,20 @@ public final class NodeLinks {
     retainedLinks.remove(link);
   }
 
+  void recordSlowFrame(long nowNanos) {
+    slowFrameNanos = nowNanos;
+  }
+
+  /** Returns when a frame was last seen to take more than a tick to arrive. */
+  public long getSlowFrameNanos() {
+    return slowFrameNanos;
+  }
+
   void addReceivedBytes(int byteCount) {
     receivedBytes += byteCount;
   }
 
-  /** Returns the total size of all responses. */
+  /** Returns the bytes received from nodes. Those of a frame that outlasts a tick count twice. */
   long getReceivedBytes() {
     return receivedBytes;
   }
@@ -456,6 +493,13 @@ public final class NodeLinks {
     if (forwarder != null && !forwarder.getCurrent().isSuspected()) {
       return true;
     }
+    // A forwarder without a failure is suspected for its silence, and not for a refusal.
+    if (gateway == null
+        && forwarder != null
+        && forwarder.getCurrent().getFailureCount() == 0
+        && replaceForwarder(listOtherForwarders(), nowNanos)) {
+      return true;
+    }
     List<Address> addresses =
         gateway != null
             ? gateway.listAddresses().stream().skip(1).toList()
@@ -475,14 +519,18 @@ public final class NodeLinks {
     if (nowNanos >= nextForwarderChangeNanos
         && current.isHealthy()
         && streamNodeLinks().noneMatch(link -> link.isForwarded() && link.isHealthy())
-        && replaceForwarder(
-            listHealthyLinks().stream()
-                .map(Link::getSocketAddress)
-                .filter(address -> !address.equals(current.getAddress()))
-                .toList(),
-            nowNanos)) {
+        && replaceForwarder(listOtherForwarders(), nowNanos)) {
       nextForwarderChangeNanos = nowNanos + FORWARDER_CHANGE_INTERVAL_NANOS;
     }
+  }
+
+  /** An idle link to the current forwarder's node still looks healthy after that node's failure. */
+  private List<Address> listOtherForwarders() {
+    return listHealthyLinks().stream()
+        .map(Link::getSocketAddress)
+        .filter(
+            address -> forwarder == null || !address.equals(forwarder.getCurrent().getAddress()))
+        .toList();
   }
 
   private boolean replaceForwarder(List<Address> addresses, long nowNanos) {
