@@ -214,6 +214,27 @@ final class ConsumerStore {
   }
 
   /**
+   * Registers a consumer that release 0.1.0 created, once. The result never fails, so that the
+   * consumer works while the managers are down. The next instance or listing tries again.
+   */
+  CompletableFuture<ConsumerDefinition> registerIfNeeded(ConsumerDefinition definition) {
+    if (definition.registered()) {
+      return CompletableFuture.completedFuture(definition);
+    }
+    String markerKey = keyPrefix + "/registered";
+    Transaction marking = client.transaction();
+    InternalWrites.addPut(marking, markerKey, new byte[0]);
+    return client
+        .getAsync(markerKey)
+        .thenCompose(
+            marker ->
+                marker.isPresent()
+                    ? CompletableFuture.completedFuture(0L)
+                    : registerName().thenCompose(loss -> marking.commitAsync()))
+        .handle((version, failure) -> definition);
+  }
+
+  /**
    * Call it after finding no definition, and before creating one. It fails if the consumer may have
    * been lost, and has not been deleted since. After a restore, a snapshot or a cursor skips
    * nothing.

@@ -18,11 +18,13 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class Consumers {
   /** A position takes about 300 bytes while its lag is measured. */
   private static final int MAX_BATCH_POSITIONS = 1 << 16;
+
+  private static final long REGISTRATION_TIMEOUT_SECONDS = 2;
 
   private final TenureClient client;
   private final ToLongFunction<Transaction> changeCommitter;
@@ -87,21 +91,13 @@ public final class Consumers {
         .thenCompose(
             stored ->
                 stored.isPresent()
-                    ? registerIfNeeded(store, stored.get())
+                    ? store.registerIfNeeded(stored.get())
                     : store
                         .checkNotLost(feed.getStart())
                         .thenCompose(checked -> resolveStart(feed))
                         .thenCompose(
                             start -> store.createDefinition(ConsumerDefinition.encode(start, feed)))
                         .thenCompose(created -> findOrCreateDefinition(store, feed)));
-  }
-
-  /** An existing consumer also opens while the managers are down. Its next instance tries again. */
-  private static CompletableFuture<ConsumerDefinition> registerIfNeeded(
-      ConsumerStore store, ConsumerDefinition definition) {
-    return definition.registered()
-        ? CompletableFuture.completedFuture(definition)
-        : store.registerName().handle((loss, failure) -> definition);
   }
 
   private CompletableFuture<FeedConsumer> createInstance(
@@ -335,7 +331,27 @@ public final class Consumers {
               Optional.of(new StoredConsumer(store, null, placeholder)))
           .ifPresent(consumers::add);
     }
+    registerConsumers(consumers);
     return consumers;
+  }
+
+  /**
+   * Otherwise a forced recovery could lose, unnoticed, one that has not opened since an upgrade.
+   */
+  private void registerConsumers(List<StoredConsumer> consumers) {
+    CompletableFuture<?>[] registrations =
+        consumers.stream()
+            .filter(this::isMeasurable)
+            .map(
+                consumer ->
+                    consumer.store.registerIfNeeded(Objects.requireNonNull(consumer.definition)))
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture<Boolean> registered =
+        CompletableFuture.allOf(registrations).thenApply(unused -> true);
+    if (!registered.isDone()) {
+      Futures.await(
+          registered.completeOnTimeout(false, REGISTRATION_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    }
   }
 
   private StoredConsumer loadConsumer(ConsumerStore store, ConsumerDefinition definition) {
