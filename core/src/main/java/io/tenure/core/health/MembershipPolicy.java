@@ -199,9 +199,13 @@ final class MembershipPolicy implements MembershipAdvisor {
     return membership.getConfig().handoverTarget() == PartitionConfig.NO_NODE;
   }
 
+  /** A successor that cannot reach this node would stall if it had no other secondary. */
   private boolean acceptsPrimaries(FollowerStream stream) {
     PeerLink link = health.getPeerHealth(stream).getLink();
-    return !link.isDiskNearlyFull() && !link.getNodeInfo().suppressed();
+    return !link.isDiskNearlyFull()
+        && !link.getNodeInfo().suppressed()
+        && (link.hasInboundConnection()
+            || membership.getConfig().inSync().size() > PartitionConfig.MIN_IN_SYNC);
   }
 
   private boolean proposeHandover(List<FollowerStream> fit, List<FollowerStream> responsive) {

@@ -65,6 +65,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private long lastActivityRunningNanos;
   private long lastHeardRunningNanos;
   private long lastAnswerRunningNanos;
+  private long lastInboundRunningNanos;
   private long lastUnsuspectedRunningNanos;
   private long lastProgressRunningNanos;
   private boolean refused;
@@ -101,6 +102,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     this.timeouts = peers.getTimeouts();
     this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
     this.lastHeardRunningNanos = runningClock.getNanos();
+    this.lastInboundRunningNanos = runningClock.getNanos();
     this.lastAnswerRunningNanos = runningClock.getNanos();
     this.lastUnsuspectedRunningNanos = runningClock.getNanos();
   }
@@ -167,7 +169,18 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     return reserveLow;
   }
 
-  void recordActivity() {
+  /** Returns whether the peer's own connection, which its primaries need, reaches this node. */
+  public boolean hasInboundConnection() {
+    return runningClock.getNanos() - lastInboundRunningNanos
+        < MAX_PING_INTERVAL_NANOS + getFailureTimeoutNanos();
+  }
+
+  void recordInboundActivity() {
+    lastInboundRunningNanos = runningClock.getNanos();
+    recordActivity();
+  }
+
+  private void recordActivity() {
 
     lastHeardRunningNanos = runningClock.getNanos();
   }

@@ -139,7 +139,7 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
       lastFrameRunningNanos = runningClock.getNanos();
       PeerLink link = peers.findLink(member);
       if (link != null) {
-        link.recordActivity();
+        link.recordInboundActivity();
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.core.Counters;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
@@ -86,6 +87,22 @@ class StalledPartitionTest {
     cluster.getFrameRules().holdFrames(selectConnections(primary, secondaries));
 
     assertSuccessWithin(6, this::startPut);
+  }
+
+  @Test
+  void returnsNoPrimaryToNodeThatCannotReachItsLastPeer() {
+    startCluster(spec -> spec.partitionCount = 6);
+    stopLastSecondary();
+    cluster.getFrameRules().holdFrames(selectConnections(primary, secondaries));
+    for (int partition = 0; partition < 6; partition++) {
+      var _ = client.putAsync(cluster.findHashTag(partition), "value");
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+    long promotionCount = cluster.getCount(Counters.Event.PROMOTIONS);
+
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.getCount(Counters.Event.PROMOTIONS)).isEqualTo(promotionCount);
   }
 
   @Test
