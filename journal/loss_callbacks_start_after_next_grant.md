@@ -7,7 +7,7 @@ The margin was 25 ms plus 12% of the period, whatever the number of callbacks.
 
 **Fix.** The loop only queues a callback in `LossThreads`. A dispatcher thread starts workers, and for a queue of more than 32 also virtual threads, where the JVM has them.
 Whichever thread is first takes the next callback. The loss timer also runs earlier by the time that all registered callbacks need to start: 10 µs each with
-virtual threads and 250 µs without, at most a quarter of the period.
+virtual threads and 250 µs without, at most an eighth of the period.
 
 | Option | Verdict |
 | --- | --- |
@@ -18,6 +18,6 @@ virtual threads and 250 µs without, at most a quarter of the period.
 **Condition.** No rule can start unboundedly many threads in a bounded time. Without free carriers, as on Java 17, the JVM must be able to start one thread per blocking callback
 within 12% of the period plus that advance. `isHeld()` and fencing do not depend on it.
 
-**Cost.** Two idle threads per JVM while any callback is registered. With thousands of callbacks, a hold survives a shorter stall: at worst 37% of its period instead of 62%.
+**Cost.** Two idle threads per JVM while any callback is registered. With thousands of callbacks, leases are renewed up to twice as often.
 
 **Tests.** `LossThreadsTest`, and `HoldTest.startsLossCallbacksEarlyEnoughForSlowAndFailingThreadStarts`.

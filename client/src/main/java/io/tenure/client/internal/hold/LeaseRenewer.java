@@ -46,6 +46,13 @@ final class LeaseRenewer {
   private volatile long lastSendNanos;
   private long deadlineNanos;
   private long lossNanos;
+
+  /**
+   * The time in which the process's other loss callbacks may have to start. It advances the loss
+   * and the next renewal alike, so the lease survives the same stall.
+   */
+  private long startDelayNanos;
+
   private long endNanos;
 
   /** Null until a loss callback starts. */
@@ -264,7 +271,8 @@ final class LeaseRenewer {
 
   private void scheduleRenewal(long minDelayNanos) {
     // The local deadline is at 88% of the period, so the lease survives a stall of 62%.
-    long intervalNanos = (long) (periodNanos * loop.getRandom().nextDouble(0.22, 0.26));
+    long intervalNanos =
+        (long) (periodNanos * loop.getRandom().nextDouble(0.22, 0.26)) - startDelayNanos;
     renewalTimer =
         loop.schedule(
             Math.max(minDelayNanos, lastSendNanos + intervalNanos - loop.getNanos()),
@@ -306,6 +314,8 @@ final class LeaseRenewer {
   void setTimeLeft(long firstSendNanos, long remainingMillis) {
     if (!ended) {
       lastSendNanos = firstSendNanos;
+      startDelayNanos =
+          Math.min(engine.getRuntime().lossExecutor().getStartDelayNanos(), periodNanos / 8);
       long remainingNanos = TimeUnit.MILLISECONDS.toNanos(remainingMillis);
       deadlineNanos = Math.max(deadlineNanos, firstSendNanos + Limits.discountSlew(remainingNanos));
       List.copyOf(holds).forEach(hold -> hold.extendDeadline(deadlineNanos));
@@ -316,9 +326,6 @@ final class LeaseRenewer {
   private void scheduleLoss() {
     cancelTimer(lossTimer);
     if (!ended && !holds.isEmpty()) {
-      // Every callback of the process may have to start first. The limit leaves time for renewals.
-      long startDelayNanos =
-          Math.min(engine.getRuntime().lossExecutor().getStartDelayNanos(), periodNanos / 4);
       lossNanos = getDeadlineNanos() - LOSS_MARGIN_NANOS - startDelayNanos;
       lossTimer = loop.schedule(lossNanos - loop.getNanos(), this::endLease);
     }

@@ -19,14 +19,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * A delete by prefix for a remote caller, whose later writes do not pass through this client. It
  * deletes only versions that it read before it saw the caller still waiting. So however long this
  * process pauses, it deletes nothing that was written after the caller had left.
+ *
+ * <p>The exception is a key that is overwritten faster than a version can be read and deleted. Its
+ * delete has no condition, and a short deadline instead.
  */
 public final class ConditionalPrefixDeletion extends PrefixDeletion {
+  private static final int MAX_CONDITIONAL_ROUNDS = 3;
+  private static final long UNCONDITIONAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final MergedScan<ScanRow> scan;
   private final int limit;
   private final long deadlineNanos;
@@ -34,6 +41,13 @@ public final class ConditionalPrefixDeletion extends PrefixDeletion {
   private long scannedCount;
   private String lastKey = "";
   private int callCount;
+
+  /**
+   * The rounds of deletes for the current page, and when the last one's check of the caller began.
+   */
+  private int roundCount;
+
+  private long checkNanos;
 
   /** Validates the arguments, on any thread. {@code deadlineNanos} is on the loop's clock. */
   public ConditionalPrefixDeletion(
@@ -76,6 +90,7 @@ public final class ConditionalPrefixDeletion extends PrefixDeletion {
       completeDeletion();
       return;
     }
+    roundCount = 0;
     scannedCount += rows.size();
     lastKey = new String(rows.get(rows.size() - 1).key(), StandardCharsets.UTF_8);
     checkCaller(
@@ -83,6 +98,8 @@ public final class ConditionalPrefixDeletion extends PrefixDeletion {
   }
 
   private void checkCaller(List<Condition.VersionEquals> versions) {
+    roundCount++;
+    checkNanos = engine.getLoop().getNanos();
     Futures.addCallbacks(
         callerCheck.get(),
         waiting -> engine.getLoop().execute(() -> deleteVersions(versions, waiting)),
@@ -98,15 +115,20 @@ public final class ConditionalPrefixDeletion extends PrefixDeletion {
     }
     List<Condition.VersionEquals> newerVersions = new ArrayList<>();
     callCount = versions.size();
+    boolean conditional = roundCount <= MAX_CONDITIONAL_ROUNDS;
     for (Condition.VersionEquals version : versions) {
       Call call =
           createDeleteCall(
               Slots.getPartition(version.key(), engine.getRoutes().getPartitionCount()),
               new Operation.Transaction(
-                  List.of(version), List.of(new Mutation.Delete(version.key()))),
+                  conditional ? List.of(version) : List.of(),
+                  List.of(new Mutation.Delete(version.key()))),
               result -> handleResult(version.key(), result, newerVersions));
       call.ordered = false; // The gateway's callers must not wait for each other.
-      call.deadlineNanos = deadlineNanos;
+      call.deadlineNanos =
+          conditional
+              ? deadlineNanos
+              : Math.min(deadlineNanos, checkNanos + UNCONDITIONAL_TIMEOUT_NANOS);
       engine.startCall(call);
     }
   }

@@ -388,7 +388,31 @@ class HoldTest {
   }
 
   @Test
+  void survivesAStallOfSixtyPercentAlthoughThreadsStartSlowly() {
+    Lock lock = cluster.await(connectWithSlowThreadStarts().acquireLockAsync(name));
+    for (int round = 0; round < 5; round++) {
+      results.remove(Operation.RenewLease.class);
+      var renewal =
+          cluster.awaitAttempt(
+              Operation.RenewLease.class, cluster.findAttempts(Operation.RenewLease.class).size());
+      simulation.runFor(ofMillis(5_900));
+      assertThat(lock.isHeld()).isTrue();
+      results.put(Operation.RenewLease.class, RENEWED);
+      renewal.sendResult(RENEWED);
+      simulation.runFor(ofSeconds(5));
+    }
+  }
+
+  @Test
   void startsLossCallbacksEarlyEnoughForSlowAndFailingThreadStarts() {
+    results.remove(Operation.RenewLease.class);
+    Lock lock = cluster.await(connectWithSlowThreadStarts().acquireLockAsync(name));
+    lock.onLost(() -> lossTimes.add(loop.getNanos()));
+    simulation.runFor(ofSeconds(20));
+    assertThat(lossTimes).singleElement().matches(nanos -> nanos < lock.deadlineNanos());
+  }
+
+  private TenureClient connectWithSlowThreadStarts() {
     AtomicInteger failureCount = new AtomicInteger(3);
     LossExecutor executor =
         new LossExecutor() {
@@ -402,7 +426,7 @@ class HoldTest {
 
           @Override
           public long getStartDelayNanos() {
-            return ofSeconds(2).toNanos();
+            return ofMillis(1_200).toNanos();
           }
         };
     SharedMemoryLimit memory = new SharedMemoryLimit(0);
@@ -416,13 +440,7 @@ class HoldTest {
             null,
             memory,
             memory);
-    TenureClient holder =
-        cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
-    results.remove(Operation.RenewLease.class);
-    Lock lock = cluster.await(holder.acquireLockAsync(name));
-    lock.onLost(() -> lossTimes.add(loop.getNanos()));
-    simulation.runFor(ofSeconds(20));
-    assertThat(lossTimes).singleElement().matches(nanos -> nanos < lock.deadlineNanos());
+    return cluster.await(Clients.connectAsync(runtime, ScriptedCluster.createOptions()));
   }
 
   @Test

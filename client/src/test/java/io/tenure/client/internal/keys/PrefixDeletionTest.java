@@ -146,6 +146,33 @@ class PrefixDeletionTest {
   }
 
   @Test
+  void deletesAKeyThatIsOverwrittenAfterEveryRead() {
+    versions.putAll(Map.of("plan/busy", 1L, "plan/idle", 1L));
+    CompletableFuture<Long> deletion =
+        deleteConditionally(
+            () ->
+                CompletableFuture.completedFuture(versions.merge("plan/busy", 1L, Long::sum) > 0));
+    assertThat(cluster.await(deletion)).isEqualTo(2);
+  }
+
+  @Test
+  void startsNoUnconditionalDeleteLongAfterItsCheckOfTheCaller() {
+    versions.put("plan/busy", 1L);
+    CompletableFuture<Long> deletion =
+        deleteConditionally(
+            () -> {
+              versions.merge("plan/busy", 1L, Long::sum);
+              CompletableFuture<Boolean> check = new CompletableFuture<>();
+              cluster.simulation.schedule(
+                  ofSeconds(3),
+                  () -> cluster.clientProcess.getEventLoop().execute(() -> check.complete(true)));
+              return check;
+            });
+    assertThat(cluster.awaitFailure(deletion)).isNotNull();
+    assertThat(versions).containsOnlyKeys("plan/busy");
+  }
+
+  @Test
   void startsNoConditionalDeleteAfterItsDeadline() {
     versions.put("plan/1", 1L);
     CompletableFuture<Boolean> callerCheck = new CompletableFuture<>();
@@ -166,10 +193,11 @@ class PrefixDeletionTest {
   private Result evaluateAttempt(ScriptedCluster.Attempt attempt) {
     Operation operation = attempt.getOperation();
     if (operation instanceof Operation.Transaction transaction) {
-      var condition = (Condition.VersionEquals) transaction.conditions().get(0);
-      long version = versions.getOrDefault(new String(condition.key(), UTF_8), 0L);
-      if (version != condition.version()) {
-        return new Result.Conflict(ErrorCode.CONDITION_FAILED, "differs", 0, version, null);
+      for (Condition condition : transaction.conditions()) {
+        long version = versions.getOrDefault(new String(condition.key(), UTF_8), 0L);
+        if (version != ((Condition.VersionEquals) condition).version()) {
+          return new Result.Conflict(ErrorCode.CONDITION_FAILED, "differs", 0, version, null);
+        }
       }
       operation = transaction.mutations().get(0);
     }
