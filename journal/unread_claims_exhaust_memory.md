@@ -11,4 +11,4 @@ not 429. A repetition with the idempotency key gets the same grant; without a ke
 
 **Cost.** Under that overload a job can stay locked for its period without a worker.
 
-**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.
+**Test.** The claim in `HttpApiTest.stalledUploadsExhaustTheBudgetWithoutBlockingRenewals`.

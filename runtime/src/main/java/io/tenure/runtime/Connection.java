@@ -76,6 +76,12 @@ public interface Connection {
    */
   void setMaxInboundFrameBytes(int maxFrameBytes);
 
+  /**
+   * Makes an outbound connection share the accepted ones' limit on incomplete frames. Its handler
+   * may then get a {@link ConnectionHandler#DISCARDED_FRAME}.
+   */
+  default void limitPartialFrames() {}
+
   /** Directs all later events to {@code handler}. */
   void setHandler(ConnectionHandler handler);
 

@@ -61,6 +61,11 @@ public abstract class ConnectionFilter implements Connection, ConnectionHandler 
   }
 
   @Override
+  public void limitPartialFrames() {
+    connection.limitPartialFrames();
+  }
+
+  @Override
   public void setMaxInboundFrameBytes(int maxFrameBytes) {
     connection.setMaxInboundFrameBytes(maxFrameBytes);
   }

@@ -77,6 +77,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Null on an outbound connection. */
   private @Nullable PartialFrameBudget partialFrameBudget;
 
+  private boolean partialFramesLimited;
+
   private @Nullable X509Certificate peerCertificate;
   private @Nullable Runnable firstFrameOrCloseListener;
   private @Nullable BooleanSupplier queueCheck;
@@ -375,9 +377,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     channel.pipeline().addLast(this);
   }
 
-  /** Limits this connection's incomplete frames, unless it gets priority as a peer's. */
   void setPartialFrameBudget(PartialFrameBudget budget) {
     partialFrameBudget = budget;
+  }
+
+  /** It has no effect while this connection has priority as a peer's. */
+  @Override
+  public void limitPartialFrames() {
+    partialFramesLimited = true;
   }
 
   boolean hasPriority() {
@@ -483,7 +490,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       offset += LENGTH_BYTES;
       if (frameBytes > limit - offset) {
         partialFrame =
-            new PartialFrame(buffers, frameBytes, hasPriority() ? null : partialFrameBudget);
+            new PartialFrame(
+                buffers,
+                frameBytes,
+                partialFramesLimited && !hasPriority() ? partialFrameBudget : null);
         partialFrame.appendBytes(array, offset, limit - offset);
         return;
       }

@@ -89,6 +89,7 @@ final class NettyNetwork implements Network {
   public Connection connect(Address address, ConnectionHandler handler) {
     loop.checkInEventLoop();
     NettyConnection connection = new NettyConnection(loop, buffers, unflushedConnections);
+    connection.setPartialFrameBudget(partialFrames);
     connection.setHandler(handler);
     boolean reloadDue = tls != null && tls.isReloadDue();
     Executor resolver =
@@ -274,6 +275,7 @@ final class NettyNetwork implements Network {
       Channel channel = (Channel) message;
       NettyConnection connection = new NettyConnection(loop, buffers, unflushedConnections);
       connection.setPartialFrameBudget(partialFrames);
+      connection.limitPartialFrames();
       if (tls != null) {
         SslHandler sslHandler = tls.getServerContext().newHandler(channel.alloc());
         sslHandler.setHandshakeTimeoutMillis(0); // It would count the wait in the queue.

@@ -174,7 +174,7 @@ final class FeedStream {
 
   void sendQueuedFrames() {
     for (OutputFrame frame = queue.peek();
-        frame != null && frame.message != null && canSend();
+        frame != null && frame.message != null && canSend() && canCopy(frame);
         frame = queue.peek()) {
       queue.remove();
       if (frame.message instanceof EncodedFrame) {
@@ -191,6 +191,13 @@ final class FeedStream {
   /** A reader that keeps up is served also when memory is scarce, one frame at a time. */
   private boolean canSend() {
     return connection.isWritable() && (hasMemory() || connection.getQueuedBytes() == 0);
+  }
+
+  /**
+   * A shared frame is not charged until a connection copies it, so many streams must take turns.
+   */
+  private boolean canCopy(OutputFrame frame) {
+    return !frame.shared || frame.payloadBytes <= BYTES || memory.canChargeReserve(0);
   }
 
   void sendHeartbeatIfIdle() {

@@ -21,6 +21,8 @@ final class SplicedStream extends CallerConnection {
   /** A reader sends only short requests. */
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
+  private static final int MAX_FREE_FRAME_BYTES = 16 << 10;
+
   private final Hello hello;
   private final RawFrame frame = new RawFrame();
   private final MemoryAccount memory;
@@ -42,6 +44,7 @@ final class SplicedStream extends CallerConnection {
     }
     nodeConnection =
         forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
+    nodeConnection.limitPartialFrames();
     nodeConnection.send(hello);
   }
 
@@ -71,6 +74,13 @@ final class SplicedStream extends CallerConnection {
     memory.charge((connection.isOpen() ? connection.getQueuedBytes() : 0) - memory.getUsedBytes());
   }
 
+  /** A reader that keeps up may exceed its share by one frame, until the reserve is spent. */
+  private boolean hasMemory(int frameBytes) {
+    return memory.getUsedBytes() > 0
+        ? memory.canCharge(frameBytes)
+        : frameBytes <= MAX_FREE_FRAME_BYTES || memory.canChargeReserve(frameBytes);
+  }
+
   private void copyFrame(Connection source, Connection target, int type, ByteReader body) {
     frame.send(target, type, body);
     if (!target.isWritable()) {
@@ -82,11 +92,11 @@ final class SplicedStream extends CallerConnection {
     @Override
     public void onFrame(int type, ByteReader body) {
       updateCharge();
-      if (memory.getUsedBytes() > 0 && !memory.canCharge(body.getRemaining())) {
+      if (type == DISCARDED_FRAME || !hasMemory(body.getRemaining())) {
         forwarder.getCounters().increment(GatewayCounters.Event.OVERLOAD_REFUSALS);
         refuse(
             ErrorCode.OVERLOADED,
-            "%d unread bytes exceed the reader's share of %s"
+            "a frame and %d unread bytes exceed the reader's share of %s"
                 .formatted(memory.getUsedBytes(), WorkerSession.MEMORY_LIMIT_NAME));
         return;
       }

@@ -401,6 +401,7 @@ class HttpApiTest {
             .get("lease")
             .asText();
     node.expectSuccess("PUT", "/v1/keys/budgeted", "x".repeat(8_192));
+    node.expectSuccess("PUT", "/v1/keys/{budgeted}/1", "x".repeat(8_192));
     List<Socket> uploads = new ArrayList<>();
     try {
       for (int i = 0; i < 17; i++) {
@@ -411,6 +412,7 @@ class HttpApiTest {
       }
       waitUntil(() -> node.getStatusCode("/v1/keys/budgeted") == 429);
       assertThat(node.getStatusCode("/v1/keys/stalled")).isEqualTo(404);
+      node.expectError(504, "outcome_unknown", "POST", "/v1/claims", "{'prefix': '{budgeted}/'}");
       assertThat(node.sendBytes("POST", "/v1/leases/" + lease + "/renew", new byte[0]).statusCode())
           .isEqualTo(200);
       node.expectSuccess("POST", "/v1/leases/" + lease + "/renew", "{}");
