@@ -62,9 +62,13 @@ class Lock:
             self._deadline = self._renew_lease(None)
 
     def _start_threads(self) -> None:
-        threading.Thread(target=self._renew_until_stopped, name="tenure-renewal", daemon=True).start()
-        # This has its own thread, so that a blocked renewal cannot delay the notification.
-        threading.Thread(target=self._enforce_deadline, name="tenure-deadline", daemon=True).start()
+        try:
+            threading.Thread(target=self._renew_until_stopped, name="tenure-renewal", daemon=True).start()
+            # This has its own thread, so that a blocked renewal cannot delay the notification.
+            threading.Thread(target=self._enforce_deadline, name="tenure-deadline", daemon=True).start()
+        except KeyError as error:
+            # The cleanup in Thread.start replaces a signal handler's exception if the thread already runs.
+            raise (error.__context__ or error) from None
 
     def __enter__(self) -> Self:
         return self
