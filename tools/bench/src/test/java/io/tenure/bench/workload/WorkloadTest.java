@@ -90,7 +90,7 @@ class WorkloadTest {
   void acceptsByteOrderMarkCrlfAndUpperCaseValues() throws IOException {
     Workload workload =
         parseAndValidate(
-            "\uFEFFduration: 2M\r\nkeyspaces:\r\n  - values: {size: 1kib, content: RANDOM}\r\n");
+            "\uFEFFduration: 120S\r\nkeyspaces:\r\n  - values: {size: 1kib, content: RANDOM}\r\n");
     assertThat(workload.duration).hasMinutes(2);
     assertThat(workload.keyspaces.getFirst().values.size).isEqualTo(1024);
   }
