@@ -24,6 +24,7 @@ import java.util.Objects;
  * environment stands for one byte; see {@link ByteStrings}.
  */
 public final class Libc {
+  public static final int SIGHUP = 1;
   public static final int SIGINT = 2;
   public static final int SIGQUIT = 3;
   public static final int SIGCONT = 18;

@@ -11,7 +11,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 
 /** Stops and starts one process of the {@link HostSupervisor} that runs on this machine. */
 public final class HostControl {
@@ -83,8 +82,12 @@ public final class HostControl {
     }
   }
 
-  private boolean waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
+  private interface Condition {
+    boolean isMet() throws IOException;
+  }
+
+  private boolean waitUntil(Condition condition) throws IOException, InterruptedException {
+    while (!condition.isMet()) {
       if (timeout.minusNanos(System.nanoTime() - startNanos).isNegative()) {
         return false;
       }

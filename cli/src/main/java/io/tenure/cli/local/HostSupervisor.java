@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -82,7 +83,7 @@ public final class HostSupervisor implements AutoCloseable {
     }
   }
 
-  private synchronized boolean pollProcesses() throws IOException {
+  private synchronized boolean pollProcesses() {
     if (closed) {
       return false;
     }
@@ -126,13 +127,28 @@ public final class HostSupervisor implements AutoCloseable {
     private @Nullable CompletableFuture<Integer> exitCode;
     private long startNanos = System.nanoTime();
     private long delayNanos;
+    private boolean markerFailed;
 
     Restarter(LocalProcess process) {
       this.process = process;
       this.marker = new StopMarker(process);
     }
 
-    void pollProcess(long nowNanos) throws IOException {
+    /** A failure on one process's disk must not end the supervision of the others. */
+    void pollProcess(long nowNanos) {
+      try {
+        updateProcess(nowNanos);
+        markerFailed = false;
+      } catch (IOException exception) {
+        if (!markerFailed) {
+          eventSink.accept(
+              "cannot access the stop marker of %s: %s".formatted(process.getName(), exception));
+        }
+        markerFailed = true;
+      }
+    }
+
+    private void updateProcess(long nowNanos) throws IOException {
       if (marker.isRequested() || marker.isConfirmed()) {
         advanceStop(nowNanos);
         return;
@@ -160,7 +176,8 @@ public final class HostSupervisor implements AutoCloseable {
         killNanos = nowNanos + STOP_TIMEOUT.toNanos();
         var _ = process.terminate();
       } else if (state == State.STOPPING && nowNanos - killNanos >= 0) {
-        process.kill();
+        // The exit is not awaited, since a hung disk can delay it without limit.
+        process.findHandle().ifPresent(ProcessHandle::destroyForcibly);
       }
     }
 
@@ -186,7 +203,18 @@ public final class HostSupervisor implements AutoCloseable {
       }
     }
 
-    private void restartIfExited(long nowNanos) throws IOException {
+    private void scheduleRestart(String description, long nowNanos) {
+      delayNanos =
+          nowNanos - startNanos >= STABLE_UPTIME.toNanos()
+              ? 0
+              : Math.clamp(2 * delayNanos, POLL_INTERVAL.toNanos(), MAX_RESTART_DELAY.toNanos());
+      startNanos = nowNanos + delayNanos;
+      eventSink.accept(
+          "%s; restarting it in %d ms"
+              .formatted(description, TimeUnit.NANOSECONDS.toMillis(delayNanos)));
+    }
+
+    private void restartIfExited(long nowNanos) {
       if (exitCode != null && exitCode.isDone()) {
         String description = "%s exited with code %d".formatted(process.getName(), exitCode.join());
         if (exitCode.join() == ExitCodes.INVALID_INPUT) {
@@ -197,17 +225,16 @@ public final class HostSupervisor implements AutoCloseable {
           return;
         }
         exitCode = null;
-        delayNanos =
-            nowNanos - startNanos >= STABLE_UPTIME.toNanos()
-                ? 0
-                : Math.clamp(2 * delayNanos, POLL_INTERVAL.toNanos(), MAX_RESTART_DELAY.toNanos());
-        startNanos = nowNanos + delayNanos;
-        eventSink.accept(
-            "%s; restarting it in %d ms"
-                .formatted(description, TimeUnit.NANOSECONDS.toMillis(delayNanos)));
+        scheduleRestart(description, nowNanos);
       }
       if (exitCode == null && nowNanos - startNanos >= 0) {
-        process.start();
+        process.putEnvironment(Map.of(LocalProcess.IGNORE_TERMINAL_SIGNALS, "true"));
+        try {
+          process.start();
+        } catch (IOException | IllegalStateException exception) {
+          scheduleRestart("%s cannot start: %s".formatted(process.getName(), exception), nowNanos);
+          return;
+        }
         exitCode = process.getExitCode();
         eventSink.accept(
             "started %s at %s with pid %d; its log is %s"

@@ -1,5 +1,6 @@
 package io.tenure.cli.local;
 
+import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.Libc;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.DataDirectory;
@@ -23,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node or manager on this machine, as an operating system process. Thread-safe. */
 public final class LocalProcess {
@@ -31,6 +34,14 @@ public final class LocalProcess {
    * parent holds that pipe, so it ends when the parent exits, also by SIGKILL.
    */
   public static final String EXIT_WITH_PARENT = "TENURE_EXIT_WITH_PARENT";
+
+  /**
+   * The environment variable that makes a server ignore SIGINT and SIGHUP. A terminal sends them to
+   * the whole process group, and the parent stops its servers in order.
+   */
+  public static final String IGNORE_TERMINAL_SIGNALS = "TENURE_IGNORE_TERMINAL_SIGNALS";
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalProcess.class);
 
   private static final List<String> LOG_OPTIONS =
       List.of("-Dtenure.log.level=INFO", "-Dtenure.log.format=json");
@@ -46,6 +57,10 @@ public final class LocalProcess {
   private final List<String> command;
   private final Map<String, String> environment = new HashMap<>();
   private @Nullable Process child;
+
+  /** A process that another parent has started. It deletes its pid file before it exits. */
+  private @Nullable ProcessHandle foreignProcess;
+
   private boolean clusterClosed;
 
   LocalProcess(Path directory, Address address, List<String> javaOptions, List<String> arguments) {
@@ -106,18 +121,17 @@ public final class LocalProcess {
     if (clusterClosed || isAlive()) {
       throw new IllegalStateException(getName() + " is running, or its cluster is closed");
     }
+    if (Files.isSymbolicLink(directory) && !Files.exists(directory)) {
+      throw new IOException(
+          "%s links to %s, which is missing; mount its volume"
+              .formatted(directory, Files.readSymbolicLink(directory)));
+    }
     Files.createDirectories(directory);
     String classPath =
         Arrays.stream(SERVER_CLASS_PATH.split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));
-    String commandLine =
-        command.stream().map(LocalProcess::quoteArgument).collect(Collectors.joining(" "));
-    Files.writeString(
-        getCommandFile(),
-        "#!/bin/sh\nexport CLASSPATH=%s\nexec %s\n"
-            .formatted(quoteArgument(classPath), commandLine));
-    Files.setPosixFilePermissions(getCommandFile(), PosixFilePermissions.fromString("rwxr-xr-x"));
+    writeCommandFile(classPath);
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -125,6 +139,21 @@ public final class LocalProcess {
     builder.environment().put("CLASSPATH", classPath);
     builder.environment().putAll(environment);
     child = builder.start();
+  }
+
+  /** The process can run without this file, as on a full disk. */
+  private void writeCommandFile(String classPath) {
+    try {
+      String commandLine =
+          command.stream().map(LocalProcess::quoteArgument).collect(Collectors.joining(" "));
+      Files.writeString(
+          getCommandFile(),
+          "#!/bin/sh\nexport CLASSPATH=%s\nexec %s\n"
+              .formatted(quoteArgument(classPath), commandLine));
+      Files.setPosixFilePermissions(getCommandFile(), PosixFilePermissions.fromString("rwxr-xr-x"));
+    } catch (IOException exception) {
+      LOG.warn("Cannot write {}: {}", getCommandFile(), exception.toString());
+    }
   }
 
   /** Sends SIGKILL, and waits for the exit. */
@@ -169,13 +198,15 @@ public final class LocalProcess {
     return command.subList(0, command.indexOf(JavaCommand.MAIN_CLASS));
   }
 
-  /** Returns the last three lines of the log. */
-  String readLogTail() throws IOException {
+  /** Returns the last three lines of the log, or why it cannot be read. */
+  String readLogTail() {
     try (InputStream input = Files.newInputStream(getLogFile())) {
       input.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
       List<String> lines =
           new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
       return String.join("\n", lines.subList(Math.max(0, lines.size() - 3), lines.size()));
+    } catch (IOException exception) {
+      return "(cannot be read: %s)".formatted(exception);
     }
   }
 
@@ -188,16 +219,42 @@ public final class LocalProcess {
     if (child != null && child.isAlive()) {
       return Optional.of(child.toHandle());
     }
+    if (foreignProcess == null || !isRunning(foreignProcess)) {
+      foreignProcess = findProcessOfPidFile().orElse(null);
+    }
+    return Optional.ofNullable(foreignProcess);
+  }
+
+  private Optional<ProcessHandle> findProcessOfPidFile() {
     try {
       long pid =
           Long.parseLong(Files.readString(directory.resolve(DataDirectory.PID_FILE)).strip());
-      // The file outlives a killed process, and its pid may have been reused.
-      return ProcessHandle.of(pid)
-          .filter(
-              handle -> handle.info().commandLine().orElse("").endsWith("--data-dir " + directory));
+      Optional<ProcessHandle> handle = ProcessHandle.of(pid);
+      // The file outlives a killed process, and its pid may have been reused. ProcessHandle.info
+      // truncates the command line.
+      return readProcessFile(pid, "cmdline")
+              .endsWith(ByteStrings.encodeText("\0--data-dir\0" + directory + "\0"))
+          ? handle
+          : Optional.empty();
     } catch (IOException | NumberFormatException exception) {
       return Optional.empty();
     }
+  }
+
+  /** A zombie counts as exited once its last thread has closed its ports and files. */
+  private static boolean isRunning(ProcessHandle handle) {
+    try {
+      String status = readProcessFile(handle.pid(), "status");
+      return handle.isAlive()
+          && !(status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    } catch (IOException _) {
+      return handle.isAlive();
+    }
+  }
+
+  private static String readProcessFile(long pid, String name) throws IOException {
+    return Files.readString(
+        Path.of("/proc", Long.toString(pid), name), StandardCharsets.ISO_8859_1);
   }
 
   /**

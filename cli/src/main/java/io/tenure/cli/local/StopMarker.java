@@ -1,9 +1,15 @@
 package io.tenure.cli.local;
 
+import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 
 /**
  * The empty file by which {@link HostControl} keeps one process of a {@link HostSupervisor} down.
@@ -20,22 +26,43 @@ final class StopMarker {
   }
 
   void requestStop() throws IOException {
-    Files.write(requestFile, new byte[0]);
+    try (FileChannel file =
+        FileChannel.open(requestFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      file.force(true);
+    }
+    syncDirectory();
   }
 
-  boolean isRequested() {
-    return Files.exists(requestFile);
+  boolean isRequested() throws IOException {
+    return isPresent(requestFile);
   }
 
   void confirmStop() throws IOException {
     Files.move(requestFile, confirmationFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  boolean isConfirmed() {
-    return Files.exists(confirmationFile);
+  boolean isConfirmed() throws IOException {
+    return isPresent(confirmationFile);
   }
 
   void allowStart() throws IOException {
     Files.deleteIfExists(confirmationFile);
+    syncDirectory();
+  }
+
+  /** The rename needs no sync, because either name keeps the process down. */
+  private void syncDirectory() throws IOException {
+    FileSystemDirectory.syncDirectory(
+        Objects.requireNonNull(requestFile.toAbsolutePath().getParent()));
+  }
+
+  /** An I/O error is no absence, which would start a stopped process. */
+  private static boolean isPresent(Path file) throws IOException {
+    try {
+      Files.readAttributes(file, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 }

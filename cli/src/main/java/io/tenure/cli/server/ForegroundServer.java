@@ -2,6 +2,7 @@ package io.tenure.cli.server;
 
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.Libc;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.core.manager.link.NodeRejectedException;
 import io.tenure.http.server.HttpServer;
@@ -35,6 +36,10 @@ final class ForegroundServer {
    * failure, and the JVM exits without waiting for its threads.
    */
   static int runUntilTerminated(ServerProcess server, Supplier<Optional<HttpServer>> httpStarter) {
+    if (System.getenv(LocalProcess.IGNORE_TERMINAL_SIGNALS) != null) {
+      Libc.ignoreSignal(Libc.SIGINT);
+      Libc.ignoreSignal(Libc.SIGHUP);
+    }
     AtomicReference<Optional<HttpServer>> http = new AtomicReference<>(Optional.empty());
     Runtime.getRuntime()
         .addShutdownHook(

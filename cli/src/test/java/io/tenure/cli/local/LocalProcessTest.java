@@ -40,6 +40,36 @@ class LocalProcessTest {
     }
   }
 
+  @Test
+  void followsForeignProcessWithLongCommandAfterItsPidFileIsDeleted(@TempDir Path directory)
+      throws Exception {
+    Process foreign =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "echo; read line",
+                "x".repeat(10_000),
+                "--data-dir",
+                directory.toString())
+            .start();
+    try {
+      foreign.getInputStream().read();
+      Path pidFile = Files.writeString(directory.resolve("pid"), foreign.pid() + "\n");
+      LocalProcess process =
+          new LocalProcess(
+              directory, Address.parse("127.0.0.1:1"), List.of(), List.of("gateway", "run"));
+      assertThat(process.isAlive()).isTrue();
+
+      Files.delete(pidFile);
+      assertThat(process.isAlive()).isTrue();
+
+      process.kill();
+      assertThat(foreign.waitFor()).isEqualTo(128 + 9);
+    } finally {
+      foreign.destroyForcibly();
+    }
+  }
+
   private static void awaitText(Path file, String expected) throws Exception {
     while (!Files.readString(file).contains(expected)) {
       Thread.sleep(20);

@@ -101,28 +101,62 @@ class HostCommandsTest {
       assertThat(supervisor.waitFor()).isEqualTo(ExitCodes.SUCCESS);
       assertThat(node.isAlive()).isFalse();
     } finally {
-      List<ProcessHandle> children = supervisor.children().toList();
-      supervisor.destroyForcibly();
-      children.forEach(ProcessHandle::destroyForcibly);
+      killSupervisor(supervisor);
     }
+  }
+
+  @Test
+  void startsNodeOnceItsVolumeIsBackAndKeepsTerminalSignalsFromIt() throws Exception {
+    Files.createSymbolicLink(directory.resolve("node-0"), directory.resolve("volume"));
+    Process supervisor = createSupervisorBuilder(List.of()).start();
+    try {
+      assertThat(
+              supervisor
+                  .inputReader()
+                  .lines()
+                  .filter(line -> line.contains("node-0"))
+                  .findFirst()
+                  .orElse(""))
+          .contains("mount its volume; restarting it");
+      Files.createDirectories(directory.resolve("volume/command")); // It cannot be written.
+      ProcessHandle node = awaitNode(supervisor, -1);
+
+      runCommand("start node-0 --name a").requireExitCode(ExitCodes.SUCCESS);
+      // The lowest two bits are those of SIGHUP and SIGINT.
+      assertThat(Path.of("/proc/" + node.pid() + "/status"))
+          .content()
+          .containsPattern("SigIgn:\\s+\\w+[37bf]\n");
+    } finally {
+      killSupervisor(supervisor);
+    }
+  }
+
+  private static void killSupervisor(Process supervisor) {
+    List<ProcessHandle> children = supervisor.children().toList();
+    supervisor.destroyForcibly();
+    children.forEach(ProcessHandle::destroyForcibly);
   }
 
   /** {@code dd} fills the pipe, and fails at the first write that would block. */
   private Process startSupervisorWithFullPipe() throws IOException {
-    List<String> command =
-        new ArrayList<>(
+    return createSupervisorBuilder(
             List.of(
                 "sh",
                 "-c",
                 "dd if=/dev/zero of=/dev/stdout oflag=nonblock 2>/dev/null; exec \"$@\"",
-                "sh"));
+                "sh"))
+        .start();
+  }
+
+  private ProcessBuilder createSupervisorBuilder(List<String> prefix) {
+    List<String> command = new ArrayList<>(prefix);
     command.addAll(
         JavaCommand.createCommand(
             List.of("-Xmx64m"),
             List.of("host", "run", "--name=a", "--cluster-file=" + clusterFile)));
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    return builder.start();
+    return builder;
   }
 
   /** Waits for a node other than {@code previousPid} that has locked its directory. */
