@@ -14,6 +14,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +24,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Prints a failed command's error and selects its exit code. */
 final class ErrorReporter {
+  /** The JDK gives these errors of a path the same class as a full or failing disk. */
+  private static final List<String> INVALID_PATH_REASONS =
+      List.of("Not a directory", "Is a directory", "File name too long", "Too many levels");
+
   private ErrorReporter() {}
 
   static int reportUsageError(ParameterException exception) {
@@ -60,7 +65,16 @@ final class ErrorReporter {
       case TenureException exception -> getExitCode(exception.getCode());
       case GroupException exception ->
           getExitCode(TenureException.Code.valueOf(exception.getCode().name()));
-      case IllegalArgumentException _, MalformedDataException _, FileSystemException _ ->
+      case IllegalArgumentException _,
+          MalformedDataException _,
+          NoSuchFileException _,
+          AccessDeniedException _,
+          FileAlreadyExistsException _,
+          NotDirectoryException _ ->
+          ExitCodes.INVALID_INPUT;
+      case FileSystemException exception
+          when INVALID_PATH_REASONS.stream()
+              .anyMatch(String.valueOf(exception.getReason())::startsWith) ->
           ExitCodes.INVALID_INPUT;
       case IOException _ -> ExitCodes.UNAVAILABLE;
       default -> {

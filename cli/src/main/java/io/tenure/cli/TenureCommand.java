@@ -13,6 +13,7 @@ import io.tenure.cli.bench.CheckCommand;
 import io.tenure.cli.bench.DemoCommand;
 import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.common.OutputException;
 import io.tenure.cli.common.RawArguments;
 import io.tenure.cli.data.ClaimCommand;
 import io.tenure.cli.data.DeleteCommand;
@@ -210,7 +211,11 @@ public final class TenureCommand {
       root.setOut(new PrintWriter(new TimedWriter(root.getOut(), SERVER_OUTPUT_TIMEOUT), true));
       root.setErr(new PrintWriter(new TimedWriter(root.getErr(), SERVER_OUTPUT_TIMEOUT), true));
     }
-    return new CommandLine.RunLast().execute(parseResult);
+    int exitCode = new CommandLine.RunLast().execute(parseResult);
+    CommandLine command = parseResult.asCommandLineList().getLast();
+    return exitCode == ExitCodes.SUCCESS && command.getOut().checkError()
+        ? ErrorReporter.reportFailure(new OutputException(), command.getErr())
+        : exitCode;
   }
 
   /**
