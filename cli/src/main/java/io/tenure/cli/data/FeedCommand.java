@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -129,7 +130,7 @@ public final class FeedCommand extends ClientCommand {
       FeedCursor savedCursor = cursorFile == null ? null : cursorFile.getSavedCursor();
       try (FeedReader reader = client.openFeed(createOptions(savedCursor))) {
         checkPartitions(reader.cursor(), client.getPartitionCount());
-        runReader(reader, cursorFile, sink);
+        runReader(client, reader, cursorFile, sink);
       }
       return ExitCodes.SUCCESS;
     } finally {
@@ -166,18 +167,9 @@ public final class FeedCommand extends ClientCommand {
     try (FeedConsumer consumer =
         new Consumers(client).openInstance(name, ConsumerOptions.of(createOptions(null)))) {
       long remainingCount = limit;
-      StallDetector stalls = new StallDetector(arguments.getTimeout());
+      CatchUpMonitor monitor = createConsumerMonitor(client, name);
       while (remainingCount > 0 && !stopRequested && !consumer.isFinished()) {
-        long pollStartNanos = System.nanoTime();
-        List<Change> changes = consumer.poll(POLL_TIMEOUT);
-        // Without changes, the instance may also be waiting for a shard that another one owns.
-        if (untilCaughtUp
-            && stalls.recordPoll(!changes.isEmpty(), pollStartNanos)
-            && new Consumers(client)
-                .listShards(name).stream()
-                    .anyMatch(shard -> shard.lag().unavailablePartitionCount() > 0)) {
-          throw stalls.createException();
-        }
+        List<Change> changes = pollConsumer(consumer, monitor);
         int endIndex = (int) Math.min(changes.size(), remainingCount);
         int deliveredCount = 0;
         while (deliveredCount < endIndex && !stopRequested) {
@@ -197,8 +189,9 @@ public final class FeedCommand extends ClientCommand {
       throws IOException, InterruptedException {
     ConsumerOptions options = ConsumerOptions.of(createOptions(null)).applicationCursors(listener);
     try (FeedConsumer consumer = new Consumers(client).openInstance(name, options)) {
+      CatchUpMonitor monitor = createConsumerMonitor(client, name);
       while (!stopRequested && !consumer.isFinished()) {
-        List<Change> changes = consumer.poll(POLL_TIMEOUT);
+        List<Change> changes = pollConsumer(consumer, monitor);
         Map<AssignedShard, FeedCursor> cursors = consumer.getCursorsToStore();
         if (!stopRequested && !(changes.isEmpty() && cursors.isEmpty())) {
           sink.runCommand(changes, List.of(ChangeFormat.formatCursors(cursors)));
@@ -208,22 +201,75 @@ public final class FeedCommand extends ClientCommand {
     }
   }
 
+  private static List<Change> pollConsumer(
+      FeedConsumer consumer, @Nullable CatchUpMonitor monitor) {
+    long pollStartNanos = System.nanoTime();
+    List<Change> changes = consumer.poll(POLL_TIMEOUT);
+    if (monitor != null && !consumer.isFinished()) {
+      monitor.recordPoll(changes, pollStartNanos);
+    }
+    return changes;
+  }
+
+  private @Nullable CatchUpMonitor createConsumerMonitor(TenureClient client, String name) {
+    return createMonitor(
+        client,
+        _ ->
+            new Consumers(client)
+                .listShards(name).stream()
+                    .anyMatch(shard -> shard.lag().unavailablePartitionCount() > 0));
+  }
+
+  /**
+   * Call this after the feed has been opened, so that the monitor's target is not below the feed's.
+   */
+  private @Nullable CatchUpMonitor createMonitor(
+      TenureClient client, Predicate<FeedCursor> isBlocked) {
+    if (!untilCaughtUp) {
+      return null;
+    }
+    try (FeedReader latest = client.openFeed(applyFilter(FeedOptions.fromLatest()))) {
+      return new CatchUpMonitor(latest.cursor(), arguments.getTimeout(), isBlocked);
+    }
+  }
+
+  private static boolean isBlocked(TenureClient client, FeedCursor cursor, FeedCursor target) {
+    List<Integer> remaining =
+        target.partitions().stream()
+            .filter(partition -> !cursor.hasReached(target.selectPartitions(List.of(partition))))
+            .toList();
+    return !remaining.isEmpty()
+        && client
+                .measureLag(List.of(cursor.selectPartitions(remaining)))
+                .getFirst()
+                .unavailablePartitionCount()
+            > 0;
+  }
+
+  private FeedOptions applyFilter(FeedOptions startOptions) {
+    FeedOptions options =
+        startOptions.prefixes(prefixes.isEmpty() ? List.of("") : prefixes).kinds(kinds);
+    return partitions.isEmpty() ? options : options.partitions(partitions);
+  }
+
   private FeedOptions createOptions(@Nullable FeedCursor savedCursor) {
     FeedOptions startOptions = FeedOptions.parseStart(start);
-    FeedOptions options = savedCursor != null ? FeedOptions.from(savedCursor) : startOptions;
-    options = options.prefixes(prefixes.isEmpty() ? List.of("") : prefixes).kinds(kinds);
-    options = partitions.isEmpty() ? options : options.partitions(partitions);
+    FeedOptions options =
+        applyFilter(savedCursor != null ? FeedOptions.from(savedCursor) : startOptions);
     options = snapshotIfExpired ? options.snapshotIfExpired() : options;
     return untilCaughtUp ? options.untilCaughtUp() : options;
   }
 
-  private void runReader(FeedReader reader, @Nullable CursorFile cursorFile, ChangeSink sink)
+  private void runReader(
+      TenureClient client, FeedReader reader, @Nullable CursorFile cursorFile, ChangeSink sink)
       throws IOException, InterruptedException {
     long remainingCount = limit;
     long nextSaveNanos = System.nanoTime();
     FeedBatch batch = null;
     int deliveredCount = 0;
     StallDetector stalls = new StallDetector(arguments.getTimeout());
+    CatchUpMonitor monitor =
+        createMonitor(client, target -> isBlocked(client, reader.cursor(), target));
     boolean inSnapshot = !reader.cursor().isSnapshotComplete();
     try {
       while (remainingCount > 0 && !stopRequested && !reader.isFinished()) {
@@ -241,6 +287,9 @@ public final class FeedCommand extends ClientCommand {
         if (untilCaughtUp
             && stalls.recordPoll(next != null || reader.isFinished(), pollStartNanos)) {
           throw stalls.createException();
+        }
+        if (monitor != null && !reader.isFinished()) {
+          monitor.recordPoll(changes, pollStartNanos);
         }
         int endIndex = (int) Math.min(changes.size(), remainingCount);
         while (deliveredCount < endIndex && !stopRequested) {
