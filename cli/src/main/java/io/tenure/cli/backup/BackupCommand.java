@@ -1,6 +1,5 @@
 package io.tenure.cli.backup;
 
-import io.tenure.cli.admin.AdminClient;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
@@ -76,8 +75,10 @@ public final class BackupCommand implements Callable<Integer> {
         DataDirectory _ = DataDirectory.lockDirectory(directory)) {
       // Another backup may have completed before the lock was taken.
       checkDirectoryReusable();
-      sendAuditEvent();
-      SnapshotWriter snapshotWriter = new SnapshotWriter(arguments, spec.commandLine().getErr());
+      ClusterConnector cluster = new ClusterConnector(arguments);
+      cluster.fetchMap(); // A continuous backup may take its first snapshot much later.
+      sendAuditEvent(cluster);
+      SnapshotWriter snapshotWriter = new SnapshotWriter(cluster, spec.commandLine().getErr());
       if (continuous) {
         runContinuously(client, snapshotWriter);
       } else {
@@ -94,15 +95,15 @@ public final class BackupCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private void sendAuditEvent() throws InterruptedException {
-    try (AdminClient admin = AdminClient.connect(arguments)) {
-      admin.sendQuery(
-          AdminRequest.newBuilder()
-              .setStartBackup(
-                  BackupStart.newBuilder()
-                      .setDirectory(directory.toAbsolutePath().toString())
-                      .setContinuous(continuous)));
-    }
+  private void sendAuditEvent(ClusterConnector cluster) throws InterruptedException {
+    cluster.callAdmin(
+        admin ->
+            admin.sendQuery(
+                AdminRequest.newBuilder()
+                    .setStartBackup(
+                        BackupStart.newBuilder()
+                            .setDirectory(directory.toAbsolutePath().toString())
+                            .setContinuous(continuous))));
   }
 
   private void validateArguments() {

@@ -4,6 +4,7 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.system.Backups;
 import io.tenure.protocol.map.ClockIndex;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.runtime.MalformedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +14,15 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory with a snapshot and the log that follows it. A continuous backup is a directory of
@@ -32,9 +38,38 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
   /** Exceeds the 77 s by which a restored cluster of an earlier release can pass the clock. */
   private static final Duration MAX_CLOCK_WAIT = Duration.ofMinutes(2);
 
-  /** Returns the chains of any backup, oldest first. There is at least one. */
+  private static final Logger LOG = LoggerFactory.getLogger(Chain.class);
+
+  /** Like {@link #readIntactChains}, but fails if a damaged chain may have the latest changes. */
   static List<Chain> readChains(Path directory) throws IOException {
-    List<Chain> chains = Files.isDirectory(directory) ? readSubdirectories(directory) : List.of();
+    return readChains(directory, /* needsLatest= */ true);
+  }
+
+  /** Returns the readable chains of any backup, oldest first. There is at least one. */
+  static List<Chain> readIntactChains(Path directory) throws IOException {
+    return readChains(directory, /* needsLatest= */ false);
+  }
+
+  private static List<Chain> readChains(Path directory, boolean needsLatest) throws IOException {
+    Map<Path, RuntimeException> errors = new TreeMap<>();
+    List<Chain> chains =
+        Files.isDirectory(directory) ? readSubdirectories(directory, errors::put) : List.of();
+    errors.forEach(
+        (damagedDirectory, error) -> {
+          if (chains.isEmpty()) {
+            throw error;
+          }
+          if (needsLatest
+              && chains.stream()
+                  .noneMatch(
+                      chain ->
+                          chain.directory.compareTo(damagedDirectory) > 0 && chain.isCaughtUp())) {
+            throw new MalformedDataException(
+                "%s; that chain may have the latest changes, so select an earlier state with --time"
+                    .formatted(error.getMessage()));
+          }
+          LOG.warn("Skipping {}: {}", damagedDirectory, error.getMessage());
+        });
     if (!chains.isEmpty()) {
       return chains;
     }
@@ -47,14 +82,24 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
                 : null));
   }
 
-  /** Returns the chains of a continuous backup whose snapshots are complete, oldest first. */
-  static List<Chain> readSubdirectories(Path parent) throws IOException {
+  /**
+   * Returns the chains of a continuous backup whose snapshots are complete, oldest first. {@code
+   * onDamage} receives those whose manifest or checkpoint is damaged.
+   */
+  static List<Chain> readSubdirectories(Path parent, BiConsumer<Path, RuntimeException> onDamage)
+      throws IOException {
     List<Chain> chains = new ArrayList<>();
     for (Path directory : listDirectories(parent)) {
       if (hasSnapshot(directory)) {
-        chains.add(
-            new Chain(
-                directory, Manifest.readManifest(directory), Checkpoint.readCheckpoint(directory)));
+        try {
+          chains.add(
+              new Chain(
+                  directory,
+                  Manifest.readManifest(directory),
+                  Checkpoint.readCheckpoint(directory)));
+        } catch (MalformedDataException | IllegalArgumentException exception) {
+          onDamage.accept(directory, exception);
+        }
       }
     }
     return chains;
@@ -109,6 +154,11 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return Instant.ofEpochMilli(
         Math.max(
             getStartTime().toEpochMilli(), checkpoint == null ? 0 : checkpoint.undatedMillis()));
+  }
+
+  /** Returns whether the log has reached the end of the snapshot. */
+  boolean isCaughtUp() {
+    return coversTime(getStartTime());
   }
 
   boolean coversTime(Instant time) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.MalformedDataException;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +21,13 @@ final class ChecksummedJson {
   private ChecksummedJson() {}
 
   static <T> T readFile(Path file, Class<T> type, int maxFormatVersion) throws IOException {
+    return parseBytes(file.toString(), Files.readAllBytes(file), type, maxFormatVersion);
+  }
+
+  static <T> T parseBytes(String file, byte[] bytes, Class<T> type, int maxFormatVersion)
+      throws IOException {
     try {
-      if (!(MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode json)) {
+      if (!(MAPPER.readTree(bytes) instanceof ObjectNode json)) {
         throw new MalformedDataException(file + " is damaged: it holds no JSON object");
       }
       int formatVersion = json.path("format_version").asInt();
@@ -35,9 +41,14 @@ final class ChecksummedJson {
         throw new MalformedDataException(file + " is damaged: its checksum does not match");
       }
       return MAPPER.treeToValue(json, type);
-    } catch (JsonProcessingException exception) {
+    } catch (JsonProcessingException | CharConversionException exception) {
       throw new MalformedDataException(
-          "%s is damaged: %s".formatted(file, exception.getOriginalMessage()));
+          "%s is damaged: %s"
+              .formatted(
+                  file,
+                  exception instanceof JsonProcessingException syntaxError
+                      ? syntaxError.getOriginalMessage()
+                      : exception.getMessage()));
     }
   }
 

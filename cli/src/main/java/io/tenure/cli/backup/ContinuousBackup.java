@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -45,6 +46,7 @@ final class ContinuousBackup {
   private final List<FollowedChain> chains = new ArrayList<>();
 
   private @Nullable Future<Chain> snapshot;
+  private Path lastStoredDirectory;
 
   ContinuousBackup(
       TenureClient client,
@@ -55,6 +57,7 @@ final class ContinuousBackup {
     this.client = client;
     this.snapshotWriter = snapshotWriter;
     this.directory = directory;
+    this.lastStoredDirectory = directory;
     this.snapshotInterval = snapshotInterval;
     this.retention = retention;
     this.errorWriter = snapshotWriter.progressWriter();
@@ -66,15 +69,17 @@ final class ContinuousBackup {
    * @param onStep receives the latest time that can be restored, once there is one
    */
   void runBackup(Consumer<Instant> onStep) throws IOException, InterruptedException {
-    List<Chain> storedChains = Chain.readSubdirectories(directory);
-    for (Chain chain : storedChains) {
-      if (!chain.manifest().clusterId().equals(client.getClusterId())) {
-        throw new IllegalArgumentException(
-            "%s is a backup of cluster %s, not of %s; use a new directory"
-                .formatted(directory, chain.manifest().clusterId(), client.getClusterId()));
-      }
-    }
+    List<Chain> storedChains =
+        Chain.readSubdirectories(
+            directory,
+            (damagedDirectory, error) ->
+                errorWriter.printf(
+                    "warning: %s is skipped, and stays until you delete it: %s%n",
+                    damagedDirectory, error.getMessage()));
+    checkCluster();
     deleteIncompleteChains();
+    lastStoredDirectory =
+        Chain.listDirectories(directory).stream().max(Path::compareTo).orElse(directory);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       try {
         for (int index = 0; index < storedChains.size(); index++) {
@@ -94,6 +99,23 @@ final class ContinuousBackup {
     }
   }
 
+  /** A chain with a damaged checkpoint still names its cluster. */
+  private void checkCluster() throws IOException {
+    for (Path chainDirectory : Chain.listDirectories(directory)) {
+      UUID clusterId;
+      try {
+        clusterId = Manifest.readManifest(chainDirectory).clusterId();
+      } catch (MalformedDataException | IllegalArgumentException _) {
+        continue;
+      }
+      if (!clusterId.equals(client.getClusterId())) {
+        throw new IllegalArgumentException(
+            "%s is a backup of cluster %s, not of %s; use a new directory"
+                .formatted(directory, clusterId, client.getClusterId()));
+      }
+    }
+  }
+
   private List<Chain> listChains() {
     return chains.stream().map(chain -> chain.follower.getChain()).toList();
   }
@@ -104,7 +126,7 @@ final class ContinuousBackup {
         .skip(index + 1L)
         .anyMatch(
             successor ->
-                successor.coversTime(successor.getStartTime())
+                successor.isCaughtUp()
                     && !chains.get(index).getEndTime().isBefore(successor.getStartTime()));
   }
 
@@ -116,8 +138,14 @@ final class ContinuousBackup {
 
   /** Returns false if the chain cannot be continued. */
   private boolean followChain(LogFollower follower) throws IOException, InterruptedException {
+    boolean cursorExpired = false;
     while (true) {
       try {
+        // The next snapshot needs every partition, so the others are copied until it has one.
+        if (cursorExpired && !follower.excludeLostPartitions()) {
+          return false;
+        }
+        cursorExpired = false;
         follower.copyChanges();
         return true;
       } catch (UnavailableException | OverloadedException exception) {
@@ -131,7 +159,10 @@ final class ContinuousBackup {
         errorWriter.printf(
             "warning: %s cannot be continued, so a later snapshot replaces it: %s%n",
             follower.getChain().directory(), exception.getMessage());
-        return false;
+        if (exception instanceof MalformedDataException) {
+          return false;
+        }
+        cursorExpired = true;
       }
     }
   }
@@ -142,7 +173,9 @@ final class ContinuousBackup {
       FollowedChain chain = chains.get(index);
       if (chain.task.isDone()) {
         PartTasks.getResult(chain.task);
-      } else if (isSuperseded(states, index)) {
+      } else if (isSuperseded(states, index)
+          || (chain.follower.hasLostPartitions()
+              && states.stream().skip(index + 1L).anyMatch(Chain::isCaughtUp))) {
         chain.follower.requestStop();
       }
     }
@@ -163,6 +196,8 @@ final class ContinuousBackup {
     if (snapshot == null) {
       if (chains.isEmpty()
           || chains.getLast().task.isDone()
+          || chains.getLast().follower.hasLostPartitions()
+          || followsDamagedChain()
           || listChains().getLast().getStartTime().plus(snapshotInterval).isBefore(Instant.now())) {
         snapshot = executor.submit(this::createChain);
       }
@@ -170,6 +205,14 @@ final class ContinuousBackup {
       addChain(executor, PartTasks.getResult(snapshot), /* superseded= */ false);
       snapshot = null;
     }
+  }
+
+  /**
+   * Returns whether a restore would refuse the backup for a damaged chain after the last intact
+   * one.
+   */
+  private boolean followsDamagedChain() {
+    return listChains().getLast().directory().compareTo(lastStoredDirectory) < 0;
   }
 
   private Chain createChain() throws IOException, InterruptedException {

@@ -108,11 +108,16 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private static long countValidLines(FileChannel input) throws IOException {
+  private long countValidLines(FileChannel input) throws IOException {
     KeyLineReader reader = new KeyLineReader(Channels.newInputStream(input));
     long lineCount = 0;
     while (reader.readKey() != null) {
       lineCount++;
+    }
+    if (reader.getLeasedKeyCount() > 0) {
+      spec.commandLine()
+          .getErr()
+          .printf("omitted %d keys that are attached to a lease%n", reader.getLeasedKeyCount());
     }
     return lineCount;
   }
@@ -134,7 +139,7 @@ public final class ImportCommand implements Callable<Integer> {
     return progress.sum();
   }
 
-  private CompletableFuture<?> putKey(TenureClient client, KeyChange row) {
+  CompletableFuture<Void> putKey(TenureClient client, KeyChange row) {
     PutOptions options = overwrite ? PutOptions.defaults() : PutOptions.defaults().ifAbsent();
     return client
         .putAsync(
@@ -153,14 +158,18 @@ public final class ImportCommand implements Callable<Integer> {
   private CompletableFuture<Void> compareValue(TenureClient client, KeyChange row) {
     return client
         .getAsync(row.key())
-        .thenAccept(
+        .thenCompose(
             stored -> {
-              if (stored.filter(entry -> Arrays.equals(entry.value(), row.value())).isPresent()) {
+              if (stored.isEmpty()) {
+                return putKey(client, row); // The key has expired or was deleted since the put.
+              }
+              if (Arrays.equals(stored.get().value(), row.value())) {
                 unchangedCount.increment();
               } else {
                 conflictCount.increment();
                 conflictingKey.set(row.key());
               }
+              return CompletableFuture.completedFuture(null);
             });
   }
 }

@@ -24,7 +24,7 @@ final class KeyLineReader {
 
   /** {@code version} is ignored. It lets the output of {@code tenure scan --json} be imported. */
   private static final List<String> FIELD_NAMES =
-      List.of("key", "value", "value_base64", "ttl_ms", "version");
+      List.of("key", "value", "value_base64", "ttl_ms", "version", "lease");
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -37,13 +37,15 @@ final class KeyLineReader {
   private int offset;
   private int length;
   private long lineNumber;
+  private long leasedKeyCount;
 
   KeyLineReader(InputStream input) {
     this.input = input;
   }
 
   /**
-   * Returns the next key, or null at the end of the input.
+   * Returns the next key, or null at the end of the input. It skips keys that are attached to a
+   * lease, which would otherwise become permanent.
    *
    * @throws IllegalArgumentException with the line's number if it is invalid
    */
@@ -56,7 +58,12 @@ final class KeyLineReader {
         String text = new String(line, StandardCharsets.UTF_8);
         text = text.startsWith("\uFEFF") ? text.substring(1) : text;
         if (!text.isBlank()) {
-          return parseKey(MAPPER.readTree(text));
+          JsonNode json = MAPPER.readTree(text);
+          KeyChange key = parseKey(json);
+          if (!json.hasNonNull("lease")) {
+            return key;
+          }
+          leasedKeyCount++;
         }
       }
       return null;
@@ -65,6 +72,10 @@ final class KeyLineReader {
     } catch (IllegalArgumentException exception) {
       throw createError(String.valueOf(exception.getMessage()), exception);
     }
+  }
+
+  long getLeasedKeyCount() {
+    return leasedKeyCount;
   }
 
   private IllegalArgumentException createError(String reason, Exception cause) {

@@ -3,6 +3,7 @@ package io.tenure.cli.backup;
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
@@ -13,9 +14,12 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Copies the feed into the log of one chain, with a checkpoint every second.
@@ -41,6 +45,9 @@ final class LogFollower {
   private volatile Chain chain;
   private volatile boolean stopRequested;
 
+  /** The partitions whose history the cluster no longer has. Their positions stay as they are. */
+  private final Set<Integer> lostPartitions = ConcurrentHashMap.newKeySet();
+
   LogFollower(TenureClient client, Chain chain) {
     this.client = client;
     this.chain = chain;
@@ -55,6 +62,43 @@ final class LogFollower {
     stopRequested = true;
   }
 
+  boolean hasLostPartitions() {
+    return !lostPartitions.isEmpty();
+  }
+
+  /**
+   * Stops following the partitions whose cursors have expired. Returns whether it found any, and
+   * others remain.
+   */
+  boolean excludeLostPartitions() {
+    FeedCursor cursor = selectFollowedCursor();
+    List<Integer> partitions = cursor.partitions();
+    List<FeedLag> lags =
+        client.measureLag(
+            partitions.stream()
+                .map(partition -> cursor.selectPartitions(List.of(partition)))
+                .toList());
+    List<Integer> expired =
+        IntStream.range(0, partitions.size())
+            .filter(index -> lags.get(index).expiredPartitionCount() > 0)
+            .mapToObj(partitions::get)
+            .toList();
+    lostPartitions.addAll(expired);
+    return !expired.isEmpty() && expired.size() < partitions.size();
+  }
+
+  private FeedCursor parseSavedCursor() {
+    return FeedCursor.parse(Objects.requireNonNull(chain.checkpoint()).cursor());
+  }
+
+  private FeedCursor selectFollowedCursor() {
+    FeedCursor cursor = parseSavedCursor();
+    return cursor.selectPartitions(
+        cursor.partitions().stream()
+            .filter(partition -> !lostPartitions.contains(partition))
+            .toList());
+  }
+
   /** Continues from the last checkpoint, and returns after {@link #requestStop}. */
   void copyChanges() throws IOException {
     for (ChangeFile file : chain.listFiles(Long.MAX_VALUE)) {
@@ -63,8 +107,7 @@ final class LogFollower {
     Checkpoint start = Objects.requireNonNull(chain.checkpoint());
     try (LogWriter log = new LogWriter(chain.directory(), start.segments(), start.undatedMillis());
         FeedReader reader =
-            client.openFeed(
-                FeedOptions.from(FeedCursor.parse(start.cursor())).kinds(SnapshotWriter.KINDS))) {
+            client.openFeed(FeedOptions.from(selectFollowedCursor()).kinds(SnapshotWriter.KINDS))) {
       long completeMillis = start.completeMillis();
       Queue<FeedEnd> ends = new ArrayDeque<>(List.of(requestEnd()));
       while (!stopRequested && !Thread.currentThread().isInterrupted()) {
@@ -76,7 +119,7 @@ final class LogFollower {
         }
         FeedCursor cursor = reader.cursor();
         ends.removeIf(end -> end.cursor.isCompletedExceptionally());
-        while (!ends.isEmpty() && ends.element().isReachedBy(cursor)) {
+        while (!hasLostPartitions() && !ends.isEmpty() && ends.element().isReachedBy(cursor)) {
           completeMillis = ends.remove().requestMillis;
         }
         if (ends.size() < MAX_PENDING_ENDS) {
@@ -104,11 +147,15 @@ final class LogFollower {
 
   private void saveCheckpoint(LogWriter log, FeedCursor cursor, long completeMillis)
       throws IOException {
+    FeedCursor fullCursor =
+        hasLostPartitions()
+            ? FeedCursor.merge(List.of(cursor, parseSavedCursor().selectPartitions(lostPartitions)))
+            : cursor;
     chain =
         new Chain(
             chain.directory(),
             chain.manifest(),
-            log.saveCheckpoint(cursor, completeMillis, System.currentTimeMillis()));
+            log.saveCheckpoint(fullCursor, completeMillis, System.currentTimeMillis()));
   }
 
   private FeedEnd requestEnd() {

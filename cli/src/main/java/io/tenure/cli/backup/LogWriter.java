@@ -22,6 +22,7 @@ final class LogWriter implements Closeable {
   private @Nullable ChangeFileWriter segment;
   private long firstMillis;
   private long undatedMillis;
+  private int savedSegmentCount = -1;
 
   LogWriter(Path directory, List<Checkpoint.Segment> segments, long undatedMillis) {
     this.undatedMillis = undatedMillis;
@@ -66,7 +67,11 @@ final class LogWriter implements Closeable {
             Backups.getHighestIndex(cursor),
             cursor.toString(),
             segments);
+    if (segments.size() != savedSegmentCount) {
+      checkpoint.writeNumberedFiles(directory);
+    }
     checkpoint.writeFile(directory);
+    savedSegmentCount = segments.size();
     return checkpoint;
   }
 

@@ -2,13 +2,13 @@ package io.tenure.cli.backup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.tenure.cli.admin.AdminClient;
 import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.system.Backups;
 import io.tenure.core.manager.proto.AdminRequest;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,8 +41,6 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description = "Load a backup into an empty cluster that was created with --for-restore.")
 public final class RestoreCommand implements Callable<Integer> {
-  /** Release 0.1.0 kept this key in a cluster whose restore was incomplete, and in its backups. */
-  static final String MARKER_KEY = "tenure/restore-in-progress";
 
   @Parameters(paramLabel = "DIR", description = "The backup.")
   Path directory;
@@ -70,7 +69,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Chain> chains = Chain.readChains(directory);
+    List<Chain> chains =
+        listOnly || timeText != null
+            ? Chain.readIntactChains(directory)
+            : Chain.readChains(directory);
     if (listOnly) {
       printChains(chains);
       return ExitCodes.SUCCESS;
@@ -146,16 +148,14 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private long restoreKeys(RestorePoint point, long highestIndex)
       throws IOException, InterruptedException {
-    if (BaseIndexes.fetchBaseIndexes(arguments, PartitionConfig::generationIndex).getMin()
+    ClusterConnector cluster = new ClusterConnector(arguments);
+    if (BaseIndexes.fetchBaseIndexes(cluster, PartitionConfig::generationIndex).getMin()
         <= highestIndex) {
       throw new IllegalArgumentException(
           "this cluster would repeat fencing tokens of the backup's cluster; create a new one with 'tenure init --for-restore %s'"
               .formatted(directory));
     }
-    long previousId;
-    try (AdminClient admin = AdminClient.connect(arguments)) {
-      previousId = admin.fetchMap().getMode().restoreId();
-    }
+    long previousId = cluster.fetchMap().getMode().restoreId();
     if (previousId == 0) {
       throw new CommandException(
           ExitCodes.CONDITION_FAILED,
@@ -165,29 +165,43 @@ public final class RestoreCommand implements Callable<Integer> {
     verifyFiles(point);
     long restoreId = previousId + new SecureRandom().nextLong(1, 1L << 32);
     byte[] hash = point.computeHash();
-    changeRestoreId(hash, previousId, restoreId);
-    try (TenureClient client = Backups.connectForRestore(arguments.createOptions(), restoreId)) {
+    changeRestoreId(cluster, hash, previousId, restoreId);
+    try (TenureClient client =
+        cluster.connectClient(options -> Backups.connectForRestore(options, restoreId))) {
       new Consumers(client).importDefinitions(point.getNewestChain().manifest().consumers());
     }
     long changeCount =
         runParts(
             point,
             "restored",
-            (partIndex, progress) -> loadPart(point, partIndex, restoreId, progress));
-    changeRestoreId(hash, restoreId, 0);
+            (partIndex, progress) -> loadPart(cluster, point, partIndex, restoreId, progress));
+    changeRestoreId(cluster, hash, restoreId, 0);
     return changeCount;
   }
 
-  void changeRestoreId(byte[] hash, long expectedId, long nextId)
-      throws IOException, InterruptedException {
-    try (AdminClient admin = AdminClient.connect(arguments)) {
-      admin.sendQuery(
-          AdminRequest.newBuilder()
-              .setRestore(
-                  RestoreChange.newBuilder()
-                      .setExpectedId(expectedId)
-                      .setNextId(nextId)
-                      .setManifestHash(ByteString.copyFrom(hash))));
+  static void changeRestoreId(ClusterConnector cluster, byte[] hash, long expectedId, long nextId)
+      throws InterruptedException {
+    AdminRequest.Builder request =
+        AdminRequest.newBuilder()
+            .setRestore(
+                RestoreChange.newBuilder()
+                    .setExpectedId(expectedId)
+                    .setNextId(nextId)
+                    .setManifestHash(ByteString.copyFrom(hash)));
+    AtomicInteger attemptCount = new AtomicInteger();
+    try {
+      cluster.callAdmin(
+          admin -> {
+            attemptCount.incrementAndGet();
+            return admin.sendQuery(request);
+          });
+    } catch (TenureException exception) {
+      // The repetition of a change that has taken effect is refused.
+      if (exception.getCode() != TenureException.Code.CONDITION_FAILED
+          || attemptCount.get() == 1
+          || cluster.fetchMap().getMode().restoreId() != nextId) {
+        throw exception;
+      }
     }
   }
 
@@ -218,9 +232,15 @@ public final class RestoreCommand implements Callable<Integer> {
         .sum();
   }
 
-  private long loadPart(RestorePoint point, int partIndex, long restoreId, LongAdder progress)
+  private long loadPart(
+      ClusterConnector cluster,
+      RestorePoint point,
+      int partIndex,
+      long restoreId,
+      LongAdder progress)
       throws IOException, InterruptedException {
-    try (TenureClient client = Backups.connectForRestore(arguments.createOptions(), restoreId)) {
+    try (TenureClient client =
+        cluster.connectClient(options -> Backups.connectForRestore(options, restoreId))) {
       ChangeLoader loader =
           new ChangeLoader(
               change -> sendChange(client, change), arguments.getTimeout(), /* soleWriter= */ true);

@@ -1,10 +1,13 @@
 package io.tenure.cli.backup;
 
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,8 @@ public final class RestoreOptions {
       description = "Confirm that the backup's time is wrong, if this clock is behind it.")
   boolean ignoresBackupTime;
 
+  private long highestBackupIndex = Long.MAX_VALUE;
+
   /** Returns the settings of a cluster that runs on this machine. */
   public ClusterSettings createSettings(int partitionCount, int nodeCount, int scatterWidth)
       throws IOException, InterruptedException {
@@ -51,7 +56,8 @@ public final class RestoreOptions {
       throws IOException, InterruptedException {
     long baseIndex = 0;
     if (backupDirectory != null) {
-      List<Chain> chains = Chain.readChains(backupDirectory);
+      List<Chain> chains = Chain.readIntactChains(backupDirectory);
+      highestBackupIndex = chains.stream().mapToLong(Chain::getHighestIndex).max().orElseThrow();
       Duration offset = clockOffset.get();
       Instant now = Instant.now().plus(offset);
       Instant startTime =
@@ -68,5 +74,24 @@ public final class RestoreOptions {
           chains.stream().mapToLong(chain -> chain.selectBaseIndex(startTime)).max().orElseThrow();
     }
     return new ClusterSettings(partitionCount, nodeCount, scatterWidth, baseIndex, holdersStopped);
+  }
+
+  /**
+   * Returns whether {@code storedCommand} is the bootstrap command of an earlier run with these
+   * options. Its base index came from an earlier time than that of {@code settings}.
+   */
+  public boolean isEquivalent(ClusterSettings settings, byte[] storedCommand) {
+    return ManagerMessages.parseMessage(Command.parser(), storedCommand).getChangesList().stream()
+        .map(change -> change.getBootstrap().getBaseIndex())
+        .filter(baseIndex -> baseIndex > highestBackupIndex)
+        .map(
+            baseIndex ->
+                new ClusterSettings(
+                    settings.partitionCount(),
+                    settings.initialNodeCount(),
+                    settings.scatterWidth(),
+                    baseIndex,
+                    settings.holdersStopped()))
+        .anyMatch(stored -> Arrays.equals(stored.toBootstrapCommand(), storedCommand));
   }
 }

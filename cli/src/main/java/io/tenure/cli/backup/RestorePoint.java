@@ -180,10 +180,11 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
     try (DataInputStream input = part.openChanges()) {
       for (long i = 0; i < part.content().changes(); i++) {
         KeyChange change = KeyChange.readChange(input, chain.manifest().formatVersion());
-        if (change.key().equals(RestoreCommand.MARKER_KEY)) {
+        if (chain.manifest().formatVersion() == 1
+            && RestoreMarker.isMarker(change.key(), change.value())) {
           throw new IllegalArgumentException(
               "backup %s has the key %s: it was taken during an incomplete restore, and lacks keys"
-                  .formatted(chain.directory(), RestoreCommand.MARKER_KEY));
+                  .formatted(chain.directory(), RestoreMarker.KEY));
         }
         if (keyFilter.test(change.key())) {
           handler.handleChange(change.reduceTtl(snapshotAgeMillis));

@@ -29,6 +29,7 @@ final class SnapshotReader {
   static FeedCursor readSnapshot(
       TenureClient client, FeedOptions options, Duration timeout, BatchHandler handler)
       throws IOException, InterruptedException {
+    Backups.enableSlowStart(client);
     try (FeedReader reader = client.openFeed(options.untilCaughtUp())) {
       int remainingCount = Backups.countSnapshotPartitions(reader.cursor());
       long waitedNanos = 0;

@@ -1,7 +1,5 @@
 package io.tenure.cli.backup;
 
-import io.tenure.cli.admin.AdminClient;
-import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.client.Change;
@@ -21,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Copies a cluster's keys into the parts of a snapshot. */
-record SnapshotWriter(ClientArguments arguments, PrintWriter progressWriter) {
+record SnapshotWriter(ClusterConnector cluster, PrintWriter progressWriter) {
   static final Change.Kind[] KINDS = {Change.Kind.PUT, Change.Kind.DELETE};
 
   private static final int MAX_PART_COUNT = 8;
@@ -53,8 +51,7 @@ record SnapshotWriter(ClientArguments arguments, PrintWriter progressWriter) {
     long highestIndex =
         Math.max(
             Backups.getHighestIndex(cursor),
-            BaseIndexes.fetchBaseIndexes(arguments, config -> config.window().baseIndex())
-                .getMax());
+            BaseIndexes.fetchBaseIndexes(cluster, config -> config.window().baseIndex()).getMax());
     return new Snapshot(
         new Manifest(
             Manifest.FORMAT_VERSION,
@@ -67,19 +64,25 @@ record SnapshotWriter(ClientArguments arguments, PrintWriter progressWriter) {
   }
 
   private void checkRestoreComplete(TenureClient client) throws InterruptedException {
-    try (AdminClient admin = AdminClient.connect(arguments)) {
-      if (admin.fetchMap().getMode().isRestoring()
-          || client.get(RestoreCommand.MARKER_KEY).isPresent()) {
-        throw new CommandException(
-            ExitCodes.CONDITION_FAILED,
-            "the cluster's restore is incomplete, so a backup would lack keys");
-      }
+    if (cluster.fetchMap().getMode().isRestoring()) {
+      throw new CommandException(
+          ExitCodes.CONDITION_FAILED,
+          "the cluster's restore is incomplete, so a backup would lack keys");
+    }
+    if (client
+        .get(RestoreMarker.KEY)
+        .filter(entry -> RestoreMarker.isMarker(entry.key(), entry.value()))
+        .isPresent()) {
+      throw new CommandException(
+          ExitCodes.CONDITION_FAILED,
+          "the key %s shows that a restore by release 0.1.0 is incomplete, so a backup would lack keys"
+              .formatted(RestoreMarker.KEY));
     }
   }
 
   private WrittenPart writePart(Path directory, int partIndex, int partCount, LongAdder progress)
       throws IOException, InterruptedException {
-    try (TenureClient client = arguments.connect();
+    try (TenureClient client = cluster.connectClient(TenureClient::connect);
         ChangeFileWriter writer =
             new ChangeFileWriter(ChangeFile.getPartPath(directory, partIndex))) {
       List<Integer> partitions =
@@ -91,7 +94,7 @@ record SnapshotWriter(ClientArguments arguments, PrintWriter progressWriter) {
           SnapshotReader.readSnapshot(
               client,
               FeedOptions.fromSnapshot().partitions(partitions).kinds(KINDS),
-              arguments.getTimeout(),
+              cluster.getTimeout(),
               changes -> {
                 for (Change change : changes) {
                   KeyChange.fromChange(change).writeChange(writer.startChange());

@@ -45,6 +45,14 @@ public final class ClientArguments {
     return arguments;
   }
 
+  /** Returns these arguments with other endpoints. */
+  public ClientArguments withEndpoints(String otherEndpoints) {
+    ClientArguments arguments = of(otherEndpoints, timeout);
+    arguments.json = json;
+    arguments.credentialArguments = credentialArguments;
+    return arguments;
+  }
+
   /** Returns the endpoints as {@code HOST:PORT,...}. */
   public String getEndpoints() {
     return endpoints;

@@ -1,13 +1,17 @@
 package io.tenure.cli.data;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.KeyValue;
-import io.tenure.client.Scan;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.request.ScanRow;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,16 +43,26 @@ public final class ScanCommand extends ClientCommand {
   int runCommand(TenureClient client) throws IOException {
     ScanOptions options =
         ScanOptions.defaults().limit(limit).startAfter(startAfter).endBefore(endBefore);
-    Scan scan = client.scan(prefix, reverse ? options.reverse() : options);
-    for (List<KeyValue> page = scan.nextPage(); !page.isEmpty(); page = scan.nextPage()) {
-      printLine(page.stream().map(this::formatEntry).collect(Collectors.joining("\n")));
+    Supplier<List<ScanRow>> pages =
+        OperationClient.of(client).scanRows(prefix, reverse ? options.reverse() : options);
+    for (List<ScanRow> page = pages.get(); !page.isEmpty(); page = pages.get()) {
+      printLine(page.stream().map(this::formatRow).collect(Collectors.joining("\n")));
     }
     return ExitCodes.SUCCESS;
   }
 
-  private String formatEntry(KeyValue entry) {
-    return arguments.isJson()
-        ? toJson(entry).toString()
-        : PlainText.escapeText(entry.key()) + "\t" + PlainText.escapeBytes(entry.value());
+  private String formatRow(ScanRow row) {
+    KeyValue entry =
+        new KeyValue(new String(row.key(), StandardCharsets.UTF_8), row.value(), row.version());
+    if (!arguments.isJson()) {
+      return PlainText.escapeText(entry.key()) + "\t" + PlainText.escapeBytes(entry.value());
+    }
+    ObjectNode json = toJson(entry);
+    if (row.leaseId() != 0) {
+      json.put("lease", row.leaseId());
+    } else if (row.remainingTtlMillis() > 0) {
+      json.put("ttl_ms", row.remainingTtlMillis());
+    }
+    return json.toString();
   }
 }

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,6 +215,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #start()}, with the {@code settings} of a new cluster. */
   public void start(ClusterSettings settings) throws IOException {
+    start(settings, _ -> false);
+  }
+
+  /** {@code isEquivalent} accepts the bootstrap command of an interrupted start. */
+  public void start(ClusterSettings settings, Predicate<byte[]> isEquivalent) throws IOException {
     // A process that was started from its command file outlives a killed owner of the directory.
     stopProcesses();
     layout.checkPortsAvailable(gateways.size());
@@ -224,7 +230,7 @@ public final class LocalCluster implements AutoCloseable {
       var _ = process.getExitCode().thenRun(() -> firstExit.complete(process));
     }
     try (NettyEventLoop loop = NettyEventLoop.start("bootstrap")) {
-      CompletableFuture.anyOf(firstExit, bootstrapManagers(loop, settings)).join();
+      CompletableFuture.anyOf(firstExit, bootstrapManagers(loop, settings, isEquivalent)).join();
     } catch (CompletionException exception) {
       if (!(exception.getCause() instanceof AlreadyInitializedException)) {
         throw exception;
@@ -358,11 +364,15 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<?> bootstrapManagers(NettyEventLoop loop, ClusterSettings settings) {
+  private CompletableFuture<?> bootstrapManagers(
+      NettyEventLoop loop, ClusterSettings settings, Predicate<byte[]> isEquivalent) {
     return new GroupClient(
             loop, ClientNetworks.createNetwork(loop, createClientOptions().getCredentials()))
         .bootstrap(
-            layout.listManagerAddresses(), _ -> settings.toBootstrapCommand(), START_TIMEOUT);
+            layout.listManagerAddresses(),
+            _ -> settings.toBootstrapCommand(),
+            isEquivalent,
+            START_TIMEOUT);
   }
 
   private Set<String> createKeyPerPartition() {

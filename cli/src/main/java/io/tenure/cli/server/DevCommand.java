@@ -112,9 +112,10 @@ public final class DevCommand implements ServerCommand {
     cluster.addGateways(gatewayCount);
     PrintWriter errorWriter = spec.commandLine().getErr();
     errorWriter.printf("Starting a cluster in %s; Ctrl-C stops it.%n", dataDirectory);
-    cluster.start(
+    ClusterSettings settings =
         restoreOptions.createSettings(
-            layout.partitionCount(), layout.nodeCount(), ClusterSettings.DEFAULT_SCATTER_WIDTH));
+            layout.partitionCount(), layout.nodeCount(), ClusterSettings.DEFAULT_SCATTER_WIDTH);
+    cluster.start(settings, stored -> restoreOptions.isEquivalent(settings, stored));
     SecurityDirectory security = cluster.findSecurityDirectory();
     errorWriter.println(
         "HTTP API and status page: "

@@ -101,15 +101,20 @@ public final class InitCommand implements Callable<Integer> {
     UUID clusterId;
     try (NettyEventLoop loop = NettyEventLoop.start("tenure-init")) {
       GroupClient group = new GroupClient(loop, credentialArguments.createNetwork(loop));
-      byte[] command =
-          restoreOptions
-              .createSettings(
-                  partitionCount,
-                  nodeCount,
-                  scatterWidth,
-                  () -> group.fetchClockOffset(addresses, timeout).join())
-              .toBootstrapCommand();
-      clusterId = group.bootstrap(addresses, _ -> command, timeout).join();
+      ClusterSettings settings =
+          restoreOptions.createSettings(
+              partitionCount,
+              nodeCount,
+              scatterWidth,
+              () -> group.fetchClockOffset(addresses, timeout).join());
+      clusterId =
+          group
+              .bootstrap(
+                  addresses,
+                  _ -> settings.toBootstrapCommand(),
+                  stored -> restoreOptions.isEquivalent(settings, stored),
+                  timeout)
+              .join();
     }
     if (json) {
       spec.commandLine()

@@ -201,7 +201,11 @@ class BackupCommandsTest {
       assertOutput(source, ExitCodes.SUCCESS, "backed up", "backup", otherBackup);
       client.put("key", "restored");
       assertOutput(source, ExitCodes.SUCCESS, "backed up", "backup", backup);
-      client.put(RestoreCommand.MARKER_KEY, "left by release 0.1.0");
+      client.put(
+          RestoreMarker.KEY,
+          ChecksummedJson.toBytes(
+              new Manifest(
+                  1, client.getClusterId(), Instant.EPOCH.toString(), 0, List.of(), Map.of())));
       assertOutput(
           source, ExitCodes.CONDITION_FAILED, "incomplete", "backup", directory.resolve("a"));
     }
@@ -297,11 +301,13 @@ class BackupCommandsTest {
 
   /** Returns the client of a run that has started. */
   private static TenureClient startRestore(LocalCluster cluster, Path backup) throws Exception {
-    RestoreCommand command = new RestoreCommand();
-    command.arguments = createArguments(cluster);
-    command.changeRestoreId(
-        RestorePoint.selectLatest(Chain.readChains(backup)).computeHash(), 1, 2);
-    return Backups.connectForRestore(command.arguments.createOptions(), 2);
+    ClientArguments arguments = createArguments(cluster);
+    RestoreCommand.changeRestoreId(
+        new ClusterConnector(arguments),
+        RestorePoint.selectLatest(Chain.readChains(backup)).computeHash(),
+        1,
+        2);
+    return Backups.connectForRestore(arguments.createOptions(), 2);
   }
 
   private static void writeRound(TenureClient client, AtomicInteger round) {

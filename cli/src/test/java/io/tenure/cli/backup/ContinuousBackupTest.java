@@ -5,19 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tenure.cli.TenureCommand;
+import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedLag;
+import io.tenure.client.FeedOptions;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.UnavailableException;
+import io.tenure.client.system.Conversions;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.embedded.EmbeddedCluster;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.testing.CommandResult;
 import io.tenure.testing.JavaProcesses;
+import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +38,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +176,192 @@ class ContinuousBackupTest {
     assertThat(listEntries(client)).isEqualTo(expectedEntries);
   }
 
+  @Test
+  void importsKeyThatDisappearsAfterItsFailedPut() {
+    client.put("key", "old");
+    TenureClient deletingClient =
+        (TenureClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {TenureClient.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getAsync")
+                        ? client.deleteAsync("key").thenCompose(_ -> client.getAsync("key"))
+                        : method.invoke(client, arguments));
+
+    new ImportCommand().putKey(deletingClient, new KeyChange("key", new byte[] {'n'}, 0, 0)).join();
+
+    assertThat(client.get("key").map(KeyValue::valueAsString)).contains("n");
+  }
+
+  @Test
+  void makesNoKeyOfAScanPermanent() throws Exception {
+    String endpoints = source.getEndpoints();
+    client.put("ttl", new byte[0], PutOptions.defaults().ttl(Duration.ofHours(1)));
+    client.put(
+        "leased",
+        new byte[0],
+        PutOptions.defaults()
+            .lease(client.grantLease("leased", LeaseOptions.ttl(Duration.ofHours(1)))));
+    Path file =
+        Files.writeString(directory.resolve("keys"), runCommand(endpoints, "scan --json").output());
+    client.delete("ttl");
+    client.delete("leased");
+
+    assertThat(runCommand(endpoints, "import " + file).requireExitCode(0).errorOutput())
+        .contains("omitted 1 keys");
+
+    assertThat(client.get("leased")).isEmpty();
+    assertThat(
+            new ObjectMapper()
+                .readTree(runCommand(endpoints, "export").output())
+                .path("ttl_ms")
+                .asLong())
+        .isBetween(3_000_000L, 3_600_000L);
+  }
+
+  @Test
+  void backsUpAnApplicationsValueOfTheMarkerKey() {
+    client.put("tenure/restore-in-progress", "value");
+
+    runCommand(source.getEndpoints(), "backup " + backup).requireExitCode(0);
+
+    assertThat(
+            runCommand("", "restore %s --verify-only".formatted(backup))
+                .requireExitCode(0)
+                .output())
+        .startsWith("verified 1 keys");
+  }
+
+  @Test
+  void replacesChainWithTruncatedCheckpoint() throws Exception {
+    client.put("key", "value");
+    Process process = startBackup("unlimited");
+    awaitBackup();
+    process.destroyForcibly().waitFor();
+    Files.write(backup.resolve("chain-000000001/checkpoint.json"), new byte[0]);
+
+    startBackup("unlimited");
+    awaitBackup();
+
+    assertThat(directory.resolve("log")).content().contains("checkpoint.json is damaged");
+    assertThat(
+            runCommand("", "restore %s --verify-only".formatted(backup))
+                .requireExitCode(0)
+                .output())
+        .startsWith("verified 1 keys");
+  }
+
+  @Test
+  void takesSnapshotAfterItsOnlyEndpointHasStopped() throws Exception {
+    client.put("key", "value");
+    ClusterConnector cluster =
+        new ClusterConnector(
+            ClientArguments.of(source.getEndpoints().split(",", -1)[0], Duration.ofSeconds(30)));
+    cluster.fetchMap();
+    source.stopNode(0);
+
+    SnapshotWriter.Snapshot snapshot =
+        new SnapshotWriter(cluster, new PrintWriter(Writer.nullWriter()))
+            .writeParts(client, directory);
+
+    assertThat(snapshot.manifest().countChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void exitsWith3IfTheResultCannotBePrinted() throws Exception {
+    Process process =
+        JavaProcesses.createBuilder(
+                TenureCommand.class,
+                "backup",
+                backup.toString(),
+                "--endpoints=" + source.getEndpoints())
+            .redirectOutput(new File("/dev/full"))
+            .redirectError(directory.resolve("log").toFile())
+            .start();
+
+    assertThat(process.waitFor()).isEqualTo(ExitCodes.UNAVAILABLE);
+    assertThat(directory.resolve("log")).content().contains("cannot write to standard output");
+  }
+
+  @Test
+  void copiesOtherPartitionsWhileOneCursorIsLostAndNoSnapshotSucceeds() throws Exception {
+    Process process = startBackup("unlimited");
+    awaitBackup();
+    process.destroyForcibly().waitFor();
+    Chain before = Chain.readChains(backup).getFirst();
+    writeJobs("later");
+    int lostPartition = client.getPartition("{job-0}/state");
+    long version = client.put("key", "later");
+    assertThat(client.getPartition("key")).isNotEqualTo(lostPartition);
+    SnapshotWriter snapshotWriter =
+        new SnapshotWriter(
+            new ClusterConnector(ClientArguments.of(source.getEndpoints(), Duration.ofSeconds(30))),
+            new PrintWriter(Writer.nullWriter()));
+    ContinuousBackup continuous =
+        new ContinuousBackup(
+            createDegradedClient(lostPartition),
+            snapshotWriter,
+            backup,
+            Duration.ofDays(1),
+            Duration.ofDays(1));
+
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      try {
+        var _ =
+            executor.submit(
+                () -> {
+                  continuous.runBackup(_ -> {});
+                  return true;
+                });
+        waitUntil(
+            () ->
+                Chain.readChains(backup).getFirst().listEndIndexes()[client.getPartition("key")]
+                    >= version);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+
+    Chain after = Chain.readChains(backup).getLast();
+    assertThat(after.listEndIndexes()[lostPartition])
+        .isEqualTo(before.listEndIndexes()[lostPartition]);
+    assertThat(after.getEndTime()).isEqualTo(before.getEndTime());
+  }
+
+  /** Its cursors have expired in {@code lostPartition}, and a snapshot fails at its first call. */
+  private TenureClient createDegradedClient(int lostPartition) {
+    return (TenureClient)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {TenureClient.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("get")) {
+                throw new UnavailableException("a partition is unavailable");
+              }
+              if (method.getName().equals("openFeed")
+                  && ((FeedOptions) arguments[0])
+                      .getCursor()
+                      .orElseThrow()
+                      .partitions()
+                      .contains(lostPartition)) {
+                throw Conversions.toException(ErrorCode.CURSOR_EXPIRED, "the history was replaced");
+              }
+              if (method.getName().equals("measureLag")) {
+                return ((List<?>) arguments[0])
+                    .stream()
+                        .map(
+                            cursor ->
+                                ((FeedCursor) cursor).partitions().contains(lostPartition) ? 1 : 0)
+                        .map(
+                            expiredCount ->
+                                new FeedLag(0, Duration.ZERO, Duration.ZERO, expiredCount, 0))
+                        .toList();
+              }
+              return method.invoke(client, arguments);
+            });
+  }
+
   private void writeJobs(String state) {
     for (int job = 0; job < 40; job++) {
       client
@@ -186,7 +385,7 @@ class ContinuousBackupTest {
     waitUntil(
         () ->
             Files.exists(backup)
-                && Chain.readSubdirectories(backup).stream()
+                && Chain.readSubdirectories(backup, (_, _) -> {}).stream()
                     .anyMatch(
                         chain ->
                             chain.coversTime(chain.getEndTime())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.FeedCursor;
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.protocol.Slots;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -154,6 +157,66 @@ class RestorePointTest {
     for (Path path : List.of(directory, chain)) {
       assertThatThrownBy(() -> Chain.readChains(path)).hasMessageContaining("checkpoint.json");
     }
+  }
+
+  @Test
+  void skipsDamagedChainUnlessItMayHaveTheLatestChanges() throws Exception {
+    Path oldest = writeChain(1_000, 2_000);
+    writeChain(3_000, 4_000, createPut(3_500, 0, "a", 0));
+    Files.write(oldest.resolve(Checkpoint.FILE_NAME), new byte[0]);
+    assertThat(readKeys(selectLatest())).contains("a 0");
+
+    Files.write(writeChain(5_000, 6_000).resolve(Manifest.FILE_NAME), new byte[0]);
+    assertThatThrownBy(this::selectLatest).hasMessageContaining("may have the latest changes");
+    assertThat(Chain.readIntactChains(directory)).hasSize(1);
+  }
+
+  @Test
+  void restoresCopyWhoseFilesWereListedBeforeLaterSegments(@TempDir Path copy) throws Exception {
+    Path chain = writeChain(1_000, 2_000);
+    List<Path> listedFiles = List.of();
+    for (int index = 0; index < 3; index++) {
+      long timeMillis = 3_000 + 1_000 * index;
+      try (LogWriter log = new LogWriter(chain, Checkpoint.readCheckpoint(chain).segments(), 0)) {
+        for (String name : List.of("a", "b")) {
+          log.appendChange(createPut(timeMillis, 0, name + index, 0), /* dated= */ true);
+          log.saveCheckpoint(FeedCursor.parse(encodeCursor()), timeMillis, timeMillis);
+        }
+      }
+      if (index == 0) {
+        try (Stream<Path> files = Files.list(chain)) {
+          listedFiles = files.sorted().toList();
+        }
+      }
+    }
+    for (Path file : listedFiles) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+
+    RestorePoint point = RestorePoint.selectLatest(Chain.readChains(copy));
+    assertThat(readKeys(point)).containsExactly("row 8000", "a0 0", "b0 0");
+    assertThat(point.time()).isEqualTo(Instant.ofEpochMilli(3_000));
+
+    Files.delete(ChangeFile.getSegmentPath(chain, 2));
+    assertThatThrownBy(() -> readKeys(selectLatest()))
+        .hasMessageContaining("log-000002.lz4 is damaged");
+  }
+
+  @Test
+  void acceptsOnlyTheBaseIndexOfAnEarlierInitAsDifferent() throws Exception {
+    writeChain(1_000, 2_000);
+    RestoreOptions options = new RestoreOptions();
+    options.backupDirectory = directory;
+    byte[] storedCommand = options.createSettings(8, 3, 0).toBootstrapCommand();
+    ClusterSettings later = options.createSettings(8, 3, 0, () -> Duration.ofMinutes(1));
+
+    assertThat(later.toBootstrapCommand()).isNotEqualTo(storedCommand);
+    assertThat(options.isEquivalent(later, storedCommand)).isTrue();
+    assertThat(options.isEquivalent(options.createSettings(9, 3, 0), storedCommand)).isFalse();
+    assertThat(
+            options.isEquivalent(
+                later, new ClusterSettings(8, 3, 0, 0, false).toBootstrapCommand()))
+        .isFalse();
   }
 
   @Test

@@ -28,6 +28,15 @@ public final class Backups {
     return Futures.await(Clients.startClient(engine));
   }
 
+  /**
+   * Makes the later snapshots of {@code client} start with one small page, so that none times out
+   * on a slow link. An unavailable partition then delays the others, so this suits only a reader
+   * that needs all of them.
+   */
+  public static void enableSlowStart(TenureClient client) {
+    Clients.getEngine(client).enableSlowStart();
+  }
+
   /** Returns the highest index that {@code cursor} has passed in any partition. */
   public static long getHighestIndex(FeedCursor cursor) {
     return PositionCursor.of(cursor).getHighestIndex();

@@ -10,17 +10,20 @@ import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.keys.InternalWrites;
+import io.tenure.client.internal.keys.KeyScan;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import io.tenure.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +116,17 @@ public final class OperationClient {
    */
   public Map<Address, Result> fetchTraffic() {
     return TrafficQuery.fetchTraffic(this);
+  }
+
+  /** Returns a blocking source of a scan's pages, with leases and TTLs. The last page is empty. */
+  public Supplier<List<ScanRow>> scanRows(String prefix, ScanOptions options) {
+    MergedScan<ScanRow> merge =
+        KeyScan.createMerge(engine, partitionCount, prefix, options, Results::toRowPage);
+    return () -> {
+      CompletableFuture<List<ScanRow>> page = new CompletableFuture<>();
+      engine.getLoop().execute(() -> merge.readPage(page));
+      return Futures.await(page);
+    };
   }
 
   /** Blocks for the held locks in a range of names. */

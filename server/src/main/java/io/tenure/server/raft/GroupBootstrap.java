@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * One attempt to create a manager group. It queries every manager, has each store the group's
@@ -23,8 +24,9 @@ import java.util.function.Function;
 final class GroupBootstrap {
   private final GroupCalls calls;
   private final List<Address> addresses;
-  private final Function<UUID, byte[]> firstCommand;
+  private final Predicate<byte[]> isEquivalent;
   private final Map<Long, Address> addressesByProcessId = new HashMap<>();
+  private Function<UUID, byte[]> firstCommand;
   private UUID clusterId;
   private boolean clusterIdStored;
 
@@ -32,7 +34,9 @@ final class GroupBootstrap {
       GroupCalls calls,
       List<Address> addresses,
       UUID proposedClusterId,
-      Function<UUID, byte[]> firstCommand) {
+      Function<UUID, byte[]> firstCommand,
+      Predicate<byte[]> isEquivalent) {
+    this.isEquivalent = isEquivalent;
     this.calls = calls;
     this.addresses = addresses.stream().sorted(Comparator.comparing(Address::toString)).toList();
     this.clusterId = proposedClusterId;
@@ -107,6 +111,10 @@ final class GroupBootstrap {
     if (!clusterIdStored) {
       clusterIdStored = true;
       clusterId = UUID.fromString(response.getDefinition().getClusterId());
+      byte[] storedCommand = response.getDefinition().getFirstCommand().toByteArray();
+      if (isEquivalent.test(storedCommand)) {
+        firstCommand = _ -> storedCommand;
+      }
     }
     if (!response.getDefinition().equals(createDefinition())) {
       throw new GroupException(

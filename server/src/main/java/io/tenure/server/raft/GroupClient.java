@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * An operator's commands to the manager group. Any thread may call them. Each is safe to repeat,
@@ -36,6 +37,21 @@ public final class GroupClient {
    */
   public CompletableFuture<UUID> bootstrap(
       List<Address> managers, Function<UUID, byte[]> firstCommand, Duration timeout) {
+    return bootstrap(managers, firstCommand, _ -> false, timeout);
+  }
+
+  /**
+   * Like {@link #bootstrap(List, Function, Duration)}, for a first command that differs between
+   * attempts.
+   *
+   * @param isEquivalent whether the first command that an interrupted attempt has stored can
+   *     replace {@code firstCommand}
+   */
+  public CompletableFuture<UUID> bootstrap(
+      List<Address> managers,
+      Function<UUID, byte[]> firstCommand,
+      Predicate<byte[]> isEquivalent,
+      Duration timeout) {
     return runOnLoop(
         timeout,
         calls ->
@@ -43,7 +59,8 @@ public final class GroupClient {
                     calls,
                     managers,
                     new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
-                    firstCommand)
+                    firstCommand,
+                    isEquivalent)
                 .createGroup());
   }
 

@@ -109,6 +109,26 @@ final class GroupClientTest {
         .hasMessageContaining("other parameters");
   }
 
+  @Test
+  void completesAnInterruptedBootstrapWithItsEquivalentFirstCommand() {
+    SimulatedGroup group = new SimulatedGroup(1, 3, 512);
+    SimulatedProcess operator = group.startOperator();
+    var _ = group.startBootstrap(operator);
+    group.simulation.runUntil(
+        () -> !group.managers.getFirst().getDirectory().listFiles().isEmpty(),
+        SimulatedGroup.TIMEOUT);
+    operator.kill();
+    group.awaitResult(
+        SimulatedGroup.createClient(group.startOperator())
+            .bootstrap(
+                group.getAddresses(),
+                _ -> SimulatedGroup.encodeCommand(7),
+                _ -> true,
+                ofSeconds(5)));
+    group.awaitConvergence();
+    assertThat(group.history).containsExactly(SimulatedGroup.FIRST_COMMAND);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,true", "3,true", "3,false", "5,true", "5,false"})
   void replacesTheLeader(int managerCount, boolean running) {

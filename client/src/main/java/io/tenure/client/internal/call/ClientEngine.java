@@ -61,6 +61,8 @@ public final class ClientEngine {
   private int closeDelayCount;
   private boolean stopped;
 
+  private volatile boolean slowStart;
+
   public ClientEngine(ClientRuntime runtime, ClientOptions options) {
     this(runtime, options, null);
   }
@@ -272,6 +274,15 @@ public final class ClientEngine {
       call.callerLinks = callerView ? links : null;
       getDispatcher().startCall(call);
     }
+  }
+
+  /** See {@link io.tenure.client.system.Backups#enableSlowStart}. */
+  public void enableSlowStart() {
+    slowStart = true;
+  }
+
+  public boolean usesSlowStart() {
+    return slowStart;
   }
 
   /** Makes this the client of one run of a restore. Call it before {@link #connect}. */

@@ -167,14 +167,8 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public Scan scan(String prefix, ScanOptions options) {
-    byte[] endBefore = Operations.encodeText("endBefore", options.getEndBefore());
-    MergedScan.OperationFactory factory =
-        (prefixBytes, startAfter, limit) ->
-            new Operation.Scan(
-                prefixBytes, startAfter, limit, endBefore, options.isReverse(), List.of());
     return new KeyScan(
-        engine,
-        new MergedScan<>(engine, partitionCount, prefix, options, factory, Results::toKeyPage));
+        engine, KeyScan.createMerge(engine, partitionCount, prefix, options, Results::toKeyPage));
   }
 
   @Override

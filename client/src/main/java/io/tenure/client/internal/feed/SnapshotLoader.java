@@ -3,12 +3,14 @@ package io.tenure.client.internal.feed;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.support.Errors;
+import io.tenure.client.system.TransferWindow;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -27,12 +29,15 @@ final class SnapshotLoader {
   private static final int MAX_PAGE_BYTES = 2 << 20;
 
   private static final int PAGE_ROWS = 1_000;
+  private static final int MIN_PENDING_ROWS = 8;
+  private static final int MAX_PENDING_ROWS = 16 * PAGE_ROWS;
 
   private final FollowerHost host;
   private final ClientEngine client;
   private final FeedFilter filter;
   private final byte[][] prefixes;
   private final Deque<PartitionFollower> waiting = new ArrayDeque<>(1);
+  private final TransferWindow rowWindow;
 
   /** The pages that have arrived, and wait for their partition's log. */
   private int receivedPageCount;
@@ -47,6 +52,12 @@ final class SnapshotLoader {
     this.client = client;
     this.filter = filter;
     this.prefixes = filter.encodePrefixes();
+    this.rowWindow =
+        new TransferWindow(
+            MIN_PENDING_ROWS,
+            client.usesSlowStart() ? MIN_PENDING_ROWS : MAX_PENDING_ROWS,
+            MAX_PENDING_ROWS,
+            Duration.ofNanos(client.getCallTimeoutNanos()));
   }
 
   /** Queues a request. Started partitions go first, which keeps few keys in the cursor. */
@@ -85,7 +96,11 @@ final class SnapshotLoader {
   /** A pending page is queued when it arrives, however full the queue is by then. */
   private boolean hasRoomForPage(int pendingPageCount) {
     return pendingPageCount
-        < Math.max(1, (host.getFreeBytes() + MAX_PAGE_BYTES - 1) / MAX_PAGE_BYTES);
+        < Math.max(
+            1,
+            Math.min(
+                rowWindow.getSize() / PAGE_ROWS,
+                (host.getFreeBytes() + MAX_PAGE_BYTES - 1) / MAX_PAGE_BYTES));
   }
 
   private static SnapshotBound getBound(PartitionFollower follower) {
@@ -96,22 +111,36 @@ final class SnapshotLoader {
   private void fetchPage(PartitionFollower follower) {
     SnapshotBound bound = getBound(follower);
     byte[] prefix = listRemainingPrefixes(follower).get(0);
+    int rowLimit = Math.min(PAGE_ROWS, rowWindow.getSize());
     Operation scan;
     if (bound.locksComplete() || !filter.includesKind(EffectKind.LOCK_GRANT)) {
       scan =
           filter.exact()
               ? createKeyScan(prefix)
               : new Operation.Scan(
-                  prefix, bound.locksComplete() ? bound.lastName() : new byte[0], PAGE_ROWS);
+                  prefix, bound.locksComplete() ? bound.lastName() : new byte[0], rowLimit);
     } else {
       scan =
           filter.exact()
               ? new Operation.ShowLock(prefix)
-              : new Operation.ListLocks(prefix, bound.lastName(), PAGE_ROWS);
+              : new Operation.ListLocks(prefix, bound.lastName(), rowLimit);
     }
+    long startNanos = client.getLoop().getNanos();
     client
         .call(follower.partition, scan)
-        .thenAccept(result -> client.getLoop().execute(() -> handleResult(follower, result)));
+        .thenAccept(
+            result ->
+                client
+                    .getLoop()
+                    .execute(
+                        () -> {
+                          // A failure may be that of one partition, which must not slow the others.
+                          if (!result.isTransient()) {
+                            rowWindow.recordResponse(
+                                rowLimit, client.getLoop().getNanos() - startNanos);
+                          }
+                          handleResult(follower, result);
+                        }));
   }
 
   /** Returns a scan of only {@code key}. A get omits the origin, which is part of a change's id. */

@@ -2,14 +2,19 @@ package io.tenure.client.internal.keys;
 
 import io.tenure.client.KeyValue;
 import io.tenure.client.Scan;
+import io.tenure.client.ScanOptions;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.MergedScan;
 import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The user's side of a scan of keys. */
@@ -25,6 +30,21 @@ public final class KeyScan implements Scan {
   public KeyScan(ClientEngine engine, MergedScan<KeyValue> merge) {
     this.engine = engine;
     this.merge = merge;
+  }
+
+  /** Creates the merge of the keys that start with {@code prefix}. */
+  public static <T> MergedScan<T> createMerge(
+      ClientEngine engine,
+      int partitionCount,
+      String prefix,
+      ScanOptions options,
+      Function<Result, MergedScan.Page<T>> decoder) {
+    byte[] endBefore = Operations.encodeText("endBefore", options.getEndBefore());
+    MergedScan.OperationFactory factory =
+        (prefixBytes, startAfter, limit) ->
+            new Operation.Scan(
+                prefixBytes, startAfter, limit, endBefore, options.isReverse(), List.of());
+    return new MergedScan<>(engine, partitionCount, prefix, options, factory, decoder);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
@@ -10,10 +11,12 @@ import io.tenure.client.WatchOptions;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.SharedMemoryLimit;
+import io.tenure.client.system.Backups;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.EventLoop;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -69,6 +72,29 @@ class ReaderMemoryTest {
     cluster.runFor(ofSeconds(5));
 
     assertThat(responseBytes.get()).isBetween(14L << 20, 20L << 20);
+  }
+
+  @Test
+  void requestsFewRowsUntilASlowStartHasMeasuredTheLink() {
+    for (int index = 0; index < 100; index++) {
+      cluster.awaitResult(host.getApi().putAsync("{a}" + index, new byte[10_000]));
+    }
+    List<Integer> pageRowCounts = new ArrayList<>();
+    cluster
+        .getFrameRules()
+        .addListener(
+            frame -> {
+              if (frame.type() == FrameTypes.RESPONSE && frame.body().getRemaining() > 10_000) {
+                pageRowCounts.add(frame.body().getRemaining() / 10_000);
+              }
+            });
+    Backups.enableSlowStart(host.getApi());
+    cluster.awaitResult(
+        host.getApi()
+            .openFeedAsync(FeedOptions.fromSnapshot().prefix("{a}").kinds(Change.Kind.PUT)));
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(pageRowCounts).containsExactly(8, 16, 32, 44);
   }
 
   private TenureClient connectClient(SharedMemoryLimit memory) {
