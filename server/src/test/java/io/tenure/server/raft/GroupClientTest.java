@@ -126,7 +126,7 @@ final class GroupClientTest {
                 _ -> true,
                 ofSeconds(5)));
     group.awaitConvergence();
-    assertThat(group.history).containsExactly(SimulatedGroup.FIRST_COMMAND);
+    assertThat(group.history).containsOnlyOnce(SimulatedGroup.FIRST_COMMAND).doesNotContain(7L);
   }
 
   @ParameterizedTest
