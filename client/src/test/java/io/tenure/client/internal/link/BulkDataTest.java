@@ -35,7 +35,7 @@ class BulkDataTest {
   private final List<SlowConnection> connections = new ArrayList<>();
 
   /** While it is busy, it delivers no frame of the node. */
-  private final class SlowConnection extends ConnectionFilter {
+  private static final class SlowConnection extends ConnectionFilter {
     boolean busy;
     int partialFrameBytes;
 
