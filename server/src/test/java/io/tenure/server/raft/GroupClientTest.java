@@ -1,6 +1,7 @@
 package io.tenure.server.raft;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -209,11 +210,11 @@ final class GroupClientTest {
                 SimulatedGroup.createClient(operator)
                     .fetchClockOffset(group.getAddresses(), ofSeconds(5)));
 
-    operator.getMachine().setWallOffset(ofSeconds(-600));
-    assertThat(offset.get()).isCloseTo(ofSeconds(600), ofSeconds(1));
+    operator.getMachine().setWallOffset(ofMinutes(-10));
+    assertThat(offset.get()).isCloseTo(ofMinutes(10), ofSeconds(1));
 
     operator.getMachine().setWallOffset(Duration.ZERO);
-    group.managers.getFirst().machine.setWallOffset(ofSeconds(600));
+    group.managers.getFirst().machine.setWallOffset(ofMinutes(10));
     assertThat(offset.get()).isCloseTo(Duration.ZERO, ofSeconds(1));
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.KeyValue;
@@ -60,7 +61,7 @@ class JointFreezeTest {
     cluster.runFor(ofMillis(35));
     primary.unfreeze();
 
-    var _ = client.putAsync(KEY, "temporary", PutOptions.defaults().ttl(ofMillis(2_000)));
+    var _ = client.putAsync(KEY, "temporary", PutOptions.defaults().ttl(ofSeconds(2)));
     cluster.runFor(ofMillis(1_985));
 
     assertThat(cluster.awaitResult(client.getAsync(KEY))).isPresent();
