@@ -176,7 +176,7 @@ class RestorePointTest {
     Path chain = writeChain(1_000, 2_000);
     List<Path> listedFiles = List.of();
     for (int index = 0; index < 3; index++) {
-      long timeMillis = 3_000 + 1_000 * index;
+      long timeMillis = 3_000 + 1_000L * index;
       try (LogWriter log = new LogWriter(chain, Checkpoint.readCheckpoint(chain).segments(), 0)) {
         for (String name : List.of("a", "b")) {
           log.appendChange(createPut(timeMillis, 0, name + index, 0), /* dated= */ true);
