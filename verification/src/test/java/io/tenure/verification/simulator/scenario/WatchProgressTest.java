@@ -47,7 +47,7 @@ class WatchProgressTest extends GatewayScenario {
   /** Returns a watch whose first batch has been taken. */
   private FeedReader openWatch(String key) {
     FeedReader watch = cluster.awaitResult(directClient.watchAsync(WatchOptions.key(key)));
-    cluster.awaitResult(watch.pollAsync(ofSeconds(2))).orElseThrow();
+    assertThat(cluster.awaitResult(watch.pollAsync(ofSeconds(2)))).isPresent();
     return watch;
   }
 }
