@@ -6,6 +6,7 @@ import io.tenure.cli.local.JavaCommand;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -167,7 +168,26 @@ final class Watchdog {
   /**
    * Returns the pids of the runner and the commands' orphans, or throws if they are being ended.
    */
-  synchronized List<Long> listChildren() throws IOException {
+  List<Long> listChildren() throws IOException {
+    // Until the launcher's JVM has executed the watchdog, the runner is the child of another
+    // thread.
+    while (countThreads() > 1) {
+      if (waitForExit(KILL_INTERVAL)) {
+        throw createSupervisionException();
+      }
+    }
+    return readChildren();
+  }
+
+  private long countThreads() throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/%d/task".formatted(process.pid())))) {
+      return threads.count();
+    } catch (NoSuchFileException _) {
+      throw createSupervisionException();
+    }
+  }
+
+  private synchronized List<Long> readChildren() throws IOException {
     String pids =
         closed
             ? ""
