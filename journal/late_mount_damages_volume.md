@@ -17,4 +17,7 @@ Opening everything below `/proc/self/fd/N` would leave no window, but would put 
 
 **Cost.** One `stat` per file that is created, renamed or deleted.
 
-**Test.** `NodeProcessTest.stopsWithoutChangingVolumeThatIsMountedOverItsDirectory`.
+A flush that the node requests fails with an exception. One that RocksDB starts by itself halts the JVM, because a listener cannot cancel it.
+
+**Test.** `AdminCommandsTest.exitsWithoutChangingVolumeThatIsMountedOverItsDirectory`. Its first version ran the node in the test's JVM, which such a halt ended.
+On a separate process it then showed that closing RocksDB rewrote the volume's manifest and deleted a table. The store now stops its background work and stays open in that case.

@@ -15,9 +15,12 @@ import io.tenure.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -182,6 +185,33 @@ final class AdminCommandsTest {
     assertThat(runJsonCommand("put key new-value --if-absent").get("version").asLong())
         .isGreaterThan(version + (1L << 39));
     assertOutput("partition recover --all --timeout 30s", ExitCodes.SUCCESS, "no partition needs");
+  }
+
+  /** The renames have the effect of a mount. No other node runs, so this one writes no state. */
+  @Test
+  void exitsWithoutChangingVolumeThatIsMountedOverItsDirectory() throws Exception {
+    startCluster(3, 1);
+    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
+    stopNodesAndRemoveDirectories(0);
+    LocalProcess node = cluster.getNodes().getFirst();
+    Path volume = directory.resolve(node.getName());
+    Map<Path, FileTime> expectedTimes = readModificationTimes(volume);
+    node.start();
+    awaitStatus("node-0 lost its data");
+    Files.move(node.getDirectory(), directory.resolve("mount-point"));
+    Files.move(volume, node.getDirectory());
+    assertThat(node.getExitCode().get()).isEqualTo(ExitCodes.UNAVAILABLE);
+    assertThat(readModificationTimes(node.getDirectory())).isEqualTo(expectedTimes);
+  }
+
+  private static Map<Path, FileTime> readModificationTimes(Path directory) throws IOException {
+    Map<Path, FileTime> timesByPath = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        timesByPath.put(directory.relativize(path), Files.getLastModifiedTime(path));
+      }
+    }
+    return timesByPath;
   }
 
   private void startCluster(int nodeCount, int partitionCount) throws IOException {

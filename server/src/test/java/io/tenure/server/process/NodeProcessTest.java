@@ -15,13 +15,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,22 +90,6 @@ class NodeProcessTest {
     }
   }
 
-  /** The renames have the effect of a mount: the path leads to another directory. */
-  @Test
-  void stopsWithoutChangingVolumeThatIsMountedOverItsDirectory(@TempDir Path parent)
-      throws Exception {
-    runUntilStoreIdDiffers(null);
-    Path volume = Files.move(nodePath, parent.resolve("volume"));
-    Map<Path, FileTime> expectedTimes = readModificationTimes(volume);
-    try (NodeProcess node = NodeProcess.start(config)) {
-      awaitRegistration(node);
-      Files.move(nodePath, parent.resolve("mount-point"));
-      Files.move(volume, nodePath);
-      assertThatThrownBy(() -> node.getTermination().get()).hasCauseInstanceOf(IOException.class);
-    }
-    assertThat(readModificationTimes(nodePath)).isEqualTo(expectedTimes);
-  }
-
   @Test
   void rejoinsThroughLearnedAddressAfterItsOnlyManagerWasReplaced(@TempDir Path successorPath)
       throws Exception {
@@ -148,16 +128,6 @@ class NodeProcessTest {
       assertThat(node.getTermination()).isNotDone();
       Thread.sleep(20);
     }
-  }
-
-  private static Map<Path, FileTime> readModificationTimes(Path directory) throws IOException {
-    Map<Path, FileTime> timesByPath = new HashMap<>();
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        timesByPath.put(directory.relativize(path), Files.getLastModifiedTime(path));
-      }
-    }
-    return timesByPath;
   }
 
   private UUID runUntilStoreIdDiffers(UUID oldStoreId) throws Exception {

@@ -122,9 +122,11 @@ final class RaftFaultSimulationTest {
       assertThat(group.history).startsWith(SimulatedGroup.FIRST_COMMAND).doesNotHaveDuplicates();
     }
 
-    /** Acts as an operator who knows which disks are bad. An unneeded declaration is refused. */
+    /** Declares only stores that are gone, so that a wait for any other fails the run. */
     private void declareFaultyStoresLost() {
-      faultyManagers.forEach(group::declareLost);
+      faultyManagers.stream()
+          .filter(manager -> !manager.getDirectory().listFiles().contains(RaftLogFile.NAME))
+          .forEach(group::declareLost);
     }
 
     private void proposeCommands() {

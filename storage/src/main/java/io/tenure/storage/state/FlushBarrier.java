@@ -19,7 +19,7 @@ final class FlushBarrier extends AbstractEventListener {
 
   volatile Action action = () -> {};
 
-  private final FileSystemDirectory directory;
+  final FileSystemDirectory directory;
 
   FlushBarrier(FileSystemDirectory directory) {
     super(EnabledEventCallback.ON_FLUSH_BEGIN);

@@ -13,6 +13,7 @@ import io.tenure.storage.disk.NativeCalls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -354,6 +355,8 @@ final class RocksStateStore implements StateStore {
   }
 
   private void flushAtRate(long bytesPerSecond) throws IOException {
+    // The barrier checks this too, but can only halt the JVM.
+    flushBarrier.directory.checkPath();
     rateLimiter.setBytesPerSecond(bytesPerSecond);
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true);
         WriteBatch emptyBatch = new WriteBatch()) {
@@ -386,6 +389,11 @@ final class RocksStateStore implements StateStore {
   public void close() {
     reclaimer.close();
     openViews.forEach(RocksView::close);
+    if (isDirectoryReplaced()) {
+      // Closing would rewrite the other directory's manifest, and delete its tables as obsolete.
+      database.cancelAllBackgroundWork(/* wait= */ true);
+      return;
+    }
     database.close();
     cachingReadOptions.close();
     uncachedReadOptions.close();
@@ -394,5 +402,14 @@ final class RocksStateStore implements StateStore {
     rateLimiter.close();
     flushBarrier.close();
     databasePath.close();
+  }
+
+  private boolean isDirectoryReplaced() {
+    try {
+      flushBarrier.directory.checkPath();
+      return false;
+    } catch (IOException failure) {
+      return !(failure instanceof NoSuchFileException);
+    }
   }
 }

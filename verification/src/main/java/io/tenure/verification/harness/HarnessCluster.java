@@ -14,6 +14,7 @@ import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.MemberId;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.http.HttpConfig;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.PartitionConfig;
@@ -164,7 +165,10 @@ final class HarnessCluster implements Closeable {
             .formatted(schedule.recoveryTimeout.toSeconds(), problem));
   }
 
-  /** Follows the runbook after a restart of all replicas. No fault returns a replaced store. */
+  /**
+   * Follows the runbook after a restart of all replicas. Only a node that has moved its stores
+   * aside is declared.
+   */
   private static void declareAwaitedStoresLost(AdminClient admin, ClusterHealth health)
       throws InterruptedException {
     ManagerStatus status = health.findManagerStatus();
@@ -173,14 +177,18 @@ final class HarnessCluster implements Closeable {
     }
     ClusterMap map = health.getMap();
     for (MemberId absent : status.getAbsentStoreMembersList()) {
-      if (map.createUpdate(0).configs().stream()
-          .map(PartitionConfig::inSync)
-          .filter(members -> members.contains(ManagerMessages.toMember(absent)))
-          .anyMatch(
-              members ->
-                  members.stream()
-                      .noneMatch(
-                          member -> map.getNode(member.nodeId()).toMember().equals(member)))) {
+      ServerReport report =
+          status.getReportsByServerOrDefault(
+              map.getNode(absent.getNodeId()).name(), ServerReport.getDefaultInstance());
+      if (report.getDamagedCopiesCount() > 0
+          && map.createUpdate(0).configs().stream()
+              .map(PartitionConfig::inSync)
+              .filter(members -> members.contains(ManagerMessages.toMember(absent)))
+              .anyMatch(
+                  members ->
+                      members.stream()
+                          .noneMatch(
+                              member -> map.getNode(member.nodeId()).toMember().equals(member)))) {
         admin.sendRequest(
             AdminRequest.newBuilder().setDeclareStoresLost(map.getNode(absent.getNodeId()).name()));
       }

@@ -75,7 +75,7 @@ public final class RestartsKeepCommittedRecords extends Invariant {
       // Its new incarnation is listed all the same, so the loss of all copies is final.
       if (promotion != null
           && !isFromEarlierGeneration(partition, record)
-          && previous.inSync().stream().allMatch(this::isCopyDestroyed)) {
+          && isLossUndetectable(previous, promotion)) {
         cluster.reportFailure(new AllCopiesLostError(description));
       }
     } else if (forcedPartitions.contains(partition)) {
@@ -83,7 +83,7 @@ public final class RestartsKeepCommittedRecords extends Invariant {
           previous.inSync().stream().noneMatch(this::runsWithItsData), "%s", description);
       lossAccepted = true;
     } else if (promotion != null && !isFromEarlierGeneration(partition, record)) {
-      checkCondition(previous.inSync().stream().allMatch(this::isCopyDestroyed), "%s", description);
+      checkCondition(isLossUndetectable(previous, promotion), "%s", description);
       cluster.reportFailure(new AllCopiesLostError(description));
     }
   }
@@ -101,6 +101,15 @@ public final class RestartsKeepCommittedRecords extends Invariant {
   private boolean runsWithItsData(Member member) {
     SimulatedNode node = cluster.getNode(member.nodeId());
     return node.isAlive() && !node.hasLostData(member);
+  }
+
+  /** Without a recent copy among the reporters, none is intact, and R7 must not promote at all. */
+  private boolean isLossUndetectable(PartitionConfig previous, RestartPromotion promotion) {
+    return previous.inSync().stream().allMatch(this::isCopyDestroyed)
+        && promotion.getReportsList().stream()
+            .map(report -> previous.findInSync(report.getSender().getNodeId()))
+            .anyMatch(
+                member -> member != null && cluster.getNode(member.nodeId()).isRecentCopy(member));
   }
 
   /** Returns whether neither the disk of {@code member} nor an unmounted volume has its data. */
