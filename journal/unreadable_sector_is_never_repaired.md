@@ -10,6 +10,7 @@ Found by a model tester of the storage engine. One sector of an archive file or 
 
 - A row of the value log is damage of its replica, which is deleted only once two others are in sync. The garbage collector leaves the row where it is.
 - An archive block is replaced by a peer's records. If none arrive within 10 s, the process ends.
+  If the rewritten block is unreadable too, while its index is readable and a peer has it, the history up to it is dropped and copied back. Without that, the tester's script still ended the node.
 
 **Limit.** An unreadable sector in the journal, a manifest, an archive file's index or a RocksDB table still ends the process at each read. The only repair there gives up history or whole stores, and
 a node cannot tell a bad sector from an outage. The message names the file, and the operator deletes `identity` to have the node rebuilt.

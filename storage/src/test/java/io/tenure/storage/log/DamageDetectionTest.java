@@ -212,6 +212,12 @@ final class DamageDetectionTest {
     assertThat(failures).isEmpty();
     assertThat(node.directory.copyFiles().get("archive-0000000001"))
         .hasSameSizeAs(intactFiles.get("archive-0000000001"));
+
+    node.sectors.failReads("archive-0000000001", 0, 512);
+    node.store.read(0, 1, RECORD_COUNT, 1 << 20, _ -> {});
+    node.runForSeconds(15);
+    assertThat(failures).isEmpty();
+    assertThat(node.store.getFirstIndex(0)).as("after a second failure").isGreaterThan(1);
   }
 
   /** The range is one block, or also the file's index. */
