@@ -409,7 +409,8 @@ class LatentDamageTest {
   private List<String> readFeed() {
     List<String> deliveredKeys = new ArrayList<>();
     FeedReader reader = cluster.awaitResult(client.openFeedAsync(FeedOptions.fromEarliest()));
-    while (deliveredKeys.size() < keys.size()) {
+    long deadlineNanos = cluster.getNanos() + SETTLE_TIME.multipliedBy(6).toNanos();
+    while (deliveredKeys.size() < keys.size() && cluster.getNanos() < deadlineNanos) {
       cluster
           .awaitResult(reader.pollAsync(SETTLE_TIME))
           .orElseThrow()
