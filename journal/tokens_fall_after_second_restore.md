@@ -6,7 +6,7 @@ at a forced recovery, and a restart of the first restored cluster within 16 s.
 **Cause.** Only the clock index orders restores. A slow clock made `init` start below the earlier restore, or made a recovery skip 2^40 ahead of the later one. A restart skipped the
 first window of 2^24 indexes, which is 17 s of the clock index.
 
-**Fix.** No single clock decides: `init` takes the median with the managers' clocks, and the leader raises a recovery's clock index to its own. A time far behind the backup's is refused.
+**Fix.** No single clock decides: `init` takes the median with the managers' clocks, and a recovery [compares two clocks](tokens_fall_after_recovery_on_fast_clock.md). A time far behind the backup's is refused.
 A restored cluster's first window is 2^18 indexes, by the new field `follows_clock_index` of its first Raft entry.
 
 | Option | Verdict |

@@ -29,7 +29,7 @@ final class TimeSearch {
   private final LogStore store;
   private final HistoryChecks history;
   private final Consumer<FeedNotice> listener;
-  private final Queue<Runnable> steps = new ArrayDeque<>();
+  private final Queue<FeedConfirm> requests = new ArrayDeque<>();
   private boolean reading;
 
   TimeSearch(
@@ -46,30 +46,23 @@ final class TimeSearch {
   }
 
   void addRequest(FeedConfirm request) {
-    addStep(
-        request.partition(),
-        () -> new Search(request.partition(), request.beforeWallMillis()).probeOrAnswer());
+    requests.add(request);
+    startNextSearch();
   }
 
   void cancelRequests() {
-    steps.clear();
+    requests.clear();
   }
 
-  private void addStep(int partition, Runnable step) {
-    steps.add(
-        () -> {
-          if (history.isCurrent(partition)) {
-            step.run();
-          } else {
-            refuseRequest(partition);
-          }
-        });
-    runSteps();
-  }
-
-  private void runSteps() {
-    while (!reading && !steps.isEmpty()) {
-      steps.remove().run();
+  private void startNextSearch() {
+    while (!reading && !requests.isEmpty()) {
+      FeedConfirm request = requests.remove();
+      if (history.isCurrent(request.partition())
+          && logs.getAppliedIndex(request.partition()) >= request.confirmedIndex()) {
+        new Search(request.partition(), request.beforeWallMillis()).probeOrAnswer();
+      } else {
+        refuseRequest(request.partition());
+      }
     }
   }
 
@@ -91,11 +84,6 @@ final class TimeSearch {
     /** Whether the history that this replica lacks is known to precede the time. */
     private boolean covered;
 
-    /**
-     * Whether no later commit can move the answer: a change follows it, or the end is confirmed.
-     */
-    private boolean bounded;
-
     Search(int partition, long wallMillis) {
       this.partition = partition;
       this.wallMillis = wallMillis;
@@ -115,26 +103,9 @@ final class TimeSearch {
       if (lowIndex < highIndex) {
         long probeIndex = lowIndex + (highIndex - lowIndex + 1) / 2;
         readProbe(probeIndex, probeIndex);
-      } else if (bounded || !covered) {
-        listener.accept(createAnswer());
       } else {
-        confirmEnd();
+        listener.accept(createAnswer());
       }
-    }
-
-    /** A lagging secondary or a deposed primary lacks changes that precede the time (R8). */
-    private void confirmEnd() {
-      history.confirmCommitIndex(
-          partition,
-          notice -> {
-            if (notice.kind() != FeedNotice.Kind.CONFIRMED) {
-              listener.accept(notice);
-              return;
-            }
-            bounded = true;
-            highIndex = logs.getAppliedIndex(partition);
-            loop.defer(() -> addStep(partition, this::probeOrAnswer));
-          });
     }
 
     /** The records from {@code probeIndex} to before {@code readIndex} have no change. */
@@ -155,7 +126,7 @@ final class TimeSearch {
                   Math.clamp(records.getFirst().getPreviousIndex() + 1, lowIndex + 1, probeIndex),
                   records);
             }
-            runSteps();
+            startNextSearch();
           });
     }
 
@@ -169,7 +140,6 @@ final class TimeSearch {
         }
         boolean dated = RecordMetadata.findWallMillis(record) != 0;
         if (dated && !earlier) {
-          bounded = true;
           highIndex = Math.max(lowIndex, probeIndex - 1);
           probeOrAnswer();
           return;

@@ -8,12 +8,14 @@ import io.tenure.runtime.Message;
 /**
  * Asks a primary for an index that covers every acknowledged change. A {@link FeedNotice} answers.
  *
- * @param beforeWallMillis unless 0, asks for the last index before this time instead. Only a
- *     primary answers with the end of its log
+ * @param beforeWallMillis unless 0, asks any replica for the last index before this time instead
+ * @param confirmedIndex with a time, a commit index that a primary has just confirmed. A replica
+ *     that lacks it must refuse, or it could miss changes from before the time
  */
-public record FeedConfirm(int partition, long beforeWallMillis) implements Message {
+public record FeedConfirm(int partition, long beforeWallMillis, long confirmedIndex)
+    implements Message {
   public FeedConfirm(int partition) {
-    this(partition, 0);
+    this(partition, 0, 0);
   }
 
   @Override
@@ -26,11 +28,14 @@ public record FeedConfirm(int partition, long beforeWallMillis) implements Messa
     writer.writeVarInt(partition);
     if (beforeWallMillis != 0) {
       writer.writeVarLong(beforeWallMillis);
+      writer.writeVarLong(confirmedIndex);
     }
   }
 
   public static FeedConfirm decode(ByteReader reader) {
     return new FeedConfirm(
-        reader.readVarInt(), reader.getRemaining() == 0 ? 0 : reader.readVarLong());
+        reader.readVarInt(),
+        reader.getRemaining() == 0 ? 0 : reader.readVarLong(),
+        reader.getRemaining() == 0 ? 0 : reader.readVarLong());
   }
 }

@@ -75,6 +75,11 @@ public final class SimulatedOperator extends SimulatedHost {
 
   /** Recovers {@code partition} by force from its best candidate (R15). */
   public CompletableFuture<AdminReply> recoverPartition(int partition, boolean holdersStopped) {
+    return recoverPartition(partition, holdersStopped, /* clockIndex= */ 0);
+  }
+
+  public CompletableFuture<AdminReply> recoverPartition(
+      int partition, boolean holdersStopped, long clockIndex) {
     cluster.addTraceLine("the operator recovers partition %d", partition);
     return sendRequest(AdminRequest.newBuilder().setListCandidates(partition).build())
         .thenCompose(
@@ -89,6 +94,7 @@ public final class SimulatedOperator extends SimulatedHost {
                                   .setPartition(partition)
                                   .setBaseEpoch(candidates.getEpoch())
                                   .setMember(candidates.getCandidates(0).getReport().getSender())
+                                  .setClockIndex(clockIndex)
                                   .setHoldersStopped(holdersStopped))
                           .build());
             });

@@ -58,6 +58,11 @@ final class PartitionFollower {
   private boolean reading;
   private boolean snapshotIfExpired;
   private Instant startTime = Instant.EPOCH;
+
+  /** Whether the next confirmed index is the one that a replica needs to search for the time. */
+  private boolean awaitsTimeSearch;
+
+  private long searchedIndex;
   private long targetIndex = Long.MAX_VALUE;
   private int requestNodeId = PartitionConfig.NO_NODE;
   private @Nullable ReplicaSearch search;
@@ -91,7 +96,8 @@ final class PartitionFollower {
         && options.getStart() != FeedOptions.Start.LATEST) {
       position = position.advanceTo(0, 0);
       startTime = options.getTime().orElse(startTime);
-      enterPhase(options.getTime().isPresent() ? Phase.FINDING_TIME : Phase.FINDING_EARLIEST);
+      awaitsTimeSearch = options.getTime().isPresent();
+      enterPhase(awaitsTimeSearch ? Phase.CONFIRMING : Phase.FINDING_EARLIEST);
     } else {
       confirmIfNeeded();
     }
@@ -212,6 +218,12 @@ final class PartitionFollower {
   }
 
   private void confirmIndex(long commitIndex, long primaryEpoch) {
+    if (awaitsTimeSearch) {
+      awaitsTimeSearch = false;
+      searchedIndex = commitIndex;
+      enterPhase(Phase.FINDING_TIME);
+      return;
+    }
     if (!reading) {
       targetIndex = commitIndex;
     }
@@ -265,7 +277,8 @@ final class PartitionFollower {
     }
     Message request =
         switch (phase) {
-          case FINDING_TIME -> new FeedConfirm(partition, Math.max(1, startTime.toEpochMilli()));
+          case FINDING_TIME ->
+              new FeedConfirm(partition, Math.max(1, startTime.toEpochMilli()), searchedIndex);
           case FINDING_EARLIEST -> createSubscription(position.index());
           case CONFIRMING -> new FeedConfirm(partition);
           case PREPARED ->

@@ -38,6 +38,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests on the leader. */
@@ -370,11 +371,7 @@ final class AdminHandler {
         Change.newBuilder()
             .setForcedRecovery(
                 request.toBuilder()
-                    // One slow clock would skip a generation, and so pass a later restore.
-                    .setClockIndex(
-                        Math.max(
-                            request.getClockIndex(),
-                            ClockIndex.toIndex(Instant.ofEpochMilli(loop.getWallMillis()))))
+                    .setClockIndex(selectClockIndex(request))
                     .setLimitIndex(state.getConfig(partition).window().limitIndex())
                     .setPrimaryDamaged(recovery.isLastMemberDamaged(state.getConfig(partition)))),
         () ->
@@ -393,6 +390,21 @@ final class AdminHandler {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the earlier of the operator's and this leader's clock index, so that one fast clock
+   * cannot pass a later restore (R15). A clock behind the reported indexes is ignored.
+   */
+  private long selectClockIndex(ForcedRecovery request) {
+    long highestIndex =
+        Math.max(
+            request.getHighestIndex(), state.getConfig(request.getPartition()).generationIndex());
+    return LongStream.of(
+            request.getClockIndex(), ClockIndex.toIndex(Instant.ofEpochMilli(loop.getWallMillis())))
+        .filter(clockIndex -> clockIndex > highestIndex)
+        .min()
+        .orElse(0);
   }
 
   /** A replica's return does not change the epoch, so {@code base_epoch} cannot detect it. */

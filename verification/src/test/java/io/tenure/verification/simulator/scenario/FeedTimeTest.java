@@ -132,6 +132,29 @@ class FeedTimeTest extends FeedScenario {
     assertThat(readChanges(FeedOptions.from(cluster.awaitResult(opening).cursor()))).isEmpty();
   }
 
+  /**
+   * The rebuilt primary dates its missing history by the rebuild, so only a secondary can answer.
+   */
+  @Test
+  void startsAtTheEndOfAQuietPartitionWhosePrimaryWasRebuilt() {
+    putOrders(1);
+    expireHistory();
+    cluster.runFor(Duration.ofSeconds(10));
+    SimulatedNode rebuilt = cluster.getSecondaries(0).getFirst();
+    Instant time = Instant.ofEpochMilli(rebuilt.getMachine().getWallMillis()).minusSeconds(5);
+    rebuilt.kill();
+    rebuilt.wipeDisk();
+    rebuilt.start();
+    cluster.awaitHealthy();
+    for (int restartCount = 0; !cluster.getPrimary(0).equals(rebuilt); restartCount++) {
+      assertThat(restartCount).isLessThan(4);
+      cluster.getPrimary(0).restart();
+      cluster.awaitHealthy();
+    }
+
+    assertThat(readKeys(time)).isEmpty();
+  }
+
   private List<String> readKeys(Instant time) {
     return readChanges(FeedOptions.fromTime(time)).stream().map(Change::key).toList();
   }

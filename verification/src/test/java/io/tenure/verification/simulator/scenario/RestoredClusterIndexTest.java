@@ -14,10 +14,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A later restore starts one index higher for each microsecond (R15). */
 class RestoredClusterIndexTest {
   private static final long RESTORE_INDEX = 32_000_000_000_000L;
+  private static final long HOUR_MICROS = 3_600_000_000L;
 
   private final SimulatedCluster cluster =
       SimulatedCluster.startCluster(1, spec -> spec.baseIndex = RESTORE_INDEX);
@@ -31,20 +34,29 @@ class RestoredClusterIndexTest {
             .build());
   }
 
-  /** The simulated operator sends the clock index 0. */
-  @Test
-  void staysBelowLaterRestoreAfterForcedRecoveryOnSlowClock() {
-    long clockIndex = RESTORE_INDEX + 3_600_000_000L;
+  @ParameterizedTest
+  @CsvSource({"-2,0", "1,0", "0,1", "0,-2"})
+  void staysBelowLaterRestoreAfterForcedRecoveryWithOneWrongClock(
+      int operatorErrorHours, int leaderErrorHours) {
+    long clockIndex = RESTORE_INDEX + HOUR_MICROS;
     for (SimulatedMachine machine : cluster.getSimulation().getMachines()) {
       long lagMicros =
-          clockIndex - ClockIndex.toIndex(Instant.ofEpochMilli(machine.getWallMillis()));
+          clockIndex
+              + leaderErrorHours * HOUR_MICROS
+              - ClockIndex.toIndex(Instant.ofEpochMilli(machine.getWallMillis()));
       machine.setWallOffset(Duration.of(lagMicros, ChronoUnit.MICROS));
     }
     cluster.getNodes().forEach(SimulatedNode::losePower);
     cluster.getNodes().forEach(SimulatedNode::wipeDisk);
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(30));
-    assertThat(cluster.awaitResult(cluster.getOperator().recoverPartition(0, true)).hasError())
+    assertThat(
+            cluster
+                .awaitResult(
+                    cluster
+                        .getOperator()
+                        .recoverPartition(0, true, clockIndex + operatorErrorHours * HOUR_MICROS))
+                .hasError())
         .isFalse();
 
     assertThat(cluster.getConfig(0).window().limitIndex())
