@@ -128,4 +128,9 @@ class CommitRulesTest extends ScriptedPartition {
     cluster.runUntil(() -> getConfig().primary().equals(nodeC.getMember()));
     assertRecovery();
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

@@ -153,4 +153,9 @@ class FencingRulesTest extends ScriptedPartition {
     assertThat(nodeA.isServing(0)).isTrue();
     assertRecovery();
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

@@ -185,4 +185,9 @@ class GatewayRulesTest extends GatewayScenario {
         .findFirst()
         .orElseThrow();
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

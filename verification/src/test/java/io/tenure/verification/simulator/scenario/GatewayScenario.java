@@ -24,7 +24,9 @@ abstract class GatewayScenario {
       SimulatedCluster.startCluster(
           1,
           spec -> {
-            spec.nodeSettings.readLease = Duration.ofMillis(100);
+            if (usesReadLease()) {
+              spec.nodeSettings.readLease = Duration.ofMillis(100);
+            }
             spec.gatewayCount = 2;
             spec.gatewayMemoryBytes = GATEWAY_MEMORY_BYTES;
             spec.nodeSettings.journalSegmentBytes = 4 << 20;
@@ -57,5 +59,10 @@ abstract class GatewayScenario {
       body.readVarLong();
       return body.readByte() == type;
     };
+  }
+
+  /** Whether the tests check rules of the read lease, which is off by default. */
+  boolean usesReadLease() {
+    return false;
   }
 }

@@ -280,4 +280,9 @@ class GrantCheckTest extends RemoteFence {
     cluster.runUntil(loss::hasMatched);
     loss.remove();
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

@@ -65,4 +65,9 @@ class HandoverRulesTest extends ScriptedPartition {
         .execute(() -> nodeA.findReplicas().readCommitIndex(0, range, index::complete));
     return index;
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

@@ -446,4 +446,9 @@ class PartitionClockRulesTest extends ScriptedPartition {
   private static long getTimeMicros(SimulatedNode node) {
     return node.findReplicas().getTimeMicros(0);
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

@@ -81,4 +81,9 @@ class ReadLeaseRulesTest extends ScriptedPartition {
     cluster.runFor(Duration.ofMillis(5));
     return index;
   }
+
+  @Override
+  boolean usesReadLease() {
+    return true;
+  }
 }

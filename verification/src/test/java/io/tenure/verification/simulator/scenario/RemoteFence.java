@@ -36,7 +36,9 @@ abstract class RemoteFence {
       SimulatedCluster.startCluster(
           1,
           spec -> {
-            spec.nodeSettings.readLease = Duration.ofMillis(100);
+            if (usesReadLease()) {
+              spec.nodeSettings.readLease = Duration.ofMillis(100);
+            }
             spec.nodeCount = 6;
             spec.partitionCount = 12;
           });
@@ -137,5 +139,10 @@ abstract class RemoteFence {
     long startNanos = cluster.getNanos();
     awaitSuccess(call);
     return Duration.ofNanos(cluster.getNanos() - startNanos);
+  }
+
+  /** Whether the tests check rules of the read lease, which is off by default. */
+  boolean usesReadLease() {
+    return false;
   }
 }

@@ -50,7 +50,9 @@ abstract class ScriptedPartition {
       SimulatedCluster.startCluster(
           1,
           spec -> {
-            spec.nodeSettings.readLease = Duration.ofMillis(100);
+            if (usesReadLease()) {
+              spec.nodeSettings.readLease = Duration.ofMillis(100);
+            }
             spec.nodeSettings.failureTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.replicaTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.joinProbation = Duration.ZERO;
@@ -362,5 +364,10 @@ abstract class ScriptedPartition {
           .as("version of key-%d", i)
           .contains(version);
     }
+  }
+
+  /** Whether the tests check rules of the read lease, which is off by default. */
+  boolean usesReadLease() {
+    return false;
   }
 }
