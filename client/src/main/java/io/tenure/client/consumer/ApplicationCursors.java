@@ -78,11 +78,15 @@ final class ApplicationCursors {
       nextIdleSaveNanos = nowNanos + IDLE_SAVE_INTERVAL_NANOS;
       duePartitions.addAll(cursor.partitions());
     }
+    if (!incompleteShards.isEmpty()) {
+      incompleteShards.forEach(shard -> duePartitions.addAll(shard.partitions()));
+      // The cursor lacks the shards that this poll released. The next poll revokes them.
+      duePartitions.retainAll(new HashSet<>(cursor.partitions()));
+    }
     Map<AssignedShard, FeedCursor> selected = new LinkedHashMap<>(dueCursors);
     savedCursors.forEach(
         (shard, saved) -> {
-          if (incompleteShards.contains(shard)
-              || !Collections.disjoint(duePartitions, shard.partitions())) {
+          if (!Collections.disjoint(duePartitions, shard.partitions())) {
             FeedCursor next = cursor.selectPartitions(shard.partitions());
             if (!next.equals(saved)) {
               selected.put(shard, next);

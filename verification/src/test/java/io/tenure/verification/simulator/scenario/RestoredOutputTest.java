@@ -182,6 +182,28 @@ class RestoredOutputTest {
     assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
   }
 
+  @Test
+  void continuesItsSnapshotAfterReleasingShardsToAnotherInstance() {
+    ConsumerOptions options =
+        ConsumerOptions.of(FeedOptions.fromSnapshot().prefix("order/"))
+            .maxBatchChanges(1)
+            .applicationCursors(shard -> Optional.ofNullable(storedCursors.get(shard.index())));
+    Consumers consumers = new Consumers(client);
+    FeedConsumer first = cluster.awaitResult(consumers.openInstanceAsync("snapshot", options));
+    while (storedKeys.isEmpty()) {
+      copyBatch(first);
+    }
+    FeedConsumer second = cluster.awaitResult(consumers.openInstanceAsync("snapshot", options));
+    copyBatch(second);
+    cluster.runFor(Duration.ofSeconds(1));
+    copyBatch(first);
+    assertThat(first.getPartitions()).hasSize(2);
+
+    copyBatches(first, second);
+    copyBatches(first, second);
+    assertThat(storedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
   /** Reads one key. Another node's partitions advance only after that key's batch. */
   private void readOneKeyUntilCaughtUp(FeedOptions start) {
     SimulatedNode ownPrimary = cluster.getPrimary(client.getPartition("{filtered}"));
