@@ -5,9 +5,10 @@ listing of a healthy one took 29 s.
 
 **Cause.** All listings shared four permits, and held one through all their retries.
 
-**Fix.** A listing or deletion of a hash-tagged prefix takes no permit: it buffers one partition's page, like a large get. The
-listings that still share the permits all need every partition, so none of them could succeed during the outage.
+**Fix.** A listing or deletion of a hash-tagged prefix waits for the permits of its own partition. The listings that still share
+the first four all need every partition, so none of them could succeed during the outage. At first tagged listings took no permit,
+which made them [collapse under load](tagged_listings_collapse.md).
 
-**Cost.** None.
+**Cost.** Up to 64 tagged listings buffer a page each, beside the four others. Outages of 16 or more partitions can still occupy all 64.
 
-**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.
+**Test.** `ListingPermitsTest.queuesTheListingsOfEachPartitionSeparately`.

@@ -13,10 +13,8 @@ import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
-import io.tenure.protocol.Slots;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -28,9 +26,7 @@ public final class ListingApi {
   private static final int MAX_DELETED_KEYS = 10_000;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  /** A listing buffers rows of every partition, so only a few run at once. */
-  private final Semaphore permits = new Semaphore(4, true);
-
+  private final ListingPermits permits = new ListingPermits();
   private final GatewayClients clients;
 
   public ListingApi(GatewayClients clients) {
@@ -117,22 +113,16 @@ public final class ListingApi {
         });
   }
 
-  /** A listing of one partition takes no permit, so the outage of another cannot delay it. */
   private void sendInTurn(Exchange exchange, Supplier<ObjectNode> listing) {
-    if (Slots.hasHashTag(
-        Conversions.encodeText("prefix", exchange.getQuery().getText("prefix", "")))) {
-      exchange.sendJson(listing.get());
-      return;
-    }
-    permits.acquireUninterruptibly();
-    try {
-      if (exchange.getDisconnection().isDone()) {
-        throw new ApiException(ApiError.UNAVAILABLE, "the caller disconnected");
-      }
-      exchange.sendJson(listing.get());
-    } finally {
-      permits.release();
-    }
+    permits.runListing(
+        Conversions.encodeText("prefix", exchange.getQuery().getText("prefix", "")),
+        clients.getClient(exchange).getPartitionCount(),
+        () -> {
+          if (exchange.getDisconnection().isDone()) {
+            throw new ApiException(ApiError.UNAVAILABLE, "the caller disconnected");
+          }
+          exchange.sendJson(listing.get());
+        });
   }
 
   private ObjectNode listKeys(PageRequest request) {
