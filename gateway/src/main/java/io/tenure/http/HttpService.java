@@ -54,7 +54,7 @@ public final class HttpService {
             process.findSecurity(),
             /* insideNode= */ true);
     ConsumerMonitor consumers = new ConsumerMonitor(clients);
-    NodeMonitor monitor = new NodeMonitor(process, config, consumers);
+    NodeMonitor monitor = new NodeMonitor(process, config, consumers, clients);
     return new HttpServer(
             listNodeRoutes(monitor, consumers, clients, config),
             process.findSecurity(),

@@ -1,5 +1,6 @@
 package io.tenure.http.monitor;
 
+import io.tenure.client.system.OperationClient;
 import io.tenure.core.NodeContext;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.health.ClusterHealth;
@@ -10,6 +11,7 @@ import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.core.node.Replicas;
 import io.tenure.core.state.machine.StateMachines;
+import io.tenure.http.api.GatewayClients;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.protocol.Limits;
@@ -17,11 +19,14 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
 import io.tenure.runtime.StateStore.RowUsage;
 import io.tenure.server.process.NodeAssembly;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.transport.NettyEventLoop;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,16 +42,20 @@ import org.jspecify.annotations.Nullable;
 public final class NodeMonitor extends ProcessMonitor {
   private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration KEY_COUNT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration PRIMARY_TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeProcess process;
   private final NodeConfig config;
   private final ConsumerMonitor consumers;
+  private final GatewayClients clients;
 
-  public NodeMonitor(NodeProcess process, NodeConfig config, ConsumerMonitor consumers) {
+  public NodeMonitor(
+      NodeProcess process, NodeConfig config, ConsumerMonitor consumers, GatewayClients clients) {
     super(process.findSecurity(), config.dataDirectory());
     this.process = process;
     this.config = config;
     this.consumers = consumers;
+    this.clients = clients;
   }
 
   /**
@@ -74,6 +83,37 @@ public final class NodeMonitor extends ProcessMonitor {
     return callOnLoop(parts.loop(), () -> isConnected(parts.assembly()))
         ? null
         : "the node has not registered, or reaches neither a manager leader nor a primary";
+  }
+
+  /** Streams read from the primaries as a client, which needs no manager and no local replica. */
+  @Override
+  public @Nullable String findStreamError() {
+    String error = findReadinessError();
+    return error == null || (!process.isStopping() && probePrimaries()) ? null : error;
+  }
+
+  /** Returns whether any primary serves a read. An isolated primary accepts connections too. */
+  private boolean probePrimaries() {
+    MapUpdate map = takeSnapshot().map();
+    if (map == null) {
+      return false;
+    }
+    OperationClient client = OperationClient.of(clients.getNodeClient());
+    // Request rates leave out lock listings. An empty range waits for no lease's expiry.
+    Operation read =
+        new Operation.ListLocks("primary-probe".getBytes(StandardCharsets.UTF_8), new byte[0], 1);
+    CompletableFuture<Boolean> served = new CompletableFuture<>();
+    for (int partition :
+        map.configs().stream()
+            .collect(
+                Collectors.toMap(PartitionConfig::primary, PartitionConfig::partition, Math::min))
+            .values()) {
+      var _ =
+          client
+              .submitOperation(partition, read, null)
+              .thenApply(result -> result instanceof Result.LockPage && served.complete(true));
+    }
+    return served.completeOnTimeout(false, PRIMARY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).join();
   }
 
   @Override

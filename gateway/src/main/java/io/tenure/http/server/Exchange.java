@@ -225,9 +225,9 @@ public final class Exchange {
     longRequest = true;
   }
 
-  /** Throws while the server's readiness probe fails. */
+  /** Throws while the server is stopping or cut off from the cluster. */
   public void checkServerReady() {
-    String error = connection.getServer().findReadinessError();
+    String error = connection.getServer().findStreamError();
     if (error != null) {
       throw new ApiException(ApiError.UNAVAILABLE, error + "; resume on another server");
     }

@@ -62,6 +62,11 @@ public final class HttpServer {
     default @Nullable String findReadinessError() {
       return null;
     }
+
+    /** Returns why open streams should move to another server, or null. It may block. */
+    default @Nullable String findStreamError() {
+      return findReadinessError();
+    }
   }
 
   private final EventLoopGroup group =
@@ -108,7 +113,7 @@ public final class HttpServer {
     this.guard = new BrowserGuard(allowedHosts, security != null);
     this.maxHeaderBytes = maxHeaderBytes;
     this.listener = listener;
-    this.readiness = new ReadinessCache(listener::findReadinessError);
+    this.readiness = new ReadinessCache(listener::findStreamError);
   }
 
   /**
@@ -199,7 +204,7 @@ public final class HttpServer {
     return wallClock;
   }
 
-  @Nullable String findReadinessError() {
+  @Nullable String findStreamError() {
     return readiness.findError();
   }
 
