@@ -1,6 +1,7 @@
 # Temporary read errors destroyed intact data
 
 Found by a model tester of the [repair of unreadable sectors](unreadable_sector_is_never_repaired.md), which had introduced it. Reads failed with `EIO` for about 10 s on all three nodes, as on shared storage, and no stored byte changed.
+The three cases are `read_errors_make_collector_zero_values`, `read_errors_drop_feed_history` and `volume_outage_discards_intact_stores`.
 
 | Reads of | Result |
 | --- | --- |

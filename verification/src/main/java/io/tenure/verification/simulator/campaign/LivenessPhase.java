@@ -234,7 +234,12 @@ final class LivenessPhase {
         cluster
             .getOperator()
             .declareLost(node)
-            .handle((reply, failure) -> failure == null && reply.hasLossDeclared()))) {
+            // For a node that still counts as connected, the reply covers only earlier stores.
+            .handle(
+                (reply, failure) ->
+                    failure == null
+                        && reply.hasLossDeclared()
+                        && !reply.getLossDeclared().getStoresOnly()))) {
       declaredNodes.add(node);
       cluster.getCoverage().increment("operator.nodes_declared_lost");
     }
