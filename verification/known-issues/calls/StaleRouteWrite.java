@@ -1,0 +1,26 @@
+import io.tenure.client.*;
+import java.nio.file.*;
+
+/** Puts a key, and puts it again once the script has created the file "resume". */
+public class StaleRouteWrite {
+  public static void main(String[] arguments) throws Exception {
+    try (TenureClient client = TenureClient.connect(arguments[0])) {
+      client.put(arguments[1], "first");
+      Files.createFile(Path.of("idle"));
+      while (!Files.exists(Path.of("resume"))) Thread.sleep(20);
+      long startMillis = System.currentTimeMillis();
+      try {
+        client.put(arguments[1], "second");
+        System.out.println(
+            "the put succeeded after " + (System.currentTimeMillis() - startMillis) + " ms");
+        System.exit(0);
+      } catch (OutcomeUnknownException exception) {
+        System.out.println(
+            "after " + (System.currentTimeMillis() - startMillis) + " ms: " + exception);
+        System.out.println(
+            "the key has the value " + client.get(arguments[1]).orElseThrow().valueAsString());
+        System.exit(10);
+      }
+    }
+  }
+}
