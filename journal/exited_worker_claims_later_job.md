@@ -11,4 +11,4 @@ without a key still awaits its poll, and releases the grant.
 
 **Cost.** None.
 
-**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.
+**Test.** `HttpOutageTest.dropsThePollOfAKeyedClaimAtTheDisconnection`.

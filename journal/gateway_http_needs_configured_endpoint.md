@@ -12,4 +12,4 @@ replaced while it is idle.
 
 **Cost.** None.
 
-**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.
+**Test.** `HttpOutageTest.servesTheFirstCallWithoutItsConfiguredEndpoint`.

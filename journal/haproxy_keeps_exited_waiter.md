@@ -11,4 +11,5 @@ consumer resets and renewals are stopped by the same signal.
 
 **Cost.** Operators must add the line.
 
-**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.
+**Test.** `HttpOutageTest.documentsAnHaproxyConfigurationThatForwardsDisconnections` checks that the manual has the option. Only
+the tester's script runs HAProxy.

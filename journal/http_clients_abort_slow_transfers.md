@@ -10,4 +10,4 @@ s more for each 50 KB. The first attempt does not, which keeps the first failove
 
 **Cost.** A slow upload wastes its first attempt. A server still refuses a keyed write that takes over 20 s to arrive.
 
-**Test.** `test_retry_allows_for_slow_upload`. Go's part has only the tester's script.
+**Tests.** Python's `test_retry_allows_for_slow_upload` and Go's `TestSlowTransferOutlastsAttemptTimeout`.

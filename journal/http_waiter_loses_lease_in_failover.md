@@ -10,4 +10,4 @@ its whole time on a new primary.
 
 **Cost.** A waiter with a period below 20 s causes a third more renewals.
 
-**Test.** Only the tester's script on real processes shows it; the project has no deterministic test of it.
+**Test.** `HttpOutageTest.renewsAWaitersLeaseDuringAnUnansweredPoll`.

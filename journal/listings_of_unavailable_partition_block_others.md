@@ -11,4 +11,5 @@ which made them [collapse under load](tagged_listings_collapse.md).
 
 **Cost.** Up to 64 tagged listings buffer a page each, beside the four others. Outages of 16 or more partitions can still occupy all 64.
 
-**Test.** `ListingPermitsTest.queuesTheListingsOfEachPartitionSeparately`.
+**Tests.** `ListingPermitsTest.queuesTheListingsOfEachPartitionSeparately` and
+`HttpOutageTest.listsOnePartitionWhileListingsOfAnotherAreUnanswered`.

@@ -17,5 +17,6 @@ keep the pool full for ever.
 **Cost.** When many readers of a gateway get a large record at once, some healthy ones are disconnected, and resume from their
 cursors.
 
-**Test.** Only the tester's script on real processes shows it, for the gateway and for the node; the project has no deterministic
-test of it.
+**Tests.** `StalledFeedReaderTest`, for a primary and a gateway, and
+`NettyNetworkTest.discardsIncompleteFrameOfLimitedOutboundConnectionBeyondTheBudget`. The simulator has no incomplete frames, so
+only the tester's script shows that a gateway applies that limit.

@@ -20,4 +20,4 @@ A restored cluster's first window is 2^18 indexes, by the new field `follows_clo
 I first kept a forced recovery's margin of 2^24 above the highest reported index, taking a restore within 17 s of it for unrealistic. The script's `--recovery` case does just that, and
 still failed. The limit index already bounds what such a cluster has issued, so it needs no margin.
 
-**Test.** `ManifestTest.refusesAClockThatIsFarBehindTheBackup`, `GroupClientTest.outvotesOneWrongWallClock` and `RestoredClusterIndexTest`, whose bound lost its allowance of a minute.
+**Test.** `ManifestTest.refusesAClockThatIsFarBehindTheBackup`, `GroupClientTest.outvotesOneWrongWallClock`, `RecoveryBaseIndexTest` and `RestoredClusterIndexTest`, whose bound lost its allowance of a minute.

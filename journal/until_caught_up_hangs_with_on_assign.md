@@ -9,4 +9,5 @@ With two of three nodes killed, the command kept joining its consumer again.
 
 **Limit.** For a consumer, any unavailable partition counts, also one that has reached its target while another instance is still reading.
 
-**Test.** `CatchUpMonitorTest` covers the rule. No test of the project runs this mode with an unavailable partition.
+**Tests.** `CatchUpMonitorTest` covers the rule, and
+`ConsumerCommandTest.endsCatchUpWithAssignmentCommandWhenPartitionIsUnavailable` this mode.

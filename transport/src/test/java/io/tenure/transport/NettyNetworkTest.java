@@ -331,6 +331,46 @@ class NettyNetworkTest {
     }
   }
 
+  @Test
+  void discardsIncompleteFrameOfLimitedOutboundConnectionBeyondTheBudget() throws Exception {
+    int frameBytes = Connection.MAX_FRAME_BYTES;
+    CompletableFuture<Integer> frameType = new CompletableFuture<>();
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onFrame(int type, ByteReader body) {
+            frameType.complete(type);
+          }
+
+          @Override
+          public void onClose(CloseReason reason, String detail) {}
+        };
+    List<Socket> sockets = new ArrayList<>();
+    try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address peerAddress = new Address("127.0.0.1", peer.getLocalPort());
+      while (sockets.size() < PartialFrameBudget.DEFAULT_CAPACITY_BYTES / frameBytes + 4) {
+        runOnLoop(
+            () -> {
+              Connection connection = loop.getNetwork().connect(peerAddress, handler);
+              connection.setMaxInboundFrameBytes(frameBytes);
+              connection.limitPartialFrames();
+              connection.send(createFrame(1, 0));
+            });
+        Socket socket = peer.accept();
+        sockets.add(socket);
+        socket.getInputStream().readNBytes(5);
+        socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(frameBytes).array());
+        awaitPoll();
+      }
+      sockets.get(sockets.size() - 1).getOutputStream().write(new byte[frameBytes - 1]);
+      assertThat(frameType.get()).isEqualTo(ConnectionHandler.DISCARDED_FRAME);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
   private Closeable startListener() throws IOException {
     return loop.getNetwork()
         .listen(

@@ -1,5 +1,6 @@
 package io.tenure.cli.admin;
 
+import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +136,45 @@ final class ConsumerCommandTest {
     }
     assertThat(runWithAssignment("false", ExitCodes.CONDITION_FAILED)).isEmpty();
     assertThat(runWithAssignment("echo UPDATE 1", ExitCodes.INVALID_INPUT)).isEmpty();
+  }
+
+  @Test
+  void endsCatchUpWithAssignmentCommandWhenPartitionIsUnavailable() throws Exception {
+    startCluster(1, Map.of());
+    client.put("key", "value");
+    Path assigned = directory.resolve("assigned");
+    Path stopped = directory.resolve("stopped");
+    String command = "touch %s; until test -e %s; do sleep 0.05; done".formatted(assigned, stopped);
+    CompletableFuture<CommandResult> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              CommandResult attempt;
+              // On a busy machine, the short timeout can end the command before its assignment.
+              do {
+                attempt =
+                    CommandResult.executeCommand(
+                        TenureCommand.createCommandLine(),
+                        "feed",
+                        "--consumer=billing",
+                        "--from=earliest",
+                        "--until-caught-up",
+                        "--timeout=1s",
+                        "--on-assign=" + command,
+                        "--exec=cat >/dev/null",
+                        "--endpoints=" + cluster.getEndpoints());
+              } while (!Files.exists(assigned) && attempt.exitCode() == ExitCodes.UNAVAILABLE);
+              return attempt;
+            },
+            Thread::startVirtualThread);
+    try {
+      waitUntil(() -> Files.exists(assigned) || result.isDone());
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+    } finally {
+      Files.createFile(stopped);
+    }
+
+    result.get(1, TimeUnit.MINUTES).requireExitCode(ExitCodes.UNAVAILABLE);
   }
 
   private List<JsonNode> runWithAssignment(String command, int expectedExitCode)

@@ -1,0 +1,156 @@
+package io.tenure.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.gateway.GatewayProcess;
+import io.tenure.http.ScriptedNode.Attempt;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.runtime.Address;
+import io.tenure.server.process.PortReservation;
+import io.tenure.server.process.SecurityConfig;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A gateway's HTTP port while requests to a node stay unanswered, or an endpoint is gone. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpOutageTest {
+  private static final Result EMPTY_PAGE = new Result.LockPage(List.of(), false, 1);
+
+  private final List<Socket> callers = new ArrayList<>();
+  private PortReservation ports;
+  private ScriptedNode node;
+  private Runnable closeEndpoint;
+  private GatewayProcess gateway;
+  private Address httpAddress;
+
+  @BeforeEach
+  void startGateway() throws Exception {
+    ports = PortReservation.reservePorts(0, 1, 2, 3);
+    node = new ScriptedNode(ports.getAddress(0));
+    closeEndpoint = node.listen(ports.getAddress(1));
+    gateway =
+        GatewayProcess.start(
+            ports.getAddress(2),
+            List.of(ports.getAddress(1)),
+            SecurityConfig.LOOPBACK_ONLY,
+            () -> {});
+    gateway.getClusterId().get();
+    httpAddress = ports.getAddress(3);
+    HttpService.serveGateway(new HttpConfig(httpAddress, List.of()), gateway, ports.getAddress(2));
+  }
+
+  @AfterEach
+  void stopGateway() throws Exception {
+    for (Socket caller : callers) {
+      caller.close();
+    }
+    gateway.abort();
+    node.close();
+    ports.close();
+  }
+
+  @Test
+  void servesTheFirstCallWithoutItsConfiguredEndpoint() throws Exception {
+    closeEndpoint.run();
+    Socket caller = sendListing("a");
+    node.sendResult(node.takeAttempt(), EMPTY_PAGE);
+    assertThat(readStatusLine(caller)).contains("200");
+  }
+
+  @Test
+  void renewsAWaitersLeaseDuringAnUnansweredPoll() throws Exception {
+    sendRequest("POST /v1/locks/name", "", "{\"ttl_ms\": 1000, \"wait_ms\": 600000}");
+    Attempt acquisition = node.takeAttempt();
+    long leaseId = LeaseIds.createLeaseId(acquisition.request().partition(), 1);
+    node.sendResult(acquisition, new Result.Queued(leaseId, 1, 1000));
+    Attempt poll = node.takeAttempt();
+    while (!(poll.request().operation() instanceof Operation.AwaitGrant)) {
+      poll = node.takeAttempt();
+    }
+
+    for (int renewalCount = 0; renewalCount < 2; ) {
+      Attempt attempt = node.takeAttempt();
+      if (attempt.request().operation() instanceof Operation.RenewLease) {
+        renewalCount++;
+      } else {
+        assertThat(attempt.request().sequence())
+            .as("the poll's sequence")
+            .isEqualTo(poll.request().sequence());
+      }
+    }
+  }
+
+  @Test
+  void dropsThePollOfAKeyedClaimAtTheDisconnection() throws Exception {
+    Socket caller =
+        sendRequest(
+            "POST /v1/claims",
+            "Idempotency-Key: a\r\n",
+            "{\"prefix\": \"{jobs}/\", \"wait_ms\": 600000}");
+    Attempt poll = node.takeAttempt();
+    assertThat(poll.channelClosure()).isNotDone();
+    caller.close();
+    // The call's timeout of over 10 s would also close the channel.
+    assertThat(poll.channelClosure()).succeedsWithin(Duration.ofSeconds(9));
+  }
+
+  @Test
+  void listsOnePartitionWhileListingsOfAnotherAreUnanswered() throws Exception {
+    List<Attempt> unanswered = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      sendListing("a");
+      unanswered.add(node.takeAttempt());
+    }
+    Socket caller = sendListing("b");
+    node.sendResult(node.takeAttempt(), EMPTY_PAGE);
+    assertThat(readStatusLine(caller)).contains("200");
+
+    // A listing that had to time out for another to start has status 503.
+    unanswered.forEach(attempt -> node.sendResult(attempt, EMPTY_PAGE));
+    for (Socket earlierCaller : callers.subList(0, unanswered.size())) {
+      assertThat(readStatusLine(earlierCaller)).contains("200");
+    }
+  }
+
+  /** Without this option, HAProxy hides a caller's disconnection from the server. */
+  @Test
+  void documentsAnHaproxyConfigurationThatForwardsDisconnections() throws IOException {
+    assertThat(Files.readString(Path.of("../docs/deployment.md")))
+        .containsPattern("listen tenure\n(  .*\n)*  option abortonclose\\b");
+  }
+
+  private Socket sendListing(String hashTag) throws IOException {
+    return sendRequest("GET /v1/locks?prefix=%7B" + hashTag + "%7D", "", "");
+  }
+
+  private Socket sendRequest(String methodAndTarget, String headers, String body)
+      throws IOException {
+    Socket socket = new Socket(httpAddress.host(), httpAddress.port());
+    callers.add(socket);
+    socket
+        .getOutputStream()
+        .write(
+            "%s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\n%sContent-Length: %d\r\n\r\n%s"
+                .formatted(methodAndTarget, httpAddress, headers, body.length(), body)
+                .getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readStatusLine(Socket caller) throws IOException {
+    return new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8)).readLine();
+  }
+}

@@ -1,0 +1,67 @@
+package io.tenure.verification.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.ClientOptions;
+import io.tenure.client.FeedOptions;
+import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedCluster;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Many feed readers stop reading, and then all match one large record. */
+class StalledFeedReaderTest {
+  private static final int READER_COUNT = 64;
+  private static final int VALUE_BYTES = 1 << 20;
+
+  /** A third of a process's memory for callers is for buffers. */
+  private static final long BUFFER_BYTES = 16 << 20;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1,
+          spec -> {
+            spec.gatewayCount = 1;
+            spec.gatewayMemoryBytes = 3 * BUFFER_BYTES;
+            spec.nodeSettings.callerMemoryBytes = 3 * BUFFER_BYTES;
+          });
+
+  @Test
+  void boundsTheBuffersOfAPrimary() {
+    assertBounded(
+        cluster.createClientOptions(),
+        cluster.getPrimary(0).getAdmission().memory().getBuffers()::getUsedBytes);
+  }
+
+  @Test
+  void boundsTheBuffersOfAGateway() {
+    assertBounded(
+        cluster.createClientOptions(cluster.getGateways()),
+        () -> cluster.getGateways().getFirst().getGateway().measureUsage().queuedBytes());
+  }
+
+  private void assertBounded(ClientOptions readerOptions, LongSupplier usedBytes) {
+    SimulatedClient writer = cluster.connectClient();
+    SimulatedClient readers = cluster.startClient(readerOptions);
+    cluster.awaitResult(readers.getConnection());
+    for (int count = 0; count < READER_COUNT; count++) {
+      cluster.awaitResult(readers.getApi().openFeedAsync(FeedOptions.fromLatest()));
+    }
+    cluster.runFor(ofSeconds(1));
+    readers.pause();
+    byte[] value = new byte[VALUE_BYTES];
+    new SplittableRandom(1).nextBytes(value);
+
+    var _ = writer.getApi().putAsync("key", value);
+    long peakBytes = 0;
+    for (int step = 0; step < 1_000; step++) {
+      cluster.runFor(ofMillis(1));
+      peakBytes = Math.max(peakBytes, usedBytes.getAsLong());
+    }
+
+    assertThat(peakBytes).isBetween(BUFFER_BYTES / 2, BUFFER_BYTES + 2 * VALUE_BYTES);
+  }
+}
