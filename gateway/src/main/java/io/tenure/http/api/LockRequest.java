@@ -54,6 +54,9 @@ final class LockRequest {
 
   private long nextRenewalMillis;
 
+  /** Whether {@link #endWait} records any grant before a copy of this request delivers it. */
+  private boolean recordsGrant;
+
   LockRequest(
       Exchange exchange,
       OperationClient client,
@@ -69,6 +72,7 @@ final class LockRequest {
     this.waitMillis = waitMillis;
     this.idempotencyKey = exchange.findIdempotencyKey();
     this.createsLease = acquire.leaseId() == LeaseIds.NONE;
+    this.recordsGrant = keepQueued && idempotencyKey != null;
   }
 
   /** Blocks until the lock is granted, and returns the response. */
@@ -87,6 +91,7 @@ final class LockRequest {
       throw new IllegalArgumentException(
           "wait_id belongs to lease %d, but lease is %d".formatted(leaseId, acquire.leaseId()));
     }
+    recordsGrant |= !createsLease;
     return completeAcquisition(new Result.Queued(leaseId, waitId.claimId(), 0));
   }
 
@@ -145,7 +150,8 @@ final class LockRequest {
       // The polls of two copies of a request replace each other, which must not become a busy loop.
       renewUntilDone(leaseId, timeout);
     }
-    return endWait(queued, /* stayQueued= */ keepQueued && !isDisconnected());
+    return endWait(
+        queued, /* stayQueued= */ keepQueued && !isDisconnected(), /* claimEnded= */ false);
   }
 
   /** Renews on a timer of its own, because a failover prolongs a poll. */
@@ -184,18 +190,19 @@ final class LockRequest {
   /** Returns the request's result after the final {@code pollResult}. */
   private Result completeWait(Result pollResult, Result.Queued queued) {
     // Another copy of the request may have ended before the grant, or have cancelled the wait.
-    if (hasOnlyWaitEnded(pollResult, queued.leaseId())
-        || (keepQueued && idempotencyKey != null && pollResult instanceof Result.LockGranted)) {
-      return endWait(queued, /* stayQueued= */ false);
+    boolean claimEnded = hasOnlyWaitEnded(pollResult, queued.leaseId());
+    if (claimEnded || (recordsGrant && pollResult instanceof Result.LockGranted)) {
+      return endWait(queued, /* stayQueued= */ false, claimEnded);
     }
     return pollResult;
   }
 
   /**
    * Returns the grant if it came first, and otherwise a failure. The copies of a request share this
-   * step's request id, so the first decides the result of all.
+   * step's request id, so the first decides the result of all. A record without effect means that a
+   * copy stayed queued, unless {@code claimEnded}.
    */
-  private Result endWait(Result.Queued queued, boolean stayQueued) {
+  private Result endWait(Result.Queued queued, boolean stayQueued, boolean claimEnded) {
     if (stayQueued && idempotencyKey == null) {
       throw createStillQueued(queued);
     }
@@ -213,14 +220,17 @@ final class LockRequest {
     if (!(result instanceof Result.Written written)) {
       // A recorded grant's token and time left are stated anew for the claim that is named.
       return stayQueued && !result.isTransient()
-          ? endWait(queued, /* stayQueued= */ false)
+          ? endWait(queued, /* stayQueued= */ false, claimEnded)
           : checkOutcomeKnown(result, queued.leaseId());
     }
     if (written.index() > 0 || idempotencyKey == null) {
       return createNotGranted();
     }
-    if (keepQueued) {
+    if (keepQueued && !claimEnded) {
       throw createStillQueued(queued);
+    }
+    if (recordsGrant && !createsLease) {
+      return createNotGranted();
     }
     return new Result.Failure(
         createsLease ? ErrorCode.LEASE_NOT_FOUND : ErrorCode.STALE_TOKEN,

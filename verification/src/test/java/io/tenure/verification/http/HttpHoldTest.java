@@ -158,6 +158,58 @@ class HttpHoldTest {
     waiter.expectError(409, "stale_token", "POST", path, body);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void returnsNoWaitIdForAContinuedWaitThatHasEnded(boolean keepQueued) throws IOException {
+    String name = "cancelled-" + keepQueued;
+    String path = "/v1/locks/" + name;
+    holder.expectSuccess("POST", path, "{'ttl_ms': 600000}");
+    String body = startSharedLeaseWait(name);
+    holder
+        .withIdempotencyKey(name + "-cancel")
+        .expectError(409, "lock_held", "POST", path, body + "'wait_ms': 1}");
+
+    JsonNode refusal =
+        holder
+            .withIdempotencyKey(name)
+            .expectError(
+                409,
+                "lock_held",
+                "POST",
+                path,
+                body + "'wait_ms': 60000, 'keep_queued': " + keepQueued + "}");
+    assertThat(refusal.has("wait_id")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void refusesARepeatedContinuedWaitWhoseGrantHasEnded(boolean keepQueued) throws Exception {
+    String name = "granted-" + keepQueued;
+    String path = "/v1/locks/" + name;
+    JsonNode token = holder.expectSuccess("POST", path, "{'ttl_ms': 600000}").get("token");
+    String body =
+        startSharedLeaseWait(name) + "'wait_ms': 60000, 'keep_queued': " + keepQueued + "}";
+    holder.expectSuccess("DELETE", path + "?token=" + token, "");
+    ApiClient waiter = holder.withIdempotencyKey(name);
+    JsonNode grant = waiter.expectSuccess("POST", path, body);
+    holder.expectSuccess("DELETE", path + "?token=" + grant.get("token"), "");
+
+    waiter.expectError(409, "stale_token", "POST", path, body);
+  }
+
+  /** Returns the start of a request body that continues the wait. */
+  private String startSharedLeaseWait(String lockName) throws IOException {
+    String body = "{'lease': '" + grantLease(holder, lockName) + "', ";
+    JsonNode refusal =
+        holder.expectError(
+            409,
+            "lock_held",
+            "POST",
+            "/v1/locks/" + lockName,
+            body + "'wait_ms': 1, 'keep_queued': true}");
+    return body + "'wait_id': " + refusal.get("wait_id") + ", ";
+  }
+
   @Test
   void statesTheTimeLeftToARepeatedAcquisition() throws Exception {
     ApiClient caller = holder.withIdempotencyKey("acquire");
