@@ -10,6 +10,7 @@ for 1.3 s. A get then returned a version that the new primary had already overwr
 One existing test failed with the new default for a real reason: a burst of large gets counted 30 refusals. An unconfirmed result that did not fit was counted when
 it was only deferred. `CallerQueue` now counts a refusal where it is sent. Tests of the lease itself now set it to 100 ms.
 
-**Cost.** A get takes one more round trip between nodes. `docs/performance.md` has the measurement.
+**Cost.** A get takes one more round trip between nodes. Under `factory` at 105,000 operations/s its p99 rose from 2.7-4.0 ms to 6.6-7.6 ms, far more than the expected 0.2 to 0.6 ms.
+CPU per operation did not change. `docs/performance.md` has the method.
 
 **Test.** `JointFreezeTest.readsNoStaleValueAfterCallerWasFrozenWithPrimary`. The campaign freezes clients and servers together in its seeds with the default.

@@ -11,7 +11,7 @@ The three cases are `read_errors_make_collector_zero_values`, `read_errors_drop_
 
 **Cause.** The repair took two failed reads for proof of damage, and assumed that no repair of damage deletes a last copy. These three do. That is right after a wrong checksum, when the bytes are known to be gone.
 
-**Fix.** A failed read has its own exception, which is no `DataDamagedException`, so by default it ends the process and changes nothing. Only the replacement of an archive block and the rebuild of one replica handle it.
+**Fix.** A failed read has its own exception, which is no `DataDamagedException`, so by default it ends the process and changes nothing. Only the replacement of an archive block handles it.
 The collector skips the file for a minute, the rewrite of an archive file fails unless all that it keeps is readable, and a forced recovery deletes no such row.
 
 More retries, or a test write, were rejected: an outage can outlast any retry, and may affect only reads.

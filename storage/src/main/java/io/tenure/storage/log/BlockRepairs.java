@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * are not retained for this node's readers, but stay on disk and can repair other replicas. Only if
  * no replica has the block does {@link ArchiveDamage} drop them.
  *
- * <p>A block whose read has failed may be intact, so it is never hidden. If no peer has it, the
- * process ends.
+ * <p>A block whose read has failed may be intact, so it is never hidden or dropped. If no peer
+ * replaces it, the process ends.
  */
 final class BlockRepairs {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockRepairs.class);
@@ -124,7 +124,7 @@ final class BlockRepairs {
     Repair repair = new Repair(log, location, lastIndex);
     Throwable cause = failure instanceof DamagedBlockException ? failure.getCause() : failure;
     repair.readFailure = cause instanceof UnreadableDataException unreadable ? unreadable : null;
-    if (source == null || (repairedLocations.contains(location) && repair.readFailure == null)) {
+    if (source == null || repairedLocations.contains(location)) {
       abandonRepair(repair);
     } else {
       repairsByLocation.put(location, repair);
@@ -323,10 +323,6 @@ final class BlockRepairs {
   private void setRecords(Repair repair, ArchiveBlock block, List<LogRecord> records) {
     repair.replacement = ArchiveRewriter.encodeBlock(block, records, repair.maxBytes);
     if (repair.replacement == null) {
-      abandonRepair(repair);
-    } else if (!records.isEmpty() && repairedLocations.contains(repair.location)) {
-      // Rewriting has not helped, although the file's index is readable and a peer has the block.
-      repair.readFailure = null;
       abandonRepair(repair);
     }
   }

@@ -2,7 +2,6 @@ package io.tenure.storage.valuelog;
 
 import io.tenure.core.state.format.DamagedRowException;
 import io.tenure.core.store.DataDamagedException;
-import io.tenure.core.store.UnreadableDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,8 +74,7 @@ final class RowReads implements AutoCloseable {
       try {
         log.getSegment(read.location)
             .readRange(Location.getOffset(read.location), record, record.length);
-      } catch (DataDamagedException | UnreadableDataException damage) {
-        // The replica is deleted only once two others are in sync.
+      } catch (DataDamagedException damage) {
         throw new DamagedRowException(read.key, damage);
       }
     }

@@ -212,12 +212,18 @@ final class DamageDetectionTest {
     assertThat(failures).isEmpty();
     assertThat(node.directory.copyFiles().get("archive-0000000001"))
         .hasSameSizeAs(intactFiles.get("archive-0000000001"));
+  }
+
+  @Test
+  void exitsInsteadOfDroppingHistoryIfARepairedBlockIsUnreadable() throws IOException {
+    replacesUnreadableBlockFromPeer();
 
     node.sectors.failReads("archive-0000000001", 0, 512);
     node.store.read(0, 1, RECORD_COUNT, 1 << 20, _ -> {});
     node.runForSeconds(15);
-    assertThat(failures).isEmpty();
-    assertThat(node.store.getFirstIndex(0)).as("after a second failure").isGreaterThan(1);
+
+    assertThat(failures).singleElement().asString().contains("UnreadableDataException");
+    assertThat(node.store.getFirstIndex(0)).isOne();
   }
 
   /** The range is one block, or also the file's index. */

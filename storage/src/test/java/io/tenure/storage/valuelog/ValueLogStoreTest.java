@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.state.format.DamagedRowException;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
@@ -334,7 +335,7 @@ final class ValueLogStoreTest {
     node.cacheHitProbability = 0;
     node.sectors.failReads(Segment.formatName(1), 0, Long.MAX_VALUE);
     assertThatThrownBy(() -> node.getValue(createKey(0, 0)))
-        .isInstanceOf(DamagedRowException.class);
+        .isInstanceOf(UnreadableDataException.class);
     node.holdFreeBytes(10_000);
     store.writeBatch(batch -> batch.deleteRange(createKey(0, 2), MAX_KEY));
     node.collectAllGarbage();

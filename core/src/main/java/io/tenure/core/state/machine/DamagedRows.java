@@ -6,7 +6,6 @@ import io.tenure.core.state.format.DamagedRowException;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.store.DataDamagedException;
-import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.Keys;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
@@ -80,9 +79,6 @@ final class DamagedRows {
         view.scanRows(fromKey, keyspace.getSectionStart(Keyspace.SECTION_COUNT), (_, _) -> true);
         return storeKeys;
       } catch (DamagedRowException damage) {
-        if (damage.getCause() instanceof UnreadableDataException failure) {
-          throw failure; // The row may be intact, and this may be its last copy.
-        }
         storeKeys.add(damage.storeKey);
         fromKey = Arrays.copyOf(damage.storeKey, damage.storeKey.length + 1);
       } catch (DataDamagedException damage) {

@@ -42,7 +42,9 @@ final class HttpLockActor extends Actor {
 
   private CompletableFuture<?> runCallers() {
     return client
-        .grantLeaseAsync(name, LeaseOptions.ttl(context.drawLeasePeriod()).withoutRenewal())
+        .grantLeaseAsync(
+            name,
+            LeaseOptions.ttl(context.drawLeasePeriod()).withoutRenewal().releaseSecret("none"))
         .thenCompose(
             lease -> {
               for (int i = 0; i < CALLER_COUNT; i++) {
