@@ -198,6 +198,10 @@ final class DamageDetectionTest {
 
   @Test
   void replacesUnreadableBlockFromPeer() throws IOException {
+    assertUnreadableBlockIsReplaced();
+  }
+
+  private void assertUnreadableBlockIsReplaced() throws IOException {
     node.openStore()
         .setHistorySource(
             (_, fromIndex, toIndex, callback) ->
@@ -216,7 +220,7 @@ final class DamageDetectionTest {
 
   @Test
   void exitsInsteadOfDroppingHistoryIfARepairedBlockIsUnreadable() throws IOException {
-    replacesUnreadableBlockFromPeer();
+    assertUnreadableBlockIsReplaced();
 
     node.sectors.failReads("archive-0000000001", 0, 512);
     node.store.read(0, 1, RECORD_COUNT, 1 << 20, _ -> {});
