@@ -11,3 +11,5 @@ is offered at every advance, and a poll without changes returns early for that. 
 **Cost.** More transactions without changes during a snapshot or a catch-up. The lag of an idle shard shows up to 14 s instead of 4 s. An application that never stores the cursors of an empty poll, against the manual, no longer finishes.
 
 **Test.** `RestoredOutputTest.finishesOnlyOnceTheApplicationHasStoredTheEndOfItsSnapshot`.
+
+`mirror_log_misses_changes_after_restart` is the same bug in the example `PostgresMirror`.

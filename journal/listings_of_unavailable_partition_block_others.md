@@ -9,7 +9,7 @@ listing of a healthy one took 29 s.
 the first four all need every partition, so none of them could succeed during the outage. At first tagged listings took no permit,
 which made them [collapse under load](tagged_listings_collapse.md).
 
-**Cost.** Up to 64 tagged listings buffer a page each, beside the four others. Outages of 16 or more partitions can still occupy all 64.
+**Cost.** Up to 16 tagged listings buffer a page each, beside the four others. Outages of four or more partitions can still occupy all 16.
 
 **Tests.** `ListingPermitsTest.queuesTheListingsOfEachPartitionSeparately` and
 `HttpOutageTest.listsOnePartitionWhileListingsOfAnotherAreUnanswered`.

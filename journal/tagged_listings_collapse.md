@@ -11,3 +11,5 @@ The tester saw 100 concurrent listings succeed.
 **Cost.** A fifth listing or deletion of one partition waits. A listing of a healthy partition waits for others' retries only while those hold all 64 permits, which takes at least 16 unavailable partitions.
 
 **Test.** `ListingPermitsTest`.
+
+The 64 permits [exhausted a small heap](tagged_listings_exhaust_heap.md), and are now 16.

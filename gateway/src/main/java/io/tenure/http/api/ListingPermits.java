@@ -13,7 +13,8 @@ final class ListingPermits {
   /** Applies to each partition's hash-tagged listings, and to the listings of all partitions. */
   static final int MAX_PER_QUEUE = 4;
 
-  static final int MAX_TAGGED = 64;
+  /** A page can take over 12 MB as JSON before it is charged to the budget of responses. */
+  static final int MAX_TAGGED = 16;
 
   private final Semaphore untaggedPermits = new Semaphore(MAX_PER_QUEUE, true);
   private final Semaphore taggedPermits = new Semaphore(MAX_TAGGED, true);

@@ -342,7 +342,7 @@ final class LeaseRenewer {
     }
     LocalHold owner = holds.get(0);
     endLease();
-    owner.releaseInBackground();
+    owner.releaseOnClose();
     LossCallbacks callbacks = lossCallbacks;
     if (callbacks != null) {
       CompletableFuture<Boolean> finished = new CompletableFuture<>();

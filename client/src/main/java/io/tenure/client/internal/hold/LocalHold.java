@@ -233,6 +233,15 @@ abstract class LocalHold implements Hold, TimedHold {
     }
   }
 
+  /**
+   * Also sends a release that another thread has only started, because the client may stop before
+   * that one's task runs.
+   */
+  final void releaseOnClose() {
+    markReleased();
+    sendRelease(new CompletableFuture<>());
+  }
+
   private CompletableFuture<Void> startRelease() {
     CompletableFuture<Void> future = new CompletableFuture<>();
     synchronized (monitor) {
