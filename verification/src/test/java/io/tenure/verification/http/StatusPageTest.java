@@ -8,7 +8,10 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.protocol.Slots;
 import io.tenure.storage.disk.FileOperations;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -178,6 +181,7 @@ class StatusPageTest {
   @Test
   @Order(7)
   void showsDeadManagerAndThenOutageWithoutLeader() throws Exception {
+    acquireLockInEachPartition("spread/"); // The placement decides which partitions stay available.
     LocalProcess manager = CLUSTER.getCluster().getManagers().getFirst();
     manager.kill();
     browser.waitForText("problems", "manager %s is down".formatted(manager.getAddress()));
@@ -185,12 +189,12 @@ class StatusPageTest {
 
     CLUSTER.getCluster().getManagers().forEach(LocalProcess::kill);
     CLUSTER.getProcess(1).kill();
-    searchLocks("job/");
+    searchLocks("spread/");
     browser.waitForText("lock-gaps", "unavailable partitions are not listed");
     browser.waitForText("health", "unavailable");
     browser.waitForText("problems", "node-1 is unreachable; failover needs a manager leader");
     browser.waitForText("lock-range", "by name");
-    assertThat(browser.getText("lock-range")).doesNotContain("of 26");
+    assertThat(browser.getText("lock-range")).doesNotContain("of " + PARTITION_COUNT);
 
     assertThat(
             CLUSTER.getNode(0).getJson("/v1/status/locks").path("unavailable_partitions").asInt())
@@ -200,6 +204,18 @@ class StatusPageTest {
     CLUSTER.getProcess(3).kill();
     browser.waitForText("summary", "0 of " + PARTITION_COUNT);
     assertThat(browser.getText("summary")).contains("1 of 4", "no leader");
+  }
+
+  private static void acquireLockInEachPartition(String prefix) throws Exception {
+    BitSet partitions = new BitSet();
+    for (int number = 0; partitions.cardinality() < PARTITION_COUNT; number++) {
+      String name = prefix + number;
+      int partition = Slots.getPartition(name.getBytes(StandardCharsets.UTF_8), PARTITION_COUNT);
+      if (!partitions.get(partition)) {
+        partitions.set(partition);
+        acquireLock(name);
+      }
+    }
   }
 
   private static void acquireLock(String name) throws Exception {
