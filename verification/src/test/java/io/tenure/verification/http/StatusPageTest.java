@@ -181,6 +181,8 @@ class StatusPageTest {
   @Test
   @Order(7)
   void showsDeadManagerAndThenOutageWithoutLeader() throws Exception {
+    searchLocks("job/"); // These locks have survived the faults of the earlier tests.
+    browser.waitForText("lock-range", "of 26, by name");
     acquireLockInEachPartition("spread/"); // The placement decides which partitions stay available.
     LocalProcess manager = CLUSTER.getCluster().getManagers().getFirst();
     manager.kill();
