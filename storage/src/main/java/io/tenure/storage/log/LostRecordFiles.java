@@ -21,7 +21,7 @@ import java.util.Locale;
  */
 final class LostRecordFiles {
   private static final String NAME_PREFIX = "lost-records-";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final EventLoop loop;
   private final LogDirectory directory;
@@ -87,7 +87,7 @@ final class LostRecordFiles {
     StringBuilder text = new StringBuilder();
     text.append("# Tenure lost records, version ").append(FORMAT_VERSION);
     text.append(", cluster ").append(directory.clusterId());
-    text.append("\npartition\tprimary_epoch\tindex\tkind\tkey\tlease\ttoken\tvalue\n");
+    text.append("\npartition\tprimary_epoch\tindex\tkind\tkey\tlease\ttoken\tvalue\tttl_ms\n");
     for (LogRecord record : records) {
       for (EffectReader reader = RecordBody.openEffects(record); reader.readNext(); ) {
         text.append(formatEffect(partition, record, reader.toEffect())).append('\n');
@@ -115,7 +115,16 @@ final class LostRecordFiles {
         encodeBytes(effect.key()),
         Long.toString(effect.leaseId()),
         Long.toString(effect instanceof Effect.LockChange change ? change.token() : 0),
-        effect instanceof Effect.Put put ? encodeBytes(put.value()) : "");
+        effect instanceof Effect.Put put ? encodeBytes(put.value()) : "",
+        Long.toString(getTtlMillis(record, effect)));
+  }
+
+  /** Returns the TTL with which a key was written, the period of a lease, or 0. */
+  private static long getTtlMillis(LogRecord record, Effect effect) {
+    if (effect instanceof Effect.Put put && put.deadlineMicros() != 0) {
+      return Math.max(1, (put.deadlineMicros() - record.getTimeMicros()) / 1000);
+    }
+    return effect instanceof Effect.LeaseChange change ? change.periodMillis() : 0;
   }
 
   private static String encodeBytes(byte[] bytes) {
