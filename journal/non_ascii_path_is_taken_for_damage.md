@@ -6,7 +6,7 @@ stores aside. A name with a character above U+FFFF did the same in UTF-8.
 **Cause.** RocksDB gets its path as a string, which JNI encodes as modified UTF-8. The JDK uses the locale's encoding, so the two named different directories, and
 "No such file or directory" counts as damage.
 
-**Fix.** If the path has a byte outside ASCII, RocksDB gets `/proc/self/fd/N` of the directory (`AsciiPath`). An ASCII path stays as it is, so that RocksDB's messages name real files.
+**Fix.** RocksDB gets `/proc/self/fd/N` of the directory (`DescriptorPath`).
 The same mistake was in `NativeCalls.openFile` and in the search of `/proc/self/mounts`, which missed such a mount point. Both now use the path's bytes, taken from its URI: `Path.toString` loses bytes that
 the locale cannot decode.
 

@@ -119,6 +119,7 @@ public final class FileSystemDirectory implements Directory {
   @Override
   public void sync() throws IOException {
     syncDirectory(path);
+    checkPath(); // Otherwise another directory may have been synced.
   }
 
   @Override

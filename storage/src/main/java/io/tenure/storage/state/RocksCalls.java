@@ -2,6 +2,7 @@ package io.tenure.storage.state;
 
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.storage.DiskErrors;
+import io.tenure.storage.disk.DescriptorPath;
 import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -37,7 +38,7 @@ final class RocksCalls {
           throw translateFailure(failure);
         }
         if (firstAttempt) {
-          LOGGER.warn("The state store waits for disk space: {}", failure.getMessage());
+          LOGGER.warn("The state store waits for disk space: {}", describeFailure(failure));
         }
       }
       try {
@@ -55,8 +56,12 @@ final class RocksCalls {
         && failure.getStatus().getSubCode() == Status.SubCode.NoSpace;
   }
 
+  private static String describeFailure(RocksDBException failure) {
+    return DescriptorPath.resolveNames(String.valueOf(failure.getMessage()));
+  }
+
   static IOException translateFailure(RocksDBException failure) {
-    String message = "state store: " + failure.getMessage();
+    String message = "state store: " + describeFailure(failure);
     boolean corrupt =
         failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
     if (corrupt || message.contains("No such file or directory")) {

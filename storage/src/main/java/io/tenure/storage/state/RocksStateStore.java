@@ -6,14 +6,13 @@ import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.DiskErrors;
 import io.tenure.storage.FileHeader;
-import io.tenure.storage.disk.AsciiPath;
+import io.tenure.storage.disk.DescriptorPath;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.storage.disk.NativeCalls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +70,7 @@ final class RocksStateStore implements StateStore {
 
   private static boolean nativeLibraryLoaded;
 
-  private final AsciiPath databasePath;
+  private final DescriptorPath databasePath;
   private final RateLimiter rateLimiter;
   private final Options options;
   private final RocksDB database;
@@ -89,7 +88,7 @@ final class RocksStateStore implements StateStore {
   private @Nullable SharedSnapshot lastSnapshot;
 
   private RocksStateStore(
-      AsciiPath databasePath,
+      DescriptorPath databasePath,
       RateLimiter rateLimiter,
       FlushBarrier flushBarrier,
       Options options,
@@ -138,7 +137,7 @@ final class RocksStateStore implements StateStore {
               .formatted(path, exists ? "CURRENT" : HEADER_FILE_NAME));
     }
     loadNativeLibrary(path);
-    AsciiPath databasePath = AsciiPath.open(path);
+    DescriptorPath databasePath = DescriptorPath.open(path);
     RateLimiter rateLimiter = new RateLimiter(UNLIMITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
     FlushBarrier flushBarrier = new FlushBarrier(directory);
     Options options =
@@ -165,8 +164,9 @@ final class RocksStateStore implements StateStore {
       options.close();
       rateLimiter.close();
       flushBarrier.close();
-      databasePath.close();
-      throw RocksCalls.translateFailure(failure);
+      try (databasePath) {
+        throw RocksCalls.translateFailure(failure);
+      }
     }
     try (DiskFile file = directory.openFile(HEADER_FILE_NAME)) {
       if (!exists) {
@@ -188,7 +188,7 @@ final class RocksStateStore implements StateStore {
    */
   private static synchronized void loadNativeLibrary(Path directory) throws IOException {
     if (!nativeLibraryLoaded) {
-      try (AsciiPath path = AsciiPath.open(directory)) {
+      try (DescriptorPath path = DescriptorPath.open(directory)) {
         NativeLibraryLoader.getInstance().loadLibrary(path.getName());
       }
       RocksDB.loadLibrary();
@@ -389,11 +389,6 @@ final class RocksStateStore implements StateStore {
   public void close() {
     reclaimer.close();
     openViews.forEach(RocksView::close);
-    if (isDirectoryReplaced()) {
-      // Closing would rewrite the other directory's manifest, and delete its tables as obsolete.
-      database.cancelAllBackgroundWork(/* wait= */ true);
-      return;
-    }
     database.close();
     cachingReadOptions.close();
     uncachedReadOptions.close();
@@ -402,14 +397,5 @@ final class RocksStateStore implements StateStore {
     rateLimiter.close();
     flushBarrier.close();
     databasePath.close();
-  }
-
-  private boolean isDirectoryReplaced() {
-    try {
-      flushBarrier.directory.checkPath();
-      return false;
-    } catch (IOException failure) {
-      return !(failure instanceof NoSuchFileException);
-    }
   }
 }

@@ -103,4 +103,12 @@ class FileSystemDirectoryTest {
           .hasMessageStartingWith("file /proc/self/mem is unreadable between offsets 8 and 16");
     }
   }
+
+  @Test
+  void refusesToSyncDirectoryThatWasReplaced() throws IOException {
+    Directory directory = FileSystemDirectory.open(root.resolve("data"));
+    Files.move(root.resolve("data"), root.resolve("hidden"));
+    Files.createDirectory(root.resolve("data"));
+    assertThatThrownBy(directory::sync).hasMessageContaining("no longer the directory");
+  }
 }

@@ -427,6 +427,30 @@ final class RocksStateStoreTest {
     assertThatThrownBy(() -> openStore(path)).isInstanceOf(DataDamagedException.class);
   }
 
+  /** For a path lookup, a link in place of the directory equals a mount. */
+  @Test
+  void leavesDirectoryUnchangedThatReplacesItsOwnDuringFlush(@TempDir Path parent)
+      throws IOException {
+    Path table = createStoreAndFindFile(".sst");
+    List<String> expectedNames = FileSystemDirectory.open(path).listFiles();
+    byte[] expectedTable = Files.readAllBytes(table);
+    Path mountPoint = parent.resolve("state");
+    try (RocksStateStore store = openStore(mountPoint)) {
+      store.setFlushBarrier(
+          () -> {
+            Files.move(mountPoint, parent.resolve("hidden"));
+            Files.createSymbolicLink(mountPoint, path);
+          });
+      writeNumberedBatch(store, 1);
+      store.flush();
+    }
+    assertThat(FileSystemDirectory.open(path).listFiles()).isEqualTo(expectedNames);
+    assertThat(table).hasBinaryContent(expectedTable);
+    try (RocksStateStore store = openStore(parent.resolve("hidden"))) {
+      assertThat(store.getValues(List.of(createKey(KEYS_PER_BATCH)))).doesNotContainNull();
+    }
+  }
+
   @Test
   void classifiesErrorsOfOperatingSystem() {
     assertThat(translateError("While appending to file: 17.sst: Disk quota exceeded"))
@@ -466,7 +490,8 @@ final class RocksStateStoreTest {
     flipBit(createStoreAndFindFile(".sst"), 100);
     try (RocksStateStore store = openStore(path)) {
       assertThatThrownBy(() -> store.getValues(List.of(createKey(0), createKey(99))))
-          .isInstanceOf(DataDamagedException.class);
+          .isInstanceOf(DataDamagedException.class)
+          .hasMessageContaining(path.toRealPath().toString());
       assertThatThrownBy(() -> scanRows(store.openView(), new byte[0], MAX_KEY))
           .isInstanceOf(DataDamagedException.class);
     }
