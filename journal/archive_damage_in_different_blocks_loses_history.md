@@ -16,7 +16,7 @@ changes; the repair then deleted the first 31 everywhere.
 A read waits for the repair. Hiding the records at once would send a reader from one replica to the next, and give it `CURSOR_EXPIRED` if one read spans all three blocks. After 3 s they are hidden from local readers, but stay on disk
 and are still served to peers. A peer's read never waits, or two repairs could wait for each other. The history is dropped only after every other assigned replica has answered three times that it lacks the block.
 
-**Limit.** A damaged index, or a missing file, still drops that node's history up to the file: nothing then says which records it held.
+**Limit.** A damaged index is [rebuilt](damaged_archive_indexes_lose_history.md). A missing file still drops that node's history up to the file: nothing then says which records it held.
 
 **Cost.** One file is rewritten per repair, and a read may wait 3 s.
 

@@ -13,7 +13,9 @@ public final class FileHeader {
   public static final int FORMAT_VERSION = 2;
 
   private static final int VERSION_OFFSET = 12;
-  private static final int FIXED_BYTES = 32;
+
+  /** The length of a header with an empty body. */
+  public static final int FIXED_BYTES = 32;
 
   private FileHeader() {}
 

@@ -23,6 +23,9 @@ record ArchiveBlock(
     long previousLocation) {
   static final long NO_LOCATION = 0;
 
+  /** Only a file's index stores the reset count; see {@link LogTable#assignResetCounts}. */
+  static final long UNKNOWN_RESET_COUNT = -1;
+
   static long toLocation(int fileId, int offset) {
     return ((long) fileId << Integer.SIZE) | offset;
   }
@@ -37,6 +40,19 @@ record ArchiveBlock(
 
   long getLastIndex() {
     return firstIndex + skippedCount + recordCount - 1;
+  }
+
+  ArchiveBlock withResetCount(long newResetCount) {
+    return new ArchiveBlock(
+        partition,
+        newResetCount,
+        primaryEpoch,
+        firstIndex,
+        skippedCount,
+        recordCount,
+        rawBytes,
+        location,
+        previousLocation);
   }
 
   void encode(ByteWriter writer) {

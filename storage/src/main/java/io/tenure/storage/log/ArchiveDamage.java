@@ -3,11 +3,14 @@ package io.tenure.storage.log;
 import io.tenure.core.Counters;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.LogPosition;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,19 +30,43 @@ final class ArchiveDamage {
   private final BitSet damagedPartitions = new BitSet();
   private final List<Integer> droppedPartitions = new ArrayList<>();
   private final NavigableMap<Integer, ArchiveFile> damagedFilesById = new TreeMap<>();
+  private final NavigableSet<Integer> rebuiltIndexFileIds = new TreeSet<>();
 
   ArchiveDamage(Counters counters, LogTable table) {
     this.counters = counters;
     this.table = table;
   }
 
-  /** Reports a file whose index cannot be read. */
+  /** Returns the blocks of {@code file}, and notes the file if {@code index} was rebuilt. */
+  List<ArchiveBlock> acceptIndex(ArchiveFile file, ArchiveFile.Index index) {
+    IOException failure = index.failure();
+    if (failure == null) {
+      return index.blocks();
+    }
+    if (rebuiltIndexFileIds.add(file.id())) {
+      counters.increment(Counters.Event.ARCHIVE_CORRUPTIONS);
+      LOGGER.error("An archive file's index is rebuilt from its blocks: {}", failure.getMessage());
+    }
+    return table.assignResetCounts(index.blocks());
+  }
+
+  /** Returns the id of a file whose rebuilt index is not stored yet, or 0. */
+  int findRebuiltIndexFileId() {
+    return rebuiltIndexFileIds.isEmpty() ? 0 : rebuiltIndexFileIds.first();
+  }
+
+  void forgetRebuiltIndex(int fileId) {
+    rebuiltIndexFileIds.remove(fileId);
+  }
+
+  /** Reports a file whose index can be neither read nor rebuilt. */
   void reportFile(ArchiveFile file, DataDamagedException failure) {
     counters.increment(Counters.Event.ARCHIVE_CORRUPTIONS);
     LOGGER.error(
         "The archive is damaged; the history up to this file is dropped and copied from peers: {}",
         failure.getMessage());
     damagedFilesById.put(file.id(), file);
+    forgetRebuiltIndex(file.id());
     for (PartitionLog log : table.getLogs()) {
       markDamaged(log, log.archiveIndex.getLastDependentIndex(file.id()));
     }

@@ -7,6 +7,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.storage.FileHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -111,6 +112,39 @@ final class ArchiveReader implements Closeable {
       }
     }
     return failures;
+  }
+
+  /**
+   * Returns the index of {@code file} without reset counts, from its blocks.
+   *
+   * @throws DataDamagedException unless intact blocks fill the file up to its index
+   */
+  static List<ArchiveBlock> rebuildIndex(LogDirectory directory, ArchiveFile file)
+      throws IOException {
+    List<ArchiveBlock> blocks = new ArrayList<>();
+    try (ArchiveReader reader = new ArchiveReader(directory)) {
+      for (int offset = FileHeader.FIXED_BYTES; offset < file.indexOffset(); ) {
+        BlockHeader header = reader.readHeader(ArchiveBlock.toLocation(file.id(), offset));
+        List<LogRecord> records =
+            reader.decodeRecords(header, reader.readPayload(header), 0, Long.MAX_VALUE);
+        if (records.isEmpty()) {
+          throw new DataDamagedException(header.describe() + " has no record");
+        }
+        blocks.add(
+            new ArchiveBlock(
+                header.partition(),
+                ArchiveBlock.UNKNOWN_RESET_COUNT,
+                records.getFirst().getPrimaryEpoch(),
+                header.firstIndex(),
+                records.getFirst().getIndex() - header.firstIndex(),
+                records.size(),
+                header.rawBytes(),
+                header.location(),
+                header.previousLocation()));
+        offset += BlockHeader.BYTES + header.storedBytes();
+      }
+    }
+    return blocks;
   }
 
   void closeFile(int fileId) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,18 @@ final class ArchiveRewriter {
         .encode(output);
     output.writeRaw(payload, 0, payload.length);
     return Arrays.copyOf(output.toByteArray(), maxBytes);
+  }
+
+  /** Makes {@code blocks} the index of {@code file}, and returns its new description. Blocks. */
+  static ArchiveFile replaceIndex(
+      LogDirectory directory, ArchiveFile file, List<ArchiveBlock> blocks) throws IOException {
+    ByteWriter writer = new ByteWriter();
+    writer.writeList(blocks, ArchiveBlock::encode);
+    byte[] index = writer.toByteArray();
+    ArchiveFile repaired = file.withIndex(index);
+    long location = ArchiveBlock.toLocation(file.id(), file.indexOffset());
+    replaceBlocks(directory, repaired, new TreeMap<>(Map.of(location, index)));
+    return repaired;
   }
 
   /** Replaces {@code file} atomically and durably. It fails unless all else is readable. Blocks. */

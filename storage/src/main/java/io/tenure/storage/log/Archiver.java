@@ -310,8 +310,8 @@ final class Archiver {
     worker.<Runnable>submit(
         () -> {
           try {
-            List<ArchiveBlock> blocks = file.readIndex(directory);
-            return () -> callback.accept(blocks);
+            ArchiveFile.Index index = file.readIndex(directory);
+            return () -> callback.accept(damage.acceptIndex(file, index));
           } catch (DataDamagedException failure) {
             return () -> {
               damage.reportFile(file, failure);
@@ -369,13 +369,21 @@ final class Archiver {
                 }));
   }
 
-  /** Verifies a file in which a read has found damage, or writes its blocks that were fetched. */
+  /**
+   * Stores a rebuilt index, verifies a file in which a read has found damage, or writes its blocks
+   * that were fetched.
+   */
   private boolean repairFile() {
     repairs.removeObsoleteRepairs(
         fileId -> {
           ArchiveFile file = retention.getFilesById().get(fileId);
           return file == null || damage.isDamaged(file);
         });
+    ArchiveFile rebuilt = retention.getFilesById().get(damage.findRebuiltIndexFileId());
+    if (rebuilt != null && !space.isFull()) {
+      readIndex(rebuilt, blocks -> replaceIndex(rebuilt, blocks));
+      return true;
+    }
     ArchiveFile unverified = retention.getFilesById().get(repairs.findUnverifiedFileId());
     if (unverified != null) {
       verifyFile(unverified);
@@ -401,6 +409,19 @@ final class Archiver {
                 }),
         this::abortJob);
     return true;
+  }
+
+  /** After a crash before the manifest has the new checksum, the index is rebuilt again. */
+  private void replaceIndex(ArchiveFile file, List<ArchiveBlock> blocks) {
+    space.submitWrite(
+        worker,
+        () -> ArchiveRewriter.replaceIndex(directory, file, blocks),
+        repaired -> {
+          retention.removeFile(file);
+          retention.addFile(repaired);
+          saveManifest(() -> reader.releaseFile(file.id(), this::finishJob));
+        },
+        this::abortJob);
   }
 
   /**

@@ -52,6 +52,16 @@ final class LogTable {
   }
 
   /**
+   * Gives each of {@code blocks} the present reset count of its log. That is safe for a block from
+   * before a reset too: every retained record is in a later file, whose block overrides it.
+   */
+  List<ArchiveBlock> assignResetCounts(List<ArchiveBlock> blocks) {
+    return blocks.stream()
+        .map(block -> block.withResetCount(getLog(block.partition()).resetCount))
+        .toList();
+  }
+
+  /**
    * Adds the {@code blocks} of {@code file} to the logs that were not reset since it was written.
    */
   void indexBlocks(ArchiveFile file, List<ArchiveBlock> blocks) {

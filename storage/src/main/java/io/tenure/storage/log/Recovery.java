@@ -163,7 +163,7 @@ final class Recovery {
     for (ArchiveFile file : manifest.files()) {
       unusedNames.remove(ArchiveFile.formatName(file.id()));
       try {
-        table.indexBlocks(file, file.readIndex(directory));
+        table.indexBlocks(file, damage.acceptIndex(file, file.readIndex(directory)));
       } catch (DataDamagedException failure) {
         // Earlier files may hold truncated records that only this file replaced.
         table.getLogs().forEach(log -> log.archiveIndex.removeFrom(0));

@@ -222,6 +222,7 @@ final class Retention {
 
   void removeFile(ArchiveFile file) {
     pinsByFileId.remove(file.id());
+    damage.forgetRebuiltIndex(file.id());
     filesById.remove(file.id());
     filesByAge.remove(file);
     totalBytes -= file.fileBytes();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.RecoveredLog;
 import io.tenure.core.store.UnreadableDataException;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.simulation.SimulatedIoException;
 import java.io.IOException;
@@ -146,6 +147,44 @@ final class DamageDetectionTest {
     node.openStore();
     node.runForSeconds(140);
     assertThat(node.readRecords(0, RECORD_COUNT)).isEqualTo(records);
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "shortened", "unreadable"})
+  void rebuildsIndexFromBlocks(String fault) throws IOException {
+    String name = "archive-0000000002";
+    int lastOffset = intactFiles.get(name).length - 1;
+    switch (fault) {
+      case "flipped" -> node.directory.flipBit(name, lastOffset);
+      case "shortened" -> node.directory.openFile(name).truncate(lastOffset);
+      default -> node.sectors.failReads(name, lastOffset, lastOffset + 1);
+    }
+    node.openStore().markCheckpointed(0, RECORD_COUNT);
+    node.runForSeconds(5);
+    assertThat(node.readRecords(0, RECORD_COUNT)).isEqualTo(records);
+    assertThat(node.directory.copyFiles().get(name)).isEqualTo(intactFiles.get(name));
+    assertThat(failures).isEmpty();
+  }
+
+  /** A block does not store its reset count, so a rebuilt index assigns the current one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 100})
+  void ignoresRecordsFromBeforeResetInRebuiltIndex(int baseIndex) throws IOException {
+    node.openStore().reset(0, new LogPosition(0, baseIndex), () -> {});
+    int lastIndex = baseIndex + 5;
+    List<LogRecord> expected = node.appendRecords(0, baseIndex + 1, lastIndex);
+    node.appendRecords(1, 1, RECORD_COUNT);
+    node.runForSeconds(2);
+    node.process.kill();
+    Map<String, byte[]> files = node.directory.copyFiles();
+    node.listFiles("archive-")
+        .forEach(name -> node.directory.flipBit(name, files.get(name).length - 1));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      node.openStore();
+      node.runForSeconds(5);
+      assertThat(node.readRecords(0, lastIndex)).isEqualTo(expected);
+    }
     assertThat(failures).isEmpty();
   }
 

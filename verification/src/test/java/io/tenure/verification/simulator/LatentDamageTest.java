@@ -72,7 +72,7 @@ class LatentDamageTest {
 
   /** The reader or the scrub finds the damage, while all nodes run or before the third returns. */
   @ParameterizedTest
-  @CsvSource({"1, reader", "50, reader", "1, scrub", "50, scrub", "50, outage"})
+  @CsvSource({"1, reader", "50, reader", "-1, reader", "1, scrub", "50, scrub", "50, outage"})
   void repairsDifferentBlocksOnAllReplicasOfPartition(int offset, String trigger) {
     writeKeys(1, trigger.equals("reader") ? Duration.ofHours(24) : Duration.ofSeconds(2));
     // A restart empties the caches of recent records.
@@ -81,9 +81,9 @@ class LatentDamageTest {
       SimulatedDirectory directory = getLogDirectory(cluster.getNodes().get(nodeIndex));
       List<String> names =
           directory.listFiles().stream().filter(name -> name.startsWith("archive-")).toList();
-      directory.flipBit(names.get(nodeIndex), FILE_HEADER_BYTES + offset);
+      flipBit(directory, names.get(nodeIndex), offset);
       if (trigger.equals("outage") && nodeIndex == 0) {
-        directory.flipBit(names.get(1), FILE_HEADER_BYTES + offset);
+        flipBit(directory, names.get(1), offset);
       }
     }
     cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
@@ -399,11 +399,14 @@ class LatentDamageTest {
 
   private void damageArchives(int offset) {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      SimulatedDirectory directory = getLogDirectory(cluster.getPrimary(partition));
-      String name = fileNames.get(partition);
-      directory.flipBit(
-          name, offset + (offset < 0 ? directory.copyFiles().get(name).length : FILE_HEADER_BYTES));
+      flipBit(getLogDirectory(cluster.getPrimary(partition)), fileNames.get(partition), offset);
     }
+  }
+
+  /** Counts {@code offset} from the first block or, if it is negative, from the file's end. */
+  private static void flipBit(SimulatedDirectory directory, String name, int offset) {
+    directory.flipBit(
+        name, offset + (offset < 0 ? directory.copyFiles().get(name).length : FILE_HEADER_BYTES));
   }
 
   private List<String> readFeed() {
