@@ -10,9 +10,6 @@ import java.util.stream.Stream;
 
 /** No lock or key expires before its period has passed, or before its holder's deadline. */
 final class EarlyExpiryChecker extends Checker {
-  /** The longest read lease, which can hide a freeze from a TTL, and the clocks' tolerance. */
-  private static final long MAX_TTL_FREEZE_NANOS = 510_000_000;
-
   EarlyExpiryChecker() {
     super("P3", "no early expiry", "expiries");
   }
@@ -109,9 +106,11 @@ final class EarlyExpiryChecker extends Checker {
             .max()
             .orElse(0);
     long frozenNanos = history.sumFrozenNanos(name, endNanos);
+    // Only a read lease, with 2% for the clocks' tolerance, can hide a freeze from a TTL.
+    long maxTtlFreezeNanos = history.readLeaseNanos * 102 / 100;
     return endNanos
         - lagNanos
-        - (leaseId == 0 ? Math.min(frozenNanos, MAX_TTL_FREEZE_NANOS) : frozenNanos);
+        - (leaseId == 0 ? Math.min(frozenNanos, maxTtlFreezeNanos) : frozenNanos);
   }
 
   private static void checkExpiry(

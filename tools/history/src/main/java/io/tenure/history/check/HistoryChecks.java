@@ -29,12 +29,17 @@ public final class HistoryChecks {
 
   /** Checks {@code history} without a timeout, so that the results depend on nothing else. */
   public static List<CheckResult> checkHistory(History history) {
-    return runCheckers(new IndexedHistory(history), () -> false);
+    return checkHistoryWithReadLease(history, Duration.ZERO);
+  }
+
+  /** Like {@link #checkHistory(History)}, but a freeze may shorten a TTL by {@code readLease}. */
+  public static List<CheckResult> checkHistoryWithReadLease(History history, Duration readLease) {
+    return runCheckers(new IndexedHistory(history, readLease), () -> false);
   }
 
   /** Linearizability is not tested if its search takes longer than {@code searchTimeout}. */
   public static List<CheckResult> checkHistory(History history, Duration searchTimeout) {
-    IndexedHistory indexed = new IndexedHistory(history);
+    IndexedHistory indexed = new IndexedHistory(history, Duration.ZERO);
     long startNanos = System.nanoTime();
     long timeoutNanos = TimeUnit.NANOSECONDS.convert(searchTimeout);
     return runCheckers(indexed, () -> System.nanoTime() - startNanos >= timeoutNanos);

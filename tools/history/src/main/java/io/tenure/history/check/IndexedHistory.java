@@ -15,6 +15,7 @@ import io.tenure.history.HistoryEvent.PowerOutage;
 import io.tenure.history.HistoryEvent.WritesEnded;
 import io.tenure.protocol.Slots;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ final class IndexedHistory {
 
   final boolean startsEmpty;
   final long clockErrorNanos;
+  final long readLeaseNanos;
   final Map<String, KeyHistory> keys = new LinkedHashMap<>();
   final Map<String, LockHistory> locks = new LinkedHashMap<>();
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
@@ -45,7 +47,8 @@ final class IndexedHistory {
   /** The readers whose changes were all caused by recorded calls. */
   private final List<ReaderHistory> referenceReaders;
 
-  IndexedHistory(History history) {
+  IndexedHistory(History history, Duration readLease) {
+    readLeaseNanos = readLease.toNanos();
     startsEmpty = history.getHeader().startsEmpty();
     clockErrorNanos = history.getHeader().clockErrorNanos();
     history.forEachEvent(this::addEvent);

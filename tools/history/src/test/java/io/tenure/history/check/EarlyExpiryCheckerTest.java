@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.LockCall;
+import io.tenure.history.HistoryEvent.NodeFreeze;
 import io.tenure.history.HistoryEvent.PrimaryLag;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,8 +53,26 @@ class EarlyExpiryCheckerTest {
     assertThat(hasEarlyExpiry(history)).isEqualTo(violated);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 11980, false", "0, 11979, true", "500, 11470, false", "500, 11469, true"})
+  void excusesNoMoreOfFreezeThanReadLease(
+      long readLeaseMillis, long expiryMillis, boolean violated) {
+    HistoryBuilder history = new HistoryBuilder();
+    history.addReader(0);
+    history.addEvent(new NodeFreeze(toNanos(2_000), toNanos(2_900), List.of(0)));
+    history.addExpiringPut(2_000, 5, 10_000, 0);
+    history.addKeyChange(FeedChange.Kind.PUT, KEY, 2_001, 5, 5);
+    history.addKeyChange(FeedChange.Kind.KEY_EXPIRE, KEY, expiryMillis, 6, 0);
+
+    assertThat(hasEarlyExpiry(history, Duration.ofMillis(readLeaseMillis))).isEqualTo(violated);
+  }
+
   private static boolean hasEarlyExpiry(HistoryBuilder history) {
-    return HistoryChecks.checkHistory(history.build()).stream()
+    return hasEarlyExpiry(history, Duration.ZERO);
+  }
+
+  private static boolean hasEarlyExpiry(HistoryBuilder history, Duration readLease) {
+    return HistoryChecks.checkHistoryWithReadLease(history.build(), readLease).stream()
         .anyMatch(result -> result.name().equals("no early expiry") && result.isViolated());
   }
 }

@@ -506,17 +506,6 @@ class HistoryChecksTest {
   }
 
   @Test
-  void exemptsKeyFromNoMoreOfFreezeThanReadLease() {
-    assertDetects(
-        "no early expiry",
-        (history, faulty) -> {
-          history.addEvent(new HistoryEvent.NodeFreeze(0, toNanos(900), List.of(0)));
-          history.addExpiringPut(0, 5, 2_000, 0);
-          history.addKeyChange(FeedChange.Kind.KEY_EXPIRE, KEY, faulty ? 1_400 : 1_600, 6, 0);
-        });
-  }
-
-  @Test
   void attributesExpiryToUnobservedPutOnlyAfterItsTtl() {
     assertDetects(
         "no early expiry",

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.history.History;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -30,7 +31,7 @@ class KeyLinearizabilityCheckerTest {
     int violationCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       IndexedHistory history =
-          new IndexedHistory(generateHistory(new SplittableRandom(seed), 0, 0.04));
+          new IndexedHistory(generateHistory(new SplittableRandom(seed), 0, 0.04), Duration.ZERO);
       KeyModel model = new KeyModel(history, history.keys.get(KEY));
       boolean linearizable =
           KeyLinearizabilityChecker.isLinearizable(

@@ -15,6 +15,7 @@ import io.tenure.verification.simulator.invariant.TrafficIsBounded;
 import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * One run: start-up, a workload under faults, the liveness phase and the history checkers. The seed
@@ -134,15 +135,15 @@ public final class SeededRun {
     }
     cluster.runFor(plan.faultPhase().dividedBy(2));
     new LivenessPhase(cluster, workload, faults).awaitRecovery();
-    if (restarts.isLossAccepted()) {
-      // The read-back would compare the keys with a history that no disk had any more.
-      cluster.throwReportedFailure();
+    Set<Integer> lostPartitions = restarts.getPartitionsWithAcceptedLoss();
+    if (!lostPartitions.isEmpty()) {
       cluster.getCoverage().increment("run.accepted_losses");
-      return;
     }
-    History history = workload.finishHistory();
+    History history = workload.finishHistory(lostPartitions);
     cluster.throwReportedFailure();
-    for (CheckResult result : HistoryChecks.checkHistory(history)) {
+    for (CheckResult result :
+        HistoryChecks.checkHistoryWithReadLease(
+            history, cluster.getSpec().nodeSettings.readLease)) {
       cluster
           .getCoverage()
           .add("history." + result.name().replace(' ', '_'), result.checkedCount());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RestartsKeepCommittedRecords extends Invariant {
   private final Map<Integer, RestartPromotion> promotionsByPartition = new HashMap<>();
   private final Set<Integer> forcedPartitions = new HashSet<>();
-  private boolean lossAccepted;
+  private final Set<Integer> partitionsWithAcceptedLoss = new HashSet<>();
 
   /**
    * Ends a run in which the faults have destroyed every in-sync copy of a committed record. The
@@ -81,16 +81,16 @@ public final class RestartsKeepCommittedRecords extends Invariant {
     } else if (forcedPartitions.contains(partition)) {
       checkCondition(
           previous.inSync().stream().noneMatch(this::runsWithItsData), "%s", description);
-      lossAccepted = true;
+      partitionsWithAcceptedLoss.add(partition);
     } else if (promotion != null && !isFromEarlierGeneration(partition, record)) {
       checkCondition(isLossUndetectable(previous, promotion), "%s", description);
       cluster.reportFailure(new AllCopiesLostError(description));
     }
   }
 
-  /** Returns whether the operator has given up committed records that no in-sync disk had. */
-  public boolean isLossAccepted() {
-    return lossAccepted;
+  /** Returns where the operator has given up committed records that no in-sync disk had. */
+  public Set<Integer> getPartitionsWithAcceptedLoss() {
+    return Set.copyOf(partitionsWithAcceptedLoss);
   }
 
   private static boolean holdsRecord(LogMirror log, LogRecord record) {

@@ -8,6 +8,7 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -119,10 +120,10 @@ public final class Workload {
   }
 
   /**
-   * Reads every key, and returns the complete history. Writers must have stopped and readers caught
-   * up.
+   * Reads every key outside {@code lostPartitions}, and returns the complete history. Writers must
+   * have stopped and readers caught up.
    */
-  public History finishHistory() {
+  public History finishHistory(Set<Integer> lostPartitions) {
     context.recorder.close();
     context.outages.recordLastFreezes();
     clients.forEach(WorkloadClient::recordCaughtUp);
@@ -134,6 +135,7 @@ public final class Workload {
                 context.guarded.listKeys(),
                 listRecoverableUnreadKeys())
             .flatMap(List::stream)
+            .filter(key -> !lostPartitions.contains(context.cluster.getPartition(key)))
             .toList(),
         Actor::readKey);
     return context.history;

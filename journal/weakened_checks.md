@@ -1,0 +1,26 @@
+# Checks of the simulator and of histories that had been loosened
+
+A model reviewer of the diffs since 0.1.0 listed 23 loosened checks. These are the ones of the simulator and the history checkers.
+
+## Restored
+
+| Check | It excused | Now |
+| --- | --- | --- |
+| `RestartsKeepCommittedRecords` | A loss beside a surviving copy | See [the restart rule](recent_disk_copies_lose_writes.md) |
+| The history checkers after a forced recovery that gave up records | All of them, in every partition | They all run. Only the final read skips the keys of the partitions that lost records. Clients are stopped before the recovery, so their calls are checked there too |
+| `EarlyExpiryChecker`, after a freeze | 510 ms of any TTL, also with `read_lease=0` | The run's `read_lease` plus 2%, so nothing by default. `EarlyExpiryCheckerTest.excusesNoMoreOfFreezeThanReadLease` has both bounds |
+
+Seeds 15,020,000 to 15,021,199 passed with the last two; 19 of them gave up records.
+
+## Kept, with the reason
+
+| Check | It excuses | Why no violation passes |
+| --- | --- | --- |
+| `LateExpiryChecker` and `EarlyExpiryChecker`, for leases | The frozen time of any replica | Only the simulator records freezes, and there `LeasesExpireOnTime` checks the same leases in true time, knowing which replica was frozen. Nothing excuses an end before the holder's deadline |
+| `EarlyExpiryChecker`, a primary's lag | The lag that the simulator measured, up to the previous commit's latency | A primary cannot know a time that has not reached it. One that ignores its members' times exceeds that bound, which `PromotionClockRulesTest` shows. Real histories have no such event |
+| `UnreportedGrants` | Grants that no call returned | Each must be matched with a call that can have caused it, and has a count. `HoldsAreExclusive` and `GrantsAreExclusive` check the holders themselves |
+| `HoldsAreExclusive.isExtendedByFreeze` | A frozen holder's belief | Only once its deadline has passed in true time. No code can notice a freeze of its own clock |
+| `FeedActor` polls every 1 ms in the liveness phase | Nothing of the product | Writers have stopped by then, so the think time only added the test's own delay to the 30 s that the feed gets. Before that phase the reader is slow and stalls |
+| At most 200 scrubs in an idle phase | More frequent scrubs while no client runs | The other phases keep the drawn interval. The limit on events, which the scrubs exceeded, is unchanged |
+| `PlacementPlannerTest`, a drain | An earlier handover | The rule changed on purpose, and the test has both bounds: no handover in 1 s, and all within 11 s |
+| `AmplificationTest` | `UNAVAILABLE` instead of `OVERLOADED` | The partition is stalled in that test. It now also bounds the memory in use, and requires its release |
