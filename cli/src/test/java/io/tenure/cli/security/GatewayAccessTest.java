@@ -3,6 +3,8 @@ package io.tenure.cli.security;
 import static io.tenure.cli.security.SecureCluster.DISTANT_EXPIRY;
 import static io.tenure.cli.security.SecureCluster.assertNotAuthorized;
 import static io.tenure.testing.Polling.waitUntil;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -35,6 +37,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Network;
 import io.tenure.server.process.SecurityConfig;
+import io.tenure.server.security.CertificateKind;
 import io.tenure.transport.NettyEventLoop;
 import io.tenure.transport.PemFile;
 import java.io.IOException;
@@ -46,6 +49,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -114,31 +118,83 @@ class GatewayAccessTest {
 
   @Test
   void answers401WhileOnlyTheGatewayKnowsAToken(@TempDir Path directory) throws Exception {
-    SecurityDirectory security = cluster.security;
-    for (Path file :
-        List.of(
-            security.getCaFile(),
-            security.getAccessFile(),
-            security.getCertificateFile("gateway"))) {
-      Files.copy(file, directory.resolve(file.getFileName()));
-    }
+    copyGatewayFiles(directory);
     String token =
         new SecurityDirectory(directory).createToken("shop", List.of("shop"), DISTANT_EXPIRY);
-    Address address = ClusterLayout.createOnFreePorts(3, 1, 1).listGatewayAddresses(1).getFirst();
-    List<Address> nodes =
-        cluster.processes.getNodes().stream().map(LocalProcess::getAddress).toList();
+    Address address = reserveGatewayAddress();
     try (HttpClient http = cluster.createHttpClient();
-        GatewayProcess gateway =
-            GatewayProcess.start(address, nodes, new SecurityConfig(directory, false), () -> {})) {
+        GatewayProcess gateway = startGateway(address, directory)) {
       HttpServer server =
           HttpService.serveGateway(
               new HttpConfig(HttpConfig.getDefaultAddress(address), List.of()), gateway, address);
-      gateway.getClusterId().join();
 
       assertThat(getStatus(http, address, "/v1/keys/shop/absent", token)).isEqualTo(401);
       assertThat(getStatus(http, address, "/v1/keys/shop/absent", shopToken)).isEqualTo(404);
       assertThat(getStatus(http, address, "/v1/keys/bank/balance", shopToken)).isEqualTo(403);
       server.drain(CompletableFuture.completedFuture(null));
+    }
+  }
+
+  @Test
+  void servesCertificatesAfterItsOwnGetsANewSubject(@TempDir Path directory) throws Exception {
+    Credentials earlier = cluster.loadCertificate(issueShopCertificate("before-renewal"));
+    Credentials later = cluster.loadCertificate(issueShopCertificate("after-renewal"));
+    copyGatewayFiles(directory);
+    Address address = reserveGatewayAddress();
+    try (GatewayProcess gateway = startGateway(address, directory);
+        TenureClient connected = connectTo(address, earlier)) {
+      long version = connected.put("shop/renewal", "1");
+      assertThat(connected.scan("shop/renewal")).hasSize(1); // It connects to every primary.
+
+      Path renewed = directory.resolve("renewed.pem");
+      cluster.security.issueServerCertificate(
+          CertificateKind.GATEWAY, "renewed", List.of(), DISTANT_EXPIRY, renewed);
+      X509Certificate expected = readCertificate(renewed);
+      Files.move(renewed, directory.resolve("gateway.pem"), ATOMIC_MOVE);
+      waitUntil(
+          () ->
+              gateway
+                  .findSecurity()
+                  .getTlsContexts()
+                  .getOwnKey()
+                  .getCertificate()
+                  .equals(expected));
+
+      // Calls use the gateway's earlier node connections, and a feed stream opens a new one.
+      try (TenureClient client = connectTo(address, later)) {
+        assertThat(client.scan("shop/renewal")).hasSize(1);
+      }
+      assertThat(readFeed(connected, "shop/renewal")).containsExactly(version);
+      assertThat(connected.scan("shop/renewal")).hasSize(1);
+    }
+  }
+
+  @Test
+  void reconnectsAClientWhoseEarlierCertificateOnlyTheNodesRefuse(@TempDir Path directory)
+      throws Exception {
+    Path file = issueShopCertificate("replaced");
+    Path renewed = directory.resolve("renewed.pem");
+    cluster.security.issueClientCertificate("replaced", List.of(), DISTANT_EXPIRY, renewed);
+    copyGatewayFiles(directory);
+    Address address = reserveGatewayAddress();
+    try (GatewayProcess _ = startGateway(address, directory);
+        TenureClient client = connectTo(address, cluster.loadCertificate(file))) {
+      assertThat(client.scan("shop/absent")).isEmpty();
+      X509Certificate earlier = readCertificate(file);
+      Files.copy(renewed, file, REPLACE_EXISTING);
+      Thread.sleep(200); // A client reads its files at most every 100 ms.
+
+      Map<String, Long> connectionCounts = client.getStatistics().connectionsOpened();
+      revokeOnNodes(earlier);
+      waitUntil(
+          () -> {
+            assertThat(client.get("shop/absent")).isEmpty();
+            return !client.getStatistics().connectionsOpened().equals(connectionCounts);
+          });
+
+      revokeOnNodes(readCertificate(file));
+      waitUntil(() -> catchThrowable(() -> client.get("shop/absent")) != null);
+      assertNotAuthorized(() -> client.get("shop/absent"));
     }
   }
 
@@ -216,6 +272,42 @@ class GatewayAccessTest {
           .contains("cannot delegate");
       assertThat(gateway.openChannel(new Authenticate("", valid))).isEqualTo("welcome");
     }
+  }
+
+  private static void copyGatewayFiles(Path directory) throws IOException {
+    SecurityDirectory security = cluster.security;
+    for (Path file :
+        List.of(
+            security.getCaFile(),
+            security.getAccessFile(),
+            security.getCertificateFile("gateway"))) {
+      Files.copy(file, directory.resolve(file.getFileName()));
+    }
+  }
+
+  private static Address reserveGatewayAddress() throws IOException {
+    return ClusterLayout.createOnFreePorts(3, 1, 1).listGatewayAddresses(1).getFirst();
+  }
+
+  /** Starts a gateway that does not see later changes of the cluster's security directory. */
+  private static GatewayProcess startGateway(Address address, Path directory) throws IOException {
+    List<Address> nodes =
+        cluster.processes.getNodes().stream().map(LocalProcess::getAddress).toList();
+    GatewayProcess gateway =
+        GatewayProcess.start(address, nodes, new SecurityConfig(directory, false), () -> {});
+    gateway.getClusterId().join();
+    return gateway;
+  }
+
+  private static void revokeOnNodes(X509Certificate certificate) throws Exception {
+    cluster.security.updateAccess(
+        access -> access.revokedCertificates.add(certificate.getSerialNumber().toString(16)));
+    cluster.awaitReload();
+  }
+
+  private static TenureClient connectTo(Address gateway, Credentials credentials) {
+    return TenureClient.connect(
+        ClientOptions.endpoints(gateway.toString()).credentials(credentials));
   }
 
   private static Path issueShopCertificate(String name) throws Exception {

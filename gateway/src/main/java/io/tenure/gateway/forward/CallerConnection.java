@@ -99,6 +99,20 @@ abstract class CallerConnection implements ConnectionHandler {
     close();
   }
 
+  /**
+   * Passes on a node's {@code refusal} of a handshake to {@code target}. If it has {@code
+   * credentialCode}, this may instead close all connections with the credential, as a node closes a
+   * direct client's.
+   */
+  final void handleRefusal(Refusal refusal, ErrorCode credentialCode, Connection target) {
+    if (refusal.code() == credentialCode
+        && forwarder.getCredentials().tryStartReconnect(getCredential())) {
+      forwarder.closeHolders(getCredential());
+    } else {
+      target.send(refusal);
+    }
+  }
+
   final void close() {
     if (!closed) {
       closed = true;
@@ -117,7 +131,11 @@ abstract class CallerConnection implements ConnectionHandler {
     } catch (AuthenticationException exception) {
       AuditLog.recordEvent(
           AuditLog.Event.CREDENTIAL_REFUSED, connection, String.valueOf(exception.getMessage()));
-      refuse(ErrorCode.NOT_AUTHORIZED, String.valueOf(exception.getMessage()));
+      if (credential == null) {
+        refuse(ErrorCode.NOT_AUTHORIZED, String.valueOf(exception.getMessage()));
+      } else {
+        close(); // The caller may have signed with a certificate that is newer than the connection.
+      }
       return;
     }
     if (credential == null) {

@@ -11,6 +11,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -26,9 +27,13 @@ final class CredentialTable {
   private static final long RENEWAL_INTERVAL_NANOS = Delegation.VALIDITY.dividedBy(4).toNanos();
   private static final long RENEWAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Limits the handshakes of holders whose certificate a node keeps refusing. */
+  private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final EventLoop loop;
   private final NodeConnections nodes;
   private final Map<Object, CallerCredential> credentialsByKey = new LinkedHashMap<>();
+  private final Map<Object, Long> nextReconnectNanosByKey = new HashMap<>();
   private final BitSet usedIndexes = new BitSet();
 
   CredentialTable(EventLoop loop, NodeConnections nodes) {
@@ -84,6 +89,20 @@ final class CredentialTable {
     updateBindings(credential.getIndex(), frame);
   }
 
+  /**
+   * Notes a node's refusal of {@code credential}, and returns whether its holders should reconnect
+   * instead of getting the refusal. Only a new handshake presents a renewed certificate.
+   */
+  boolean tryStartReconnect(CallerCredential credential) {
+    long nowNanos = loop.getNanos();
+    if (credential.getFrame().delegation() == null
+        || nowNanos < nextReconnectNanosByKey.getOrDefault(credential.key, Long.MIN_VALUE)) {
+      return false;
+    }
+    nextReconnectNanosByKey.put(credential.key, nowNanos + RECONNECT_INTERVAL_NANOS);
+    return true;
+  }
+
   void removeHolder(CallerCredential credential, Connection connection) {
     if (credential.holders.remove(connection)) {
       removeIfUnused(credential);
@@ -123,6 +142,7 @@ final class CredentialTable {
   /** Asks for the delegations that are due, each time from another holder. */
   void requestRenewals() {
     long nowNanos = loop.getNanos();
+    nextReconnectNanosByKey.values().removeIf(nanos -> nanos <= nowNanos);
     for (CallerCredential credential : credentialsByKey.values()) {
       if (nowNanos >= credential.renewalNanos) {
         credential.renewalNanos = nowNanos + RENEWAL_RETRY_NANOS;

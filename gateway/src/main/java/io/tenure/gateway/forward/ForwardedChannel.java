@@ -1,10 +1,12 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.channel.Channel;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.WatchClose;
 import io.tenure.protocol.feed.WatchOpen;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.NodeClock;
@@ -211,8 +213,10 @@ final class ForwardedChannel implements ConnectionHandler {
   private final class NodeHandler implements ConnectionHandler {
     @Override
     public void onFrame(int type, ByteReader body) {
-      // Relays save packets, which the shared connection already does without their extra hops.
-      if (type != FrameTypes.RELAY_HINT) {
+      if (type == FrameTypes.REFUSAL) {
+        session.handleRefusal(Refusal.decode(body), ErrorCode.NOT_AUTHENTICATED, downstream);
+      } else if (type != FrameTypes.RELAY_HINT) {
+        // Relays save packets, which the shared connection already does without their extra hops.
         forwardToClient(type, body);
       }
       if (type == FrameTypes.WELCOME && !accepted) {

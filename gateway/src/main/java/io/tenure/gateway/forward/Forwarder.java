@@ -209,6 +209,14 @@ public final class Forwarder {
     checkDrained();
   }
 
+  /** Closes the connections that hold {@code credential}, which discards its delegation. */
+  void closeHolders(CallerCredential credential) {
+    callers.stream()
+        .filter(caller -> credential.holders.contains(caller.connection))
+        .toList()
+        .forEach(CallerConnection::close);
+  }
+
   private void scheduleTick() {
     if (!tickScheduled) {
       tickScheduled = true;

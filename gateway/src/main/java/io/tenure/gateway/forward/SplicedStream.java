@@ -2,9 +2,11 @@ package io.tenure.gateway.forward;
 
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.channel.RawFrame;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
@@ -89,8 +91,15 @@ final class SplicedStream extends CallerConnection {
   }
 
   private final class NodeHandler implements ConnectionHandler {
+    private boolean accepted;
+
     @Override
     public void onFrame(int type, ByteReader body) {
+      if (!accepted && type == FrameTypes.REFUSAL) {
+        handleRefusal(Refusal.decode(body), ErrorCode.NOT_AUTHORIZED, connection);
+        return;
+      }
+      accepted = true;
       updateCharge();
       if (type == DISCARDED_FRAME || !hasMemory(body.getRemaining())) {
         forwarder.getCounters().increment(GatewayCounters.Event.OVERLOAD_REFUSALS);

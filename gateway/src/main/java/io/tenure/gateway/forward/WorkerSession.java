@@ -12,6 +12,7 @@ import io.tenure.protocol.channel.ChannelOpen;
 import io.tenure.protocol.channel.Envelope;
 import io.tenure.protocol.channel.Multiplexer;
 import io.tenure.protocol.channel.RawFrame;
+import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.request.AdminMessage;
@@ -209,8 +210,10 @@ final class WorkerSession extends CallerConnection {
   private final class AdminHandler implements ConnectionHandler {
     @Override
     public void onFrame(int type, ByteReader body) {
-      if (type == FrameTypes.ADMIN || type == FrameTypes.REFUSAL) {
+      if (type == FrameTypes.ADMIN) {
         new RawFrame().send(connection, type, body);
+      } else if (type == FrameTypes.REFUSAL) {
+        handleRefusal(Refusal.decode(body), ErrorCode.NOT_AUTHENTICATED, connection);
       }
     }
 

@@ -12,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ final class SecureConnection extends ConnectionFilter implements SecurePeer {
   private final ServerSecurity security;
   private final Set<SecureConnection> openConnections;
   private final Consumer<String> tlsFailureListener;
+  private final @Nullable X500Principal delegateSubject;
   private String token = "";
 
   // Null on an outbound connection until the first check after its handshake.
@@ -38,6 +40,7 @@ final class SecureConnection extends ConnectionFilter implements SecurePeer {
     this.security = security;
     this.openConnections = openConnections;
     this.tlsFailureListener = tlsFailureListener;
+    this.delegateSubject = security.findDelegateSubject();
     openConnections.add(this);
   }
 
@@ -52,6 +55,12 @@ final class SecureConnection extends ConnectionFilter implements SecurePeer {
    * then.
    */
   void closeIfOutdated() {
+    // A client signs for the subject of its handshake, and a node compares that of its own.
+    if (token.isEmpty() && !Objects.equals(delegateSubject, security.findDelegateSubject())) {
+      super.close();
+      onClose(CloseReason.RESET, "the gateway's certificate has a new subject");
+      return;
+    }
     String reason;
     try {
       if (credential == null) {

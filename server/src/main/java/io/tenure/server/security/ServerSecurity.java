@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,14 +141,22 @@ public final class ServerSecurity {
         : null;
   }
 
+  /** Returns the subject that delegations to this process must name, or null if it needs none. */
+  @Nullable X500Principal findDelegateSubject() {
+    return kind == CertificateKind.GATEWAY ? getOwnCertificate().getSubjectX500Principal() : null;
+  }
+
   /** Throws unless {@code delegation} lets this process act for {@code holder}. */
   void checkOwnDelegation(X509Certificate holder, Delegation delegation)
       throws AuthenticationException {
     if (!Arrays.equals(delegation.certificate(), Delegation.createUnsigned(holder).certificate())) {
       throw new AuthenticationException("the delegation is not from the connection's certificate");
     }
-    verifyCredential(
-        (X509Certificate) contexts.getOwnKey().getCertificate(), new Authenticate("", delegation));
+    verifyCredential(getOwnCertificate(), new Authenticate("", delegation));
+  }
+
+  private X509Certificate getOwnCertificate() {
+    return (X509Certificate) contexts.getOwnKey().getCertificate();
   }
 
   private void checkIssuer(@Nullable CertificateIdentity certificate)

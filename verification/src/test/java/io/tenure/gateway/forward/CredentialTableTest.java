@@ -50,6 +50,25 @@ class CredentialTableTest {
     assertThat(table.getSize()).isZero();
   }
 
+  @Test
+  void limitsTheReconnectsOfACertificateThatIsRefusedAgain() throws AuthenticationException {
+    assertThat(table.tryStartReconnect(CallerCredential.OWN)).isFalse();
+    assertThat(connectAndRefuse()).isTrue();
+    assertThat(connectAndRefuse()).isFalse();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(connectAndRefuse()).isTrue();
+  }
+
+  /** Returns whether the refusal of a new connection's credential starts a reconnect. */
+  private boolean connectAndRefuse() throws AuthenticationException {
+    Holder holder = new Holder();
+    table.addDelegation(holder, createDelegation(1));
+    CallerCredential credential = table.addHolder(holder);
+    boolean started = table.tryStartReconnect(credential);
+    table.removeHolder(credential, holder);
+    return started;
+  }
+
   private static Delegation createDelegation(long expiryMillis) {
     return new Delegation(new byte[0], "", expiryMillis, new byte[0]);
   }
