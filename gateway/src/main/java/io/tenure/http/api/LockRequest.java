@@ -134,7 +134,10 @@ final class LockRequest {
     long pollMillis = Math.min(MAX_POLL_MILLIS, acquire.periodMillis() / 3);
     // A repeated request takes over a lease of unknown age.
     nextRenewalMillis = idempotencyKey != null ? 0 : getRenewalIntervalMillis();
-    while (!isInterrupted() && getElapsedMillis() < waitMillis) {
+    // Without a poll, a request that stays queued would notice neither a grant nor the wait's end.
+    boolean pollRequired = keepQueued;
+    while (!isInterrupted() && (pollRequired || getElapsedMillis() < waitMillis)) {
+      pollRequired = false;
       long timeoutMillis = Math.clamp(waitMillis - getElapsedMillis(), 1, pollMillis);
       CompletableFuture<Boolean> timeout = startTimer(timeoutMillis);
       renewIfDue(leaseId);

@@ -181,6 +181,30 @@ class HttpHoldTest {
     assertThat(refusal.has("wait_id")).isFalse();
   }
 
+  @Test
+  void reportsTheEndOfAWaitThatIsContinuedWithoutWaitMillis() throws IOException {
+    String path = "/v1/locks/polled";
+    holder.expectSuccess("POST", path, "{'ttl_ms': 600000}");
+    String body = startSharedLeaseWait("polled");
+    String poll = body + "'keep_queued': true}";
+    assertThat(
+            holder
+                .withIdempotencyKey("polled-1")
+                .expectError(409, "lock_held", "POST", path, poll)
+                .has("wait_id"))
+        .isTrue();
+    holder
+        .withIdempotencyKey("polled-2")
+        .expectError(409, "lock_held", "POST", path, body + "'wait_ms': 0}");
+
+    assertThat(
+            holder
+                .withIdempotencyKey("polled-3")
+                .expectError(409, "lock_held", "POST", path, poll)
+                .has("wait_id"))
+        .isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void refusesARepeatedContinuedWaitWhoseGrantHasEnded(boolean keepQueued) throws Exception {
