@@ -71,6 +71,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private volatile long deadlineNanos;
   private boolean keepAlive;
   private boolean headRequest;
+  private boolean supportsChunks;
   private @Nullable Exchange exchange;
   private @Nullable HttpCredential credential;
 
@@ -223,7 +224,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Sends the headers of an event stream, which end the response to a HEAD request. */
   void startEventStream() {
     HttpResponse response = Responses.createEventStream();
-    if (headRequest) {
+    HttpUtil.setTransferEncodingChunked(response, supportsChunks);
+    if (headRequest || !supportsChunks) {
       response.headers().set("Connection", "close");
     }
     writeAndWait(response);
@@ -271,6 +273,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void readHeaders(HttpRequest request) {
     principalName = "";
+    RequestTarget.convertToOriginForm(request);
     server.getGuard().checkRequest(request);
     RequestTarget target =
         RequestTarget.parse(BrowserGuard.isForStatusPage(request) ? "/" : request.uri());
@@ -324,6 +327,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             caller,
             Objects.requireNonNull(requestStartNanos));
     headRequest = request.method().equals(HttpMethod.HEAD);
+    supportsChunks = request.protocolVersion().isKeepAliveDefault();
     state = State.READING_BODY;
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(

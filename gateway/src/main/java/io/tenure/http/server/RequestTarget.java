@@ -1,16 +1,29 @@
 package io.tenure.http.server;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpRequest;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A request's decoded path and query. The path is not normalized, because it may end in a key. */
 record RequestTarget(String path, ObjectNode query) {
   /** A parsed parameter takes over 100 bytes of heap, however short it is. */
   private static final int MAX_PARAMETER_COUNT = 100;
+
+  private static final Pattern ABSOLUTE_FORM = Pattern.compile("(?is)https?://([^/?]*)/?(.*)");
+
+  /** Rewrites an absolute-form target, whose authority replaces {@code Host} (RFC 9112, 3.2.2). */
+  static void convertToOriginForm(HttpRequest request) {
+    Matcher parts = ABSOLUTE_FORM.matcher(request.uri());
+    if (parts.matches()) {
+      request.setUri("/" + parts.group(2)).headers().set("Host", parts.group(1));
+    }
+  }
 
   static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');

@@ -108,9 +108,7 @@ final class Responses {
     return new DefaultHttpResponse(
         HttpVersion.HTTP_1_1,
         HttpResponseStatus.OK,
-        createHeaders("text/event-stream")
-            .add("Transfer-Encoding", "chunked")
-            .add("X-Accel-Buffering", "no"));
+        createHeaders("text/event-stream").add("X-Accel-Buffering", "no"));
   }
 
   private static HttpHeaders createHeaders(String contentType) {

@@ -145,6 +145,28 @@ class HttpServerTest {
     assertThat(readResponse(sendRequest("/fast?" + query))).contains("over 100 parameters");
   }
 
+  @Test
+  void sendsAStreamWithoutChunksToAnHttp10Caller() throws IOException {
+    assertThat(readResponse(sendText("GET /stream HTTP/1.0\r\n\r\n")))
+        .doesNotContainIgnoringCase("Transfer-Encoding")
+        .contains("Connection: close")
+        .endsWith("\r\n\r\n{");
+    assertThat(readResponse(sendRequest("/stream"))).endsWith("\r\n\r\n2\r\n{");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://127.0.0.1:7900/fast, 200",
+    "HTTPS://localhost/fast?, 200",
+    "http://localhost/fast?unknown=1, 400",
+    "http://other.example/fast, 403",
+    "http://localhost, 404"
+  })
+  void takesTheHostAndPathFromAnAbsoluteFormTarget(String target, int expectedStatus)
+      throws IOException {
+    assertThat(readResponse(sendRequest(target))).startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
   private boolean isRefusingConnections() {
     try {
       openSocket().close();
