@@ -81,11 +81,11 @@ public final class PostgresMirror {
   }
 
   private void copyChanges(TenureClient client) throws SQLException {
-    database.setAutoCommit(false);
+    // With auto-commit, a pause of this process cannot keep the schema's lock.
     try (Statement statement = database.createStatement()) {
       statement.execute(SCHEMA);
-      database.commit();
     }
+    database.setAutoCommit(false);
     ConsumerOptions options =
         ConsumerOptions.of(FeedOptions.fromSnapshot().kinds(Change.Kind.PUT, Change.Kind.DELETE))
             .maxBatchChanges(2000)
@@ -112,11 +112,13 @@ public final class PostgresMirror {
         statement.setInt(1, shard.index());
         statement.setLong(2, shard.fencingToken());
       }
+      // The next owner could not find the transaction of a row that is not committed yet.
+      database.setAutoCommit(true);
       terminate.execute();
       try (ResultSet row = claim.executeQuery()) {
         row.next();
         byte[] cursor = row.getBytes(1);
-        database.commit();
+        database.setAutoCommit(false);
         return Optional.ofNullable(cursor).map(FeedCursor::fromBytes);
       }
     } catch (SQLException exception) {

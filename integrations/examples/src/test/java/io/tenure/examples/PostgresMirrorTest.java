@@ -130,6 +130,41 @@ final class PostgresMirrorTest {
         queryNumber("SELECT count(*) FROM mirror"), queryNumber("SELECT count(*) FROM mirror_log"));
   }
 
+  @Test
+  void mirrorsBesideInstancesThatArePausedAtTheirStart() throws Exception {
+    client.put("mirrored", "value");
+    try (Connection database = DriverManager.getConnection(postgres.getJdbcUrl());
+        Statement statement = database.createStatement()) {
+      statement.execute(
+          "CREATE TABLE mirror_shard (shard int PRIMARY KEY, token bigint, cursor bytea)");
+    }
+    pauseMirrorAtLock("SELECT pg_advisory_xact_lock(hashtext('mirror'))");
+    pauseMirrorAtLock("LOCK TABLE mirror_shard IN SHARE MODE");
+
+    startMirror();
+    waitUntil("the key", () -> queryNumber("SELECT count(*) FROM mirror") == 1);
+  }
+
+  /** Starts an instance, and pauses it in the statement that {@code lockStatement} blocks. */
+  private void pauseMirrorAtLock(String lockStatement) throws Exception {
+    try (Connection database = DriverManager.getConnection(postgres.getJdbcUrl());
+        Statement statement = database.createStatement()) {
+      database.setAutoCommit(false);
+      statement.execute(lockStatement);
+      Process mirror = startMirror();
+      waitUntil(
+          "an instance that stays blocked while it is paused",
+          () -> {
+            sendSignal(mirror, "STOP");
+            boolean blocked = queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0;
+            if (!blocked) {
+              sendSignal(mirror, "CONT");
+            }
+            return blocked;
+          });
+    }
+  }
+
   /** Returns once the workload has finished its preload, and acquires locks. */
   private Process startLoad() throws IOException {
     try (FeedReader grants =
