@@ -258,12 +258,17 @@ def test_retry_allows_for_slow_upload(server, client, monkeypatch):
     assert timeouts == [5, 10]
 
 
-def test_consumer_shrinks_batch_that_outlasted_its_timeout(server, client, monkeypatch):
-    change = {"id": "0.1.a", "partition": 0, "index": 1, "kind": "put", "key": "key"}
-    event = f"event: changes\ndata: {json.dumps({'changes': [change] * 30, 'receipt': '1-1'})}\n\n"
+@pytest.mark.parametrize(("record_size", "expected_timeout_ms"), [(1, 60_000), (30, 180_000)])
+def test_consumer_shrinks_batch_that_outlasted_its_timeout(
+    server, client, monkeypatch, record_size, expected_timeout_ms
+):
+    change = {"id": "0.1.a", "partition": 0, "kind": "put", "key": "key"}
+    changes = [change | {"index": 1 + ordinal // record_size} for ordinal in range(30)]
+    event = f"event: changes\ndata: {json.dumps({'changes': changes, 'receipt': '1-1'})}\n\n"
     server.responses.extend([(200, ":\n\n" + event), create_error(404, "lease_not_found"), (200, END_EVENT)])
     times = [0]
     monkeypatch.setattr(tenure._client, "read_clock", lambda: times[-1])
     for _ in client.consume_feed("billing"):
         times.append(90)
     assert json.loads(server.requests[-1].body)["max_batch_changes"] == 5
+    assert json.loads(server.requests[-1].body)["processing_timeout_ms"] == expected_timeout_ms

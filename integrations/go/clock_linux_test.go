@@ -84,14 +84,23 @@ func TestPrefixDeletionEndsAtUnansweredAttempt(t *testing.T) {
 }
 
 func TestConsumerShrinksBatchThatOutlastedItsTimeout(t *testing.T) {
-	event := "event: changes\ndata: {\"changes\": [{}, {}, {}], \"receipt\": \"1-1\"}\n\n"
+	expectLimitsAfterSlowBatch(t, `[{"index": 1}, {"index": 2}, {"index": 3}]`, `"max_batch_changes":1,"processing_timeout_ms":24`)
+}
+
+func TestConsumerExtendsTimeoutForChangesOfOneRecord(t *testing.T) {
+	expectLimitsAfterSlowBatch(t, `[{"index": 1}, {"index": 2}, {"index": 2}]`, `"max_batch_changes":1,"processing_timeout_ms":48`)
+}
+
+// expectLimitsAfterSlowBatch checks the request that follows a batch of changes that took an hour.
+func expectLimitsAfterSlowBatch(t *testing.T, changes, expectedLimits string) {
+	event := "event: changes\ndata: {\"changes\": " + changes + ", \"receipt\": \"1-1\"}\n\n"
 	client, listRequests := connectToScript(t, scriptedResponse{200, event}, createError(404, "lease_not_found"),
 		scriptedResponse{200, "event: end\ndata: {}\n\n"})
 	for range client.ConsumeFeed(t.Context(), "billing", FeedOptions{}) {
 		simulatedSuspend.Add(int64(time.Hour))
 	}
-	if content := listRequests()[2].content; !strings.Contains(content, `"max_batch_changes":1,"processing_timeout_ms":24`) {
-		t.Fatalf("the second instance has the request %s; expected batches of 1 and a timeout of 40 minutes", content)
+	if content := listRequests()[2].content; !strings.Contains(content, expectedLimits) {
+		t.Fatalf("the second instance has the request %s; expected %s", content, expectedLimits)
 	}
 }
 

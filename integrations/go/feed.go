@@ -96,7 +96,7 @@ func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptio
 				processingTime := readClock() - startTime
 				body := fields{"receipt": batch.receipt}.encodeJSON()
 				if err = c.call(ctx, request{method: "POST", target: path + "/acknowledge", body: body, repeatable: true}, &struct{}{}); err != nil {
-					r.parameters = adaptBatchLimits(r.parameters, len(batch.Changes), processingTime)
+					r.parameters = adaptBatchLimits(r.parameters, batch.Changes, processingTime)
 					break
 				}
 			}
@@ -111,7 +111,7 @@ func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptio
 }
 
 // adaptBatchLimits returns a consumer's parameters after a refused acknowledgement, with which a batch ends in time.
-func adaptBatchLimits(parameters fields, changeCount int, processingTime time.Duration) fields {
+func adaptBatchLimits(parameters fields, changes []Change, processingTime time.Duration) fields {
 	timeout := defaultProcessingTimeout
 	if millis, ok := parameters["processing_timeout_ms"].(int64); ok {
 		timeout = time.Duration(millis) * time.Millisecond
@@ -119,10 +119,18 @@ func adaptBatchLimits(parameters fields, changeCount int, processingTime time.Du
 	if processingTime < timeout/2 {
 		return parameters
 	}
-	changeTime := processingTime / time.Duration(max(1, changeCount))
+	changeTime := processingTime / time.Duration(max(1, len(changes)))
+	// The server never splits the changes of one record, such as a transaction.
+	recordTimes := map[[2]int64]time.Duration{}
+	newTimeout := timeout
+	for _, change := range changes {
+		record := [2]int64{int64(change.Partition), change.Index}
+		recordTimes[record] += changeTime
+		newTimeout = max(newTimeout, 2*recordTimes[record])
+	}
 	adapted := maps.Clone(parameters)
 	adapted["max_batch_changes"] = max(1, int64(timeout/4/changeTime))
-	adapted["processing_timeout_ms"] = min(max(timeout, 2*changeTime), maxProcessingTimeout).Milliseconds()
+	adapted["processing_timeout_ms"] = min(newTimeout, maxProcessingTimeout).Milliseconds()
 	return adapted
 }
 

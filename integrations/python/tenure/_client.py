@@ -5,6 +5,7 @@ import math
 import ssl
 import threading
 import weakref
+from collections import Counter
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
@@ -257,7 +258,7 @@ class Client:
                     except TenureError as error:
                         if error.code != "lease_not_found":
                             raise
-                        parameters = adapt_batch_limits(parameters, len(fields["changes"]), processing_time)
+                        parameters = adapt_batch_limits(parameters, fields["changes"], processing_time)
                         break
                 else:
                     return
@@ -318,15 +319,17 @@ def decode_job(lock: Lock, grant: Json) -> Job:
     return Job(grant["key"], decode_value(grant), grant["version"], lock)
 
 
-def adapt_batch_limits(parameters: Json, change_count: int, processing_time: float) -> Json:
+def adapt_batch_limits(parameters: Json, changes: Sequence[Json], processing_time: float) -> Json:
     """Returns a consumer's parameters after a refused acknowledgement, with which a batch ends in time."""
     timeout = parameters.get("processing_timeout_ms", DEFAULT_PROCESSING_TIMEOUT_MS) / 1000
     if processing_time < timeout / 2:
         return parameters
-    change_time = processing_time / change_count
+    change_time = processing_time / len(changes)
+    # The server never splits the changes of one record, such as a transaction.
+    record_time = change_time * max(Counter((change["partition"], change["index"]) for change in changes).values())
     return parameters | {
         "max_batch_changes": max(1, int(timeout / 4 / change_time)),
-        "processing_timeout_ms": to_milliseconds(min(max(timeout, 2 * change_time), MAX_PROCESSING_TIMEOUT)),
+        "processing_timeout_ms": to_milliseconds(min(max(timeout, 2 * record_time), MAX_PROCESSING_TIMEOUT)),
     }
 
 
