@@ -27,7 +27,8 @@ public interface CommittedLogs {
 
   /**
    * Returns whether this node's replica will learn of new commits: it is the primary, or an in-sync
-   * secondary in contact with it. Otherwise readers are redirected (R14).
+   * secondary in contact with it. Otherwise, or while reads of the log hang, readers are redirected
+   * (R14).
    */
   boolean isCurrent(int partition);
 

@@ -27,7 +27,9 @@ public final class StallDetector {
   private final ProgressTimer journalTimer = new ProgressTimer();
   private final ProgressTimer rowTimer = new ProgressTimer();
   private final ProgressTimer rangeReadTimer = new ProgressTimer();
+  private final ProgressTimer logReadTimer = new ProgressTimer();
   private boolean storageStalled;
+  private boolean logReadStalled;
 
   public StallDetector(RunningClock clock, ReplicaLogs logs, Peers peers) {
     this.clock = clock;
@@ -44,6 +46,14 @@ public final class StallDetector {
     storageStalled =
         Math.max(Math.max(journalNanos, rowNanos), rangeReadNanos / RANGE_READ_TIMEOUT_FACTOR)
             >= getTimeoutNanos();
+    logReadStalled =
+        logReadTimer.measureWaitNanos(logs.getStore().getOldestReadId(), runningNanos)
+            >= getTimeoutNanos();
+  }
+
+  /** Returns whether no reader or learner can catch up here. Calls are still served. */
+  public boolean isLogReadStalled() {
+    return logReadStalled;
   }
 
   /**
@@ -68,7 +78,7 @@ public final class StallDetector {
         unreachableCount += link.getAnswerAgeNanos() >= getTimeoutNanos() ? 1 : 0;
       }
     }
-    return storageStalled || unreachableCount > Math.max(1, heardCount / 2);
+    return storageStalled || logReadStalled || unreachableCount > Math.max(1, heardCount / 2);
   }
 
   private long getTimeoutNanos() {

@@ -76,7 +76,7 @@ final class ClientGateway implements Acceptor.Service {
     this.traffic = new TrafficSampler(map.getPartitionCount(), context.loop().getNanos());
     this.primaryReader = new PrimaryReader(context, self, replicas);
     this.relay = new GetRelay(context, self, map, primaryReader);
-    this.grantChecks = new GrantChecks(context, map, primaryReader);
+    this.grantChecks = new GrantChecks(context, map, new CheckRouter(self, map, primaryReader));
     this.requestCounts = new long[map.getPartitionCount()];
   }
 

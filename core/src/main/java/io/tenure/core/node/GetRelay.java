@@ -41,13 +41,18 @@ final class GetRelay {
     return config != null && config.primary().nodeId() != self.nodeId();
   }
 
-  /** Adds an authorized get of a partition for which {@link #canRelay} holds. */
+  /**
+   * Adds an authorized call of a partition for which {@link #canRelay} holds. The token check of a
+   * node that cannot reach the primary is forwarded by itself.
+   */
   void addCall(PendingCall call) {
-    context.counters().increment(Counters.Event.GETS_RELAYED);
     Request request = call.getRequest();
-    PartitionKey key =
-        new PartitionKey(
-            request.partition(), ByteBuffer.wrap(((Operation.Get) request.operation()).key()));
+    if (!(request.operation() instanceof Operation.Get get)) {
+      reader.startRead(request.partition(), request.operation(), call::sendResult);
+      return;
+    }
+    context.counters().increment(Counters.Event.GETS_RELAYED);
+    PartitionKey key = new PartitionKey(request.partition(), ByteBuffer.wrap(get.key()));
     ArrayDeque<PendingCall> calls = callsByKey.computeIfAbsent(key, _ -> new ArrayDeque<>());
     calls.add(call);
     if (calls.size() == 1) {

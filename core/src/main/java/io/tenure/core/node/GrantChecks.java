@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,7 +48,7 @@ final class GrantChecks implements GrantChecker {
 
   private final NodeContext context;
   private final ClusterMap map;
-  private final PrimaryReader reader;
+  private final CheckRouter router;
 
   /** The checks whose callbacks have not run, oldest first. */
   private final Set<Check> awaitedChecks = new LinkedHashSet<>();
@@ -60,10 +61,10 @@ final class GrantChecks implements GrantChecker {
 
   private final Map<Integer, Long> latencyNanosByNode = new HashMap<>();
 
-  GrantChecks(NodeContext context, ClusterMap map, PrimaryReader reader) {
+  GrantChecks(NodeContext context, ClusterMap map, CheckRouter router) {
     this.context = context;
     this.map = map;
-    this.reader = reader;
+    this.router = router;
     this.inFlightCounts = new int[map.getPartitionCount()];
   }
 
@@ -113,12 +114,15 @@ final class GrantChecks implements GrantChecker {
   private void sendCheck(Check check, Operation.CheckToken operation) {
     context.counters().increment(Counters.Event.GRANT_CHECKS);
     inFlightCounts[check.partition]++;
-    reader.startRead(check.partition, operation, result -> handleResult(check, result));
+    router.sendCheck(
+        Objects.requireNonNull(map.findConfig(check.partition)),
+        operation,
+        result -> handleResult(check, result));
   }
 
   private void handleResult(Check check, Result result) {
     inFlightCounts[check.partition]--;
-    boolean answered = result instanceof Result.LockGranted || result instanceof Result.Conflict;
+    boolean answered = CheckRouter.isAnswer(result);
     if (answered) {
       silentPartitions.clear(check.partition);
       long latencyNanos = context.loop().getNanos() - check.startNanos;

@@ -12,6 +12,7 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.RelayedGet;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -46,6 +47,7 @@ final class PrimaryReader {
   private static final class Read {
     final int partition;
     final Operation operation;
+    final @Nullable Member relay;
     final Consumer<Result> callback;
     final long startNanos;
 
@@ -57,7 +59,13 @@ final class PrimaryReader {
     long primaryEpoch;
     long sendNanos;
 
-    Read(int partition, Operation operation, Consumer<Result> callback, long startNanos) {
+    Read(
+        int partition,
+        Operation operation,
+        @Nullable Member relay,
+        Consumer<Result> callback,
+        long startNanos) {
+      this.relay = relay;
       this.partition = partition;
       this.operation = operation;
       this.callback = callback;
@@ -93,8 +101,15 @@ final class PrimaryReader {
    * runs once, after this call, with {@link #TIMED_OUT} or a result other than a redirect.
    */
   void startRead(int partition, Operation operation, Consumer<Result> callback) {
+    startRead(partition, operation, /* relay= */ null, callback);
+  }
+
+  /** Like the other form, but through the node {@code relay} unless that is null. */
+  void startRead(
+      int partition, Operation operation, @Nullable Member relay, Consumer<Result> callback) {
     sendRead(
-        new Read(partition, operation, callback, context.loop().getNanos()), getConfig(partition));
+        new Read(partition, operation, relay, callback, context.loop().getNanos()),
+        getConfig(partition));
   }
 
   /** Repeats, in a later tick, a read whose primary on this node has stopped serving. */
@@ -149,10 +164,12 @@ final class PrimaryReader {
             NO_DEADLINE_MILLIS,
             read.operation);
     if (config.primary().nodeId() != self.nodeId()) {
-      PrimaryLink link = linksByPrimary.computeIfAbsent(config.primary(), PrimaryLink::new);
+      PrimaryLink link =
+          linksByPrimary.computeIfAbsent(
+              Objects.requireNonNullElse(read.relay, config.primary()), PrimaryLink::new);
       read.link = link;
       read.inFlight = true;
-      link.connection.send(request);
+      link.connection.send(read.relay == null ? request : new RelayedGet(request));
       return;
     }
     PartitionState state = replicas.findServingState(read.partition, read.primaryEpoch);
@@ -207,7 +224,7 @@ final class PrimaryReader {
     }
   }
 
-  /** A client connection to one primary. A later tick repeats the reads that it loses. */
+  /** A client connection to one primary or relay. A later tick repeats the reads that it loses. */
   private final class PrimaryLink implements ConnectionHandler {
     final Member primary;
     final Connection connection;

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas implements CommittedLogs {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** How long a secondary that gets no map waits for an append before it asks for one. */
+  private static final long APPEND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Receives commits and changes of role. */
   public interface Listener extends CommittedLogs.Listener {
     /**
@@ -69,6 +72,7 @@ public final class Replicas implements CommittedLogs {
   private final @Nullable Replica[] replicasByPartition;
   private final List<Replica> replicas = new ArrayList<>();
   private long nextReportNanos;
+  private long lastAttachedNanos;
 
   public Replicas(
       NodeContext node,
@@ -86,6 +90,7 @@ public final class Replicas implements CommittedLogs {
     this.replicasByPartition = new Replica[map.getPartitionCount()];
     this.startNanos = node.loop().getNanos();
     this.nextReportNanos = startNanos;
+    this.lastAttachedNanos = startNanos;
     this.runningClock = new RunningClock(startNanos);
     this.diskLoad = new DiskLoad(node.settings(), logs);
     DiskBucket rebuildLimiter = node.admission().disk();
@@ -134,6 +139,9 @@ public final class Replicas implements CommittedLogs {
 
   public void handleTick(long nowNanos) {
     runningClock.handleTick(nowNanos);
+    if (manager.isAttached()) {
+      lastAttachedNanos = nowNanos;
+    }
     diskLoad.handleTick();
     peers.handleTick(nowNanos);
     for (int partition : logs.getStore().takeDamagedPartitions()) {
@@ -164,6 +172,10 @@ public final class Replicas implements CommittedLogs {
       Primary primary = replica.getPrimary();
       if (primary != null) {
         primary.setSuspended(mayHaveMissedPromotion(partition));
+      }
+      Secondary secondary = replica.getSecondary();
+      if (secondary != null && getUnconfirmedNanos(secondary) >= APPEND_INTERVAL_NANOS) {
+        secondary.requestAppendIfIdle();
       }
       PartitionConfig config = map.findConfig(partition);
       if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
@@ -258,6 +270,7 @@ public final class Replicas implements CommittedLogs {
     Replica replica = replicasByPartition[partition];
     if (replica == null
         || replica.getTransfer().isReplacing()
+        || stalls.isLogReadStalled()
         || mayHaveMissedPromotion(partition)) {
       return false;
     }
@@ -270,6 +283,8 @@ public final class Replicas implements CommittedLogs {
     return secondary != null
         && secondary.getLink().isAlive()
         && replica.isInSync()
+        && getUnconfirmedNanos(secondary)
+            < APPEND_INTERVAL_NANOS + 2 * peers.getTimeouts().getFailureTimeoutNanos()
         && !replica.getTransfer().hasLostState();
   }
 
@@ -294,6 +309,16 @@ public final class Replicas implements CommittedLogs {
     return !manager.isAttached()
         && config != null
         && config.inSync().stream().anyMatch(peers::isLost);
+  }
+
+  /**
+   * Returns for how long neither the map nor an append could have shown that {@code secondary} was
+   * evicted or removed. Its primary's connection stays open for other partitions.
+   */
+  private long getUnconfirmedNanos(Secondary secondary) {
+    return manager.isAttached()
+        ? 0
+        : node.loop().getNanos() - Math.max(lastAttachedNanos, secondary.getListedNanos());
   }
 
   private boolean isRunningPeer(Member member) {

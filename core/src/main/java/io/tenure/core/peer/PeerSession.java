@@ -62,7 +62,7 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
   @Override
   public boolean isAlive() {
     PeerLink link = peers.findLink(member);
-    return open && link != null && !link.isSuspected();
+    return open && link != null && !link.isSuspected() && link.hasInboundConnection();
   }
 
   @Override

@@ -358,7 +358,7 @@ public final class FollowerStream {
         store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
     // A snapshot replaces the follower's log, with the history in it.
     if (missingCount > MAX_URGENT_CATCH_UP_RECORDS
-        && membership.needsReplacement()
+        && membership.isBlocked()
         && !primary.needsHistoryOf(this)) {
       return true;
     }
@@ -422,7 +422,8 @@ public final class FollowerStream {
             primary.getTimeMicros(),
             selectTimeOrder(),
             matched ? List.of() : config.window().recoveries(),
-            records));
+            records,
+            !isListed() && primary.getMembership().isBlocked()));
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();
     }

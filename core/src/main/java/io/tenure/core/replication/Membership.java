@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class Membership {
     COMMIT_INDEX
   }
 
+  /** Exceeds the time that the eviction of one of two secondaries takes. */
+  private static final long BLOCKING_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Primary primary;
   private final Member self;
   private final FollowerLink.Pool links;
@@ -41,6 +45,7 @@ public final class Membership {
   private FollowerStream[] streams = {};
   private FollowerStream[] requiredStreams = {};
   private boolean requiresEndedIncarnation = true;
+  private boolean announcedBlocked;
 
   Membership(
       Primary primary,
@@ -185,8 +190,26 @@ public final class Membership {
     return true;
   }
 
+  /** Returns whether only a learner may let the partition commit again, whatever the cause. */
+  boolean isBlocked() {
+    return needsReplacement() || primary.getStallNanos() >= BLOCKING_STALL_NANOS;
+  }
+
   boolean isCommitBlockedOn(FollowerStream stream) {
-    return isRequired(stream) || needsReplacement();
+    return isRequired(stream) || isBlocked();
+  }
+
+  /**
+   * Tells the learners when {@link #isBlocked} changes. One that is suspended, or downloads a
+   * snapshot, would get no other append.
+   */
+  void announceBlockage() {
+    if (isBlocked() != announcedBlocked) {
+      announcedBlocked = !announcedBlocked;
+      Arrays.stream(streams)
+          .filter(learner -> !isRequired(learner))
+          .forEach(FollowerStream::restart);
+    }
   }
 
   /**

@@ -370,6 +370,7 @@ public final class Primary implements PrimaryLog {
         Math.max(
             commitProgressTimer.measureWaitNanos(awaitedIndex, runningClock.getNanos()),
             replies.getDelayNanos());
+    membership.announceBlockage();
     for (FollowerStream stream : membership.getStreams()) {
       stream.sendCommitIndex();
     }
@@ -377,6 +378,7 @@ public final class Primary implements PrimaryLog {
 
   /** Runs a few times per second, and whenever the health of a node changes. */
   public void runMaintenance(long nowNanos) {
+    membership.announceBlockage();
     advisor.reviewMembership();
     membership.extendWindowIfDue();
     if (serving && scrub.isDue(nowNanos)) {

@@ -31,7 +31,9 @@ final class ReserveGuard {
   private enum State {
     STREAMING,
     SUSPENDED,
-    AWAITING_SNAPSHOT
+    AWAITING_SNAPSHOT,
+    /** Streaming only because the partition is blocked without this replica. */
+    NEEDED
   }
 
   private final EventLoop loop;
@@ -51,18 +53,27 @@ final class ReserveGuard {
 
   /** Returns false if the secondary must ignore {@code append}. */
   boolean admitAppend(PrimaryLink link, Append append) {
-    if (state == State.STREAMING
-        && link.isReserveLow()
-        && replica.isSpareLearner()
-        && hasPut(append)) {
+    if (append.awaitsJoin()
+        || append.timeOrder() == Append.TimeOrder.RAISE
+        || append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY) {
+      state = state == State.STREAMING ? state : State.NEEDED;
+      return true;
+    }
+    if (state == State.NEEDED && !(link.isReserveLow() && replica.isSpareLearner())) {
+      state = State.STREAMING;
+    }
+    if (state == State.NEEDED
+        || (state == State.STREAMING
+            && link.isReserveLow()
+            && replica.isSpareLearner()
+            && hasPut(append))) {
+      // An urgent download would go on to spend the reserve.
+      replica.getTransfer().cancelSnapshotDownload();
       LOGGER.warn(
           "Partition {} stops storing records until the disk is above disk_reserve_bytes",
           replica.getLog().getPartition());
       state = State.SUSPENDED;
       scheduleDiscard();
-    }
-    if (append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY) {
-      state = State.STREAMING; // The partition is blocked without this replica.
     }
     if (state == State.STREAMING || append.order() == Append.Order.DISCARD) {
       return true;
@@ -102,7 +113,7 @@ final class ReserveGuard {
   private void checkConditions() {
     checkScheduled = false;
     Secondary secondary = replica.getSecondary();
-    if (state == State.STREAMING || secondary == null) {
+    if (state == State.STREAMING || state == State.NEEDED || secondary == null) {
       return; // The next append schedules the check again.
     }
     if (!replica.isSpareLearner()) {

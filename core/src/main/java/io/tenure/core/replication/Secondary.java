@@ -33,6 +33,10 @@ public final class Secondary {
   /** The commit index in the last append for which the primary waited for this replica. */
   private long listedCommitIndex;
 
+  /** When the last append arrived for which the primary waited for this replica. */
+  private long listedNanos = Long.MIN_VALUE;
+
+  private boolean listed;
   private long replacementCount;
   private long appendTimeMicros;
   private boolean resendRequested;
@@ -65,6 +69,10 @@ public final class Secondary {
       matchedIndex = -1;
       resendRequested = false;
       replacementCount = 0;
+    }
+    listed = append.timeOrder() == Append.TimeOrder.RAISE;
+    if (listed) {
+      listedNanos = node.loop().getNanos();
     }
     updateClock(append);
     transfer.saveLostRecords(append.recoveries());
@@ -110,6 +118,21 @@ public final class Secondary {
    */
   public boolean isTimeCountedThrough(long index) {
     return index <= listedCommitIndex;
+  }
+
+  /** Returns when the primary last showed that no record commits without this replica. */
+  public long getListedNanos() {
+    return listedNanos;
+  }
+
+  /** Makes the primary of an idle partition send an append, if it still has this follower. */
+  public void requestAppendIfIdle() {
+    if (listed
+        && !resendRequested
+        && !transfer.isReplacing()
+        && log.getCommitIndex() == log.getLastIndex()) {
+      requestResend();
+    }
   }
 
   /** Asks for the records after the commit index, and ignores the rest of this round. */

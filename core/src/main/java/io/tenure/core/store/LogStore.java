@@ -121,6 +121,12 @@ public interface LogStore {
   void readIntactBackward(
       int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback);
 
+  /**
+   * Returns an id of the oldest read that the disk has not answered, or {@link
+   * io.tenure.core.ProgressTimer#IDLE}. A read that waits for a sync or a repair does not count.
+   */
+  long getOldestReadId();
+
   /** Enables repairs. Without a source, the history up to any damage is dropped at once. */
   void setHistorySource(HistorySource source);
 

@@ -184,7 +184,8 @@ final class ReplicaFixture {
             0,
             Append.TimeOrder.RAISE,
             List.of(),
-            List.of(records)));
+            List.of(records),
+            /* awaitsJoin= */ false));
   }
 
   /** Returns the calls since the last time. */

@@ -6,7 +6,10 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 
-/** A get that the receiver forwards to the partition's primary. It gets a {@link Response}. */
+/**
+ * A get or token check that the receiver forwards to the partition's primary. It gets a {@link
+ * Response}.
+ */
 public record RelayedGet(Request request) implements Message {
   @Override
   public int getType() {
@@ -20,9 +23,10 @@ public record RelayedGet(Request request) implements Message {
 
   public static RelayedGet decode(ByteReader reader) {
     Request request = Request.decode(reader);
-    if (!(request.operation() instanceof Operation.Get)) {
+    if (!(request.operation() instanceof Operation.Get
+        || request.operation() instanceof Operation.CheckToken)) {
       throw new MalformedDataException(
-          "relayed operation is %s; expected Get"
+          "relayed operation is %s; expected Get or CheckToken"
               .formatted(request.operation().getClass().getSimpleName()));
     }
     return new RelayedGet(request);

@@ -255,6 +255,11 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public long getOldestReadId() {
+    return reader.getOldestReadId();
+  }
+
+  @Override
   public void setHistorySource(HistorySource source) {
     repairs.setSource(source);
   }

@@ -1,6 +1,7 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.state.committed.TaskTracker;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.Worker;
 import java.io.Closeable;
@@ -18,6 +19,7 @@ final class LogReader implements Closeable {
   private final Journal journal;
   private final BlockRepairs repairs;
   private final ArchiveReader archiveReader;
+  private final TaskTracker tasks;
   private final Worker journalWorker;
   private final Worker archiveWorker;
 
@@ -38,8 +40,9 @@ final class LogReader implements Closeable {
     this.journal = journal;
     this.repairs = repairs;
     this.archiveReader = new ArchiveReader(directory);
-    this.journalWorker = context.workers().createWorker("journal-read");
-    this.archiveWorker = context.workers().createWorker("archive-read");
+    this.tasks = new TaskTracker(context.workers());
+    this.journalWorker = tasks.createWorker("journal-read");
+    this.archiveWorker = tasks.createWorker("archive-read");
   }
 
   /**
@@ -92,6 +95,10 @@ final class LogReader implements Closeable {
             }
           }
         });
+  }
+
+  long getOldestReadId() {
+    return tasks.getOldestTaskId();
   }
 
   /** Runs {@code callback} once the reads planned so far have finished. */

@@ -5,7 +5,10 @@ import io.tenure.runtime.Network;
 import io.tenure.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /**
  * One run of a program: an event loop, connections and workers. A restart is a new process on the
@@ -18,6 +21,7 @@ public final class SimulatedProcess implements Worker.Factory {
   private final SplittableRandom random;
   private final SimulatedEventLoop eventLoop;
   private final ProcessNetwork network;
+  private final Map<String, SimulatedWorker> workersByName = new TreeMap<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<Runnable> resumeActions = new ArrayList<>();
   private boolean alive = true;
@@ -45,7 +49,13 @@ public final class SimulatedProcess implements Worker.Factory {
   public Worker createWorker(String workerName) {
     SimulatedWorker worker = new SimulatedWorker(simulation, this, random.split());
     workers.add(worker);
+    workersByName.put(workerName, worker);
     return worker;
+  }
+
+  /** While {@code stuck}, the newest worker named {@code workerName} starts no task. */
+  public void setWorkerStuck(String workerName, boolean stuck) {
+    Objects.requireNonNull(workersByName.get(workerName), workerName).setStuck(stuck);
   }
 
   public SimulatedMachine getMachine() {

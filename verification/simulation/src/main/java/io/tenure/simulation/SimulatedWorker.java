@@ -23,6 +23,8 @@ final class SimulatedWorker implements Worker {
   private final ArrayDeque<DiskCall> pendingCalls = new ArrayDeque<>();
   private Runnable completion = () -> {};
   private boolean busy;
+  private boolean stuck;
+  private boolean startDeferred;
 
   SimulatedWorker(Simulation simulation, SimulatedProcess process, SplittableRandom random) {
     this.simulation = simulation;
@@ -49,7 +51,19 @@ final class SimulatedWorker implements Worker {
     return pendingCalls;
   }
 
+  void setStuck(boolean newStuck) {
+    stuck = newStuck;
+    if (!stuck && startDeferred) {
+      startDeferred = false;
+      scheduleStep(this::startTask);
+    }
+  }
+
   private void startTask() {
+    if (stuck) {
+      startDeferred = true;
+      return;
+    }
     simulation.runInProcess(process, this, () -> completion = tasks.remove().call());
     continueTask();
   }

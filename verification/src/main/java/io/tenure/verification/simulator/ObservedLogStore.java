@@ -109,6 +109,11 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public long getOldestReadId() {
+    return store.getOldestReadId();
+  }
+
+  @Override
   public void setHistorySource(HistorySource source) {
     store.setHistorySource(source);
   }

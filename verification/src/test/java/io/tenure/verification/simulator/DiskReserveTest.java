@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
+import io.tenure.protocol.FrameTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Puts that two other replicas can store leave a node half of its reserve (R16). */
 class DiskReserveTest {
@@ -41,6 +45,45 @@ class DiskReserveTest {
     secondaries.getLast().kill();
     cluster.awaitResult(client.deleteAsync("key"));
     assertThat(cluster.getConfig(0).inSync()).contains(fullNode.getMember());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void suspendedNodeJoinsWhenSyncsOfAnotherMemberHang(boolean discarded, boolean onPrimary) {
+    suspendFullNode();
+    cluster.runFor(discarded ? Duration.ofMinutes(1) : Duration.ZERO);
+    (onPrimary ? cluster.getPrimary(0) : secondaries.getLast()).getDisk().setSyncStuck(true);
+
+    CompletableFuture<?> deletion = client.deleteAsync("key");
+    cluster.runUntil(deletion::isDone, Duration.ofSeconds(5));
+
+    assertThat(deletion).isCompleted();
+    assertThat(cluster.getConfig(0).inSync()).contains(fullNode.getMember());
+  }
+
+  @Test
+  void nodeIsSuspendedAgainIfStallEndsBeforeItJoins() {
+    suspendFullNode();
+    SimulatedNode secondary = secondaries.getLast();
+    FrameRules.Rule answers =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                FrameRules.selectFrames(
+                    fullNode, cluster.getPrimary(0), FrameTypes.ACKNOWLEDGEMENT));
+    secondary.getDisk().setSyncStuck(true);
+    CompletableFuture<?> deletion = client.deleteAsync("key");
+    cluster.runUntil(answers::hasMatched);
+    long lastIndex = fullNode.getLog(0).getLastIndex();
+
+    secondary.getDisk().setSyncStuck(false);
+    cluster.awaitResult(deletion);
+    cluster.runFor(Duration.ofMillis(100));
+    answers.remove();
+    cluster.runFor(SETTLE_TIME);
+
+    assertThat(fullNode.getLog(0).getLastIndex()).isLessThanOrEqualTo(lastIndex);
+    assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
   }
 
   @Test

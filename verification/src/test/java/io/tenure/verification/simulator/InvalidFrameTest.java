@@ -104,7 +104,8 @@ class InvalidFrameTest {
         0,
         Append.TimeOrder.RAISE,
         List.of(),
-        List.of(new LogRecord(writer.toByteArray())));
+        List.of(new LogRecord(writer.toByteArray())),
+        /* awaitsJoin= */ false);
   }
 
   @Test

@@ -2,10 +2,14 @@ package io.tenure.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.health.HealthState;
+import io.tenure.core.manager.health.Problem;
+import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
@@ -15,8 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,6 +159,80 @@ class StalledPartitionTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(pair).noneMatch(node -> node.findReplicas().isCurrent(0));
+  }
+
+  @Test
+  void redirectsReadersOfRemovedReplicaWithoutManagerLink() {
+    // The drain stops midway, so the node's peers stay connected for its other partitions.
+    startCluster(
+        spec -> {
+          spec.partitionCount = 12;
+          spec.managerSettings.maxRebuildsPerNode = 1;
+        });
+    SimulatedNode secondary = secondaries.getFirst();
+    cluster.partitionNetwork(List.of(secondary), cluster.getManagers());
+    cluster.addNode();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.awaitResult(cluster.getOperator().setLifecycle(secondary, NodeLifecycle.DRAINING));
+    IntPredicate isRemoved =
+        partition -> !cluster.getConfig(partition).assigned().contains(secondary.getNodeId());
+    cluster.runUntil(() -> IntStream.range(0, 12).anyMatch(isRemoved));
+    cluster.getNodes().getLast().kill();
+    List<Integer> removedPartitions = IntStream.range(0, 12).filter(isRemoved).boxed().toList();
+
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(removedPartitions).noneMatch(secondary.findReplicas()::isCurrent);
+  }
+
+  @Test
+  void keepsReadersOfIdleSecondariesWithoutManagers() {
+    startCluster(_ -> {});
+    cluster.getManagers().forEach(SimulatedManager::kill);
+
+    for (int count = 0; count < 400; count++) {
+      cluster.runFor(Duration.ofMillis(50));
+      assertThat(secondaries).allMatch(node -> node.findReplicas().isCurrent(0));
+    }
+  }
+
+  @Test
+  void redirectsReadersOfSecondaryThatMissesTheLastCommit() {
+    startCluster(_ -> {});
+    SimulatedNode secondary = secondaries.getFirst();
+    cluster.awaitResult(startPut());
+    cluster.getFrameRules().holdFrames(selectConnections(primary, List.of(secondary)));
+
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(secondary.getLog(0).getCommitIndex()).isLessThan(primary.getLog(0).getCommitIndex());
+    assertThat(secondary.findReplicas().isCurrent(0)).isFalse();
+  }
+
+  /** The managers suppress one such node of three, but not two. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void redirectsReadersOfNodesWhoseLogReadsHang(int hungCount) {
+    startCluster(_ -> {});
+    FeedReader firstReader = cluster.awaitResult(client.openFeedAsync(FeedOptions.fromLatest()));
+    FeedOptions options = FeedOptions.from(firstReader.cursor());
+    firstReader.close();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.awaitResult(startPut());
+    List<SimulatedNode> hungNodes = List.of(primary, secondaries.getFirst()).subList(0, hungCount);
+    hungNodes.forEach(node -> node.getProcess().setWorkerStuck("journal-read", true));
+
+    FeedReader reader = cluster.awaitResult(client.openFeedAsync(options));
+
+    assertThat(cluster.awaitResult(reader.pollAsync(Duration.ofSeconds(4L * hungCount))))
+        .hasValueSatisfying(batch -> assertThat(batch.changes()).hasSize(1));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(HealthReports.fetchReport(cluster).problems())
+        .flatMap(Problem::servers)
+        .containsAll(hungNodes.stream().map(SimulatedNode::getName).toList());
+    hungNodes.forEach(node -> node.getProcess().setWorkerStuck("journal-read", false));
+    cluster.awaitHealthy();
+    cluster.runUntil(() -> primary.findReplicas().isCurrent(0));
   }
 
   @Test

@@ -108,6 +108,13 @@ final class ServerProblems {
   }
 
   private void checkStorage(String name, ManagerStatus.StorageFaults faults) {
+    if (faults.getImpaired()) {
+      addProblem(
+          Kind.NODE_SUPPRESSED,
+          name,
+          "has a disk that does not answer, or cannot connect to most of its peers",
+          "check its disk and network");
+    }
     if (faults.getLostRecordFileCount() > 0) {
       addProblem(
           Kind.LOST_RECORDS,

@@ -117,6 +117,7 @@ final class StatusCollector {
     ManagerStatus.StorageFaults faults =
         ManagerStatus.StorageFaults.newBuilder()
             .setLostRecordFileCount(session.lostRecordFileCount)
+            .setImpaired(session.replicas.getImpaired() && !state.isSuppressed(nodeId))
             .addAllDamagedPartitions(session.damagedPartitions)
             .addAllMissingHistoryPartitions(session.replicas.getMissingHistoryPartitionsList())
             .addAllStalledPartitions(

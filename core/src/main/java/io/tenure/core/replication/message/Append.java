@@ -22,6 +22,8 @@ import java.util.List;
  * @param timeMicros the partition time when the message was sent (R11)
  * @param timeOrder what the follower does with that time
  * @param recoveries those of the configuration (R7), until the logs are known to match
+ * @param awaitsJoin whether the partition is blocked until this learner joins; it is encoded only
+ *     if true
  */
 public record Append(
     int partition,
@@ -34,7 +36,8 @@ public record Append(
     long timeMicros,
     TimeOrder timeOrder,
     List<RecoveryPoint> recoveries,
-    List<LogRecord> records)
+    List<LogRecord> records,
+    boolean awaitsJoin)
     implements Message {
   private static final Order[] ORDERS = Order.values();
   private static final TimeOrder[] TIME_ORDERS = TimeOrder.values();
@@ -86,6 +89,9 @@ public record Append(
     writer.writeEnum(timeOrder);
     writer.writeList(recoveries, RecoveryPoint::encode);
     writer.writeList(records, LogRecord::encode);
+    if (awaitsJoin) {
+      writer.writeBoolean(true);
+    }
   }
 
   public static Append decode(ByteReader reader) {
@@ -101,7 +107,8 @@ public record Append(
             reader.readVarLong(),
             reader.readEnum(TIME_ORDERS),
             reader.readList(RecoveryPoint::decode),
-            reader.readList(LogRecord::decode));
+            reader.readList(LogRecord::decode),
+            reader.getRemaining() > 0 && reader.readBoolean());
     append.checkFields();
     return append;
   }

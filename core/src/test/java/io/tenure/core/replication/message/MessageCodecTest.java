@@ -72,7 +72,8 @@ class MessageCodecTest {
                 99,
                 Append.TimeOrder.REPLACE,
                 List.of(new RecoveryPoint(7, 6, 5)),
-                records),
+                records,
+                true),
             Append::decode),
         new Example(
             new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98),

@@ -133,7 +133,7 @@ class GrantCheckTest extends RemoteFence {
     FrameRules.Rule response = holdResponses();
     CompletableFuture<Long> put = holder.putAsync(key, "new", fenced);
     cluster.runUntil(response::hasMatched);
-    holdAnswers();
+    holdAnswersToAllNodes();
 
     loseResponse(response);
 
@@ -201,7 +201,7 @@ class GrantCheckTest extends RemoteFence {
 
   @Test
   void queuesNoWriteUntilLockPartitionAnswersAgain() {
-    FrameRules.Rule answers = holdAnswers();
+    FrameRules.Rule answers = holdAnswersToAllNodes();
     CompletableFuture<Long> put = holder.putAsync(key, "new", fenced);
     cluster.runUntil(() -> cluster.getCount(Counters.Event.GRANT_CHECK_FAILURES) > 0);
 
@@ -218,11 +218,59 @@ class GrantCheckTest extends RemoteFence {
 
   @Test
   void failsDefinitelyWhileLockPartitionIsSilent() {
-    holdAnswers();
+    holdAnswersToAllNodes();
 
     assertThat(awaitFailure(holder.putAsync(key, "new", fenced)))
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("lock's partition " + LOCK_PARTITION);
+  }
+
+  @Test
+  void checksThroughAnotherNodeWhileLinkToLockPrimaryIsCut() {
+    cluster.partitionNetwork(List.of(keyPrimary), List.of(lockPrimary));
+
+    assertThat(measureLatency(holder.putAsync(key, "new", fenced))).isLessThan(ofSeconds(4));
+    for (int count = 0; count < 50; count++) {
+      assertThat(measureLatency(holder.putAsync(key, "new", fenced))).isLessThan(STEP);
+      cluster.runFor(ofMillis(200));
+    }
+    moveLock();
+    assertStale(holder.putAsync(key, "late", fenced));
+
+    cluster.healNetwork();
+    cluster.runFor(ofSeconds(5));
+    assertStale(holder.putAsync(key, "late", fenced));
+    cluster.runFor(STEP);
+    FrameRules.Rule relayed = rules.countFrames(frame -> frame.type() == FrameTypes.RELAYED_GET);
+    assertStale(holder.putAsync(key, "late", fenced));
+    assertThat(relayed.hasMatched()).isFalse();
+    assertThat(readValue(key)).isEqualTo("new");
+  }
+
+  @Test
+  void skipsUnreachableRelay() {
+    holdAnswers();
+    rules.holdFrames(
+        FrameRules.selectFrames(
+            keyPrimary, cluster.getSecondaries(LOCK_PARTITION).getFirst(), FrameTypes.RELAYED_GET));
+
+    assertThat(measureLatency(holder.putAsync(key, "new", fenced))).isLessThan(ofSeconds(7));
+  }
+
+  @Test
+  void usesNoRelayedAnswerForLaterCheck() {
+    cluster.partitionNetwork(List.of(keyPrimary), List.of(lockPrimary));
+    awaitSuccess(holder.putAsync(key, "old", fenced));
+    FrameRules.Rule answer = holdAnswersToAllNodes();
+    var _ = holder.putAsync(key, "first", fenced);
+    cluster.runUntil(answer::hasMatched);
+    moveLock();
+    CompletableFuture<Long> put = holder.putAsync(otherKey, "late", fenced);
+    cluster.runFor(STEP);
+
+    answer.remove();
+
+    assertStale(put);
   }
 
   @Test
@@ -271,6 +319,14 @@ class GrantCheckTest extends RemoteFence {
 
   private FrameRules.Rule holdResponses() {
     return rules.holdFrames(FrameRules.selectFrames(keyPrimary, holderHost, FrameTypes.RESPONSE));
+  }
+
+  private FrameRules.Rule holdAnswersToAllNodes() {
+    return rules.holdFrames(
+        cluster.getNodes().stream()
+            .map(node -> FrameRules.selectFrames(lockPrimary, node, FrameTypes.RESPONSE))
+            .reduce(Predicate::or)
+            .orElseThrow());
   }
 
   private void loseResponse(FrameRules.Rule heldResponse) {

@@ -281,7 +281,9 @@ class WriteOrderTest {
     Lock lock = cluster.awaitResult(client.acquireLockAsync(key, LockOptions.ttl(ofSeconds(2))));
     cluster
         .getFrameRules()
-        .holdFrames(selectFrames(primary, cluster.getPrimary(1), FrameTypes.REQUEST));
+        .holdFrames(
+            selectFrames(primary, cluster.getPrimary(1), FrameTypes.REQUEST)
+                .or(frame -> frame.type() == FrameTypes.RELAYED_GET));
     CompletableFuture<Long> put =
         client.putAsync(key, "1", PutOptions.defaults().fencedBy(remoteLock));
     cluster.runFor(ofSeconds(6));
