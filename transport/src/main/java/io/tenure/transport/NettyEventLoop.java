@@ -34,6 +34,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
   private static final int MAX_TASKS_PER_ITERATION = 8192;
+  private static final int TASKS_PER_CLOCK_READ = 64;
 
   /** Timers wait for one more poll if the last poll started longer ago than this. */
   private static final long MAX_POLL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -419,9 +420,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     } else {
       ioLoop.run(Math.min(timerDelayNanos, MAX_POLL_TIMEOUT_NANOS));
     }
-    for (int count = Math.min(tasks.size(), MAX_TASKS_PER_ITERATION); count > 0; count--) {
-      runTask(tasks.remove());
-    }
+    runQueuedTasks();
     if (paced) {
       serveReplication();
     }
@@ -446,6 +445,23 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       if (batching) {
         LockSupport.parkNanos(wakeNanos - getNanos());
       }
+    }
+  }
+
+  /**
+   * Ends after {@link #MAX_POLL_AGE_NANOS}, so that a backlog of tasks delays neither responses nor
+   * timers, such as those of renewals, however little CPU time the thread gets.
+   */
+  private void runQueuedTasks() {
+    int taskCount = Math.min(tasks.size(), MAX_TASKS_PER_ITERATION);
+    long startNanos = taskCount > TASKS_PER_CLOCK_READ ? getNanos() : 0;
+    for (int index = 0; index < taskCount; index++) {
+      if (index > 0
+          && index % TASKS_PER_CLOCK_READ == 0
+          && getNanos() - startNanos > MAX_POLL_AGE_NANOS) {
+        return;
+      }
+      runTask(tasks.remove());
     }
   }
 

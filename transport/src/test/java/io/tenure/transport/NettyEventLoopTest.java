@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,22 @@ class NettyEventLoopTest {
     }
     loop.close();
     assertThat(outputs).containsOnly(expected);
+  }
+
+  @Test
+  void runsADueTimerBeforeTheEndOfASlowBacklog() throws Exception {
+    AtomicLong clockNanos = new AtomicLong();
+    try (NettyEventLoop slow = NettyEventLoop.start("slow", clockNanos::get, events::add)) {
+      slow.execute(
+          () -> {
+            slow.schedule(1_000_000, () -> events.add(clockNanos.get() / 1_000_000));
+            for (int i = 0; i < 5_000; i++) {
+              slow.execute(() -> clockNanos.addAndGet(1_000_000));
+            }
+          });
+      assertThat((Long) events.take()).as("tasks of 1 ms before the timer").isBetween(1L, 256L);
+    }
+    assertThat(clockNanos).hasValue(5_000_000_000L);
   }
 
   @Test

@@ -101,6 +101,7 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
     javaOptions.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmx"));
     javaOptions.add("-Xms" + (memory.heapBytes() >> 20) + "m");
     javaOptions.add("-Xmx" + (memory.heapBytes() >> 20) + "m");
+    javaOptions.add(LocalCluster.formatCompilerOption(file.countNodes(host)));
 
     javaOptions.addAll(file.nodeJavaOptions);
     return javaOptions;

@@ -99,8 +99,9 @@ public final class LocalCluster implements AutoCloseable {
               MANAGER_JAVA_OPTIONS,
               arguments));
     }
-    List<String> javaOptions =
-        Stream.concat(NODE_JAVA_OPTIONS.stream(), nodeJavaOptions.stream()).toList();
+    List<String> javaOptions = new ArrayList<>(NODE_JAVA_OPTIONS);
+    javaOptions.add(formatCompilerOption(layout.listNodeAddresses().size()));
+    javaOptions.addAll(nodeJavaOptions);
     for (Address address : layout.listNodeAddresses()) {
       String name = "node-" + nodes.size();
       List<String> arguments =
@@ -114,6 +115,15 @@ public final class LocalCluster implements AutoCloseable {
     for (LocalProcess process : getProcesses()) {
       process.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
     }
+  }
+
+  /**
+   * Divides the compiler threads among {@code nodeCount} nodes. Each JVM would start enough for the
+   * whole machine, and together they would starve the event loops despite their lower priority.
+   */
+  static String formatCompilerOption(int nodeCount) {
+    return "-XX:CICompilerCount="
+        + Math.clamp(Runtime.getRuntime().availableProcessors() / (2L * nodeCount), 2, 12);
   }
 
   /**

@@ -127,7 +127,12 @@ final class CallDispatcher {
 
   /** Starts {@code call}. Its listener never runs during this method. */
   void startCall(Call call) {
-    rerouteCalls(); // Earlier calls must reach a new primary first.
+    // Earlier writes must reach a new primary first. No other call waits for that pass over all
+    // calls, which under a backlog would otherwise follow every redirect.
+    Call predecessor = call.ordered ? chains.findLastWrite(call.partition) : null;
+    if (predecessor != null && hasOutdatedRoute(predecessor)) {
+      rerouteCalls();
+    }
     long nowNanos = loop.getNanos();
     if (call.priority == Call.Priority.NORMAL && tryRefuseForBacklog(call, nowNanos)) {
       return;
@@ -360,12 +365,7 @@ final class CallDispatcher {
     long nowNanos = loop.getNanos();
     BitSet watchedPartitions = new BitSet(0);
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
-      NodeLink link = call.link;
-      if (call.primaryEpoch != routes.getPrimaryEpoch(call.partition)
-          || (link != null
-              && !call.relayed
-              && !link.getAddress()
-                  .equals(routes.findAddress(routes.getPrimary(call.partition))))) {
+      if (hasOutdatedRoute(call)) {
         dispatchCall(call, nowNanos);
       } else {
         monitor.watchIfStalled(call, watchedPartitions, nowNanos);
@@ -377,6 +377,14 @@ final class CallDispatcher {
         pushListener.onRoutesChanged();
       }
     }
+  }
+
+  private boolean hasOutdatedRoute(Call call) {
+    NodeLink link = call.link;
+    return call.primaryEpoch != routes.getPrimaryEpoch(call.partition)
+        || (link != null
+            && !call.relayed
+            && !link.getAddress().equals(routes.findAddress(routes.getPrimary(call.partition))));
   }
 
   void reportTimeout(Call call) {

@@ -6,6 +6,7 @@ import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WriteOrder;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Links each partition's incomplete ordered writes (R22). The primary enforces their order; the
@@ -58,6 +59,10 @@ final class WriteChains {
     }
     call.predecessor = null;
     call.successor = null;
+  }
+
+  @Nullable Call findLastWrite(int partition) {
+    return lastWrites.get(partition);
   }
 
   /** Returns whether an ordered write to {@code partition} may still take effect. */
