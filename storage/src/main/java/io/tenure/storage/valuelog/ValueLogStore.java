@@ -169,8 +169,12 @@ public final class ValueLogStore implements StateStore {
         }
       }
       List<byte @Nullable []> values = new ArrayList<>(reads.getRowCount());
-      for (int i = 0; i < reads.getRowCount(); i++) {
-        values.add(reads.getValue(i));
+      // A compressed value's size is known only now.
+      long valueBytes = 0;
+      for (int i = 0; i < reads.getRowCount() && valueBytes <= maxBytes; i++) {
+        byte[] value = reads.getValue(i);
+        values.add(value);
+        valueBytes += value == null ? 0 : value.length;
       }
       return values;
     }

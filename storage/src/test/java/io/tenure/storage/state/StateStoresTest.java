@@ -59,6 +59,16 @@ final class StateStoresTest {
     }
   }
 
+  @Test
+  void countsDecompressedBytesOfLeadingValues() throws IOException {
+    List<byte[]> keys = IntStream.range(0, 10).mapToObj(row -> createKey(0, row)).toList();
+    try (StateStore store = openStore(path)) {
+      store.writeBatch(batch -> keys.forEach(key -> batch.put(key, new byte[10_000], 0, 10_000)));
+
+      assertThat(store.getLeadingValues(keys, 25_000)).hasSize(3);
+    }
+  }
+
   private static byte[] createRandomValue() {
     byte[] value = new byte[1000];
     new SplittableRandom(1).nextBytes(value);

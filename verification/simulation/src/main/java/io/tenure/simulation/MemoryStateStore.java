@@ -42,8 +42,17 @@ public final class MemoryStateStore implements StateStore {
 
   @Override
   public synchronized List<byte @Nullable []> getValues(List<byte[]> keys) {
+    return getLeadingValues(keys, Long.MAX_VALUE);
+  }
+
+  @Override
+  public synchronized List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes) {
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    keys.forEach(key -> values.add(rows.get(key)));
+    for (long byteCount = 0; values.size() < keys.size() && byteCount <= maxBytes; ) {
+      byte[] value = rows.get(keys.get(values.size()));
+      values.add(value);
+      byteCount += value == null ? 0 : value.length;
+    }
     return values;
   }
 

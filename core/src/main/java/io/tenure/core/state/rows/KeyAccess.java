@@ -13,10 +13,17 @@ import java.util.List;
  * @param readKeys the keys whose rows must be loaded
  * @param otherNames the other keys and the lock names, for which only the order of operations
  *     matters
+ * @param readsValues whether the rows must have their large values too
  */
-public record KeyAccess(List<Key> readKeys, List<Key> otherNames) {
+public record KeyAccess(List<Key> readKeys, List<Key> otherNames, boolean readsValues) {
+  /** Returns the access of a task that returns the value of {@code key}. */
+  public static KeyAccess fromValueRead(Key key) {
+    return new KeyAccess(List.of(key), List.of(), /* readsValues= */ true);
+  }
+
   public static KeyAccess fromOperation(Operation operation) {
-    KeyAccess access = new KeyAccess(new ArrayList<>(2), new ArrayList<>(2));
+    KeyAccess access =
+        new KeyAccess(new ArrayList<>(2), new ArrayList<>(2), operation instanceof Operation.Get);
     access.addOperation(operation);
     return access;
   }

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class LoadQueue {
   /** The first {@code readCount} of {@code keys} must be loaded. */
   private record QueuedTask(
-      List<PinnedKey> keys, int readCount, Runnable action, Runnable onDamage) {}
+      List<PinnedKey> keys,
+      int readCount,
+      boolean readsValues,
+      Runnable action,
+      Runnable onDamage) {}
 
   private final RowTable rows;
   private final RowLoader loader;
@@ -61,13 +65,15 @@ public final class LoadQueue {
     for (Key key : access.readKeys()) {
       PinnedKey pinned = rows.pinKey(key);
       keys.add(pinned);
+      pinned.valueTaskCount += access.readsValues() ? 1 : 0;
       if (!pinned.loading && !rows.pinCommittedRow(pinned)) {
         loader.loadRow(rows, pinned, this::runLoadedTasks, damage -> failLoad(pinned, damage));
       }
     }
     access.otherNames().forEach(name -> keys.add(rows.pinKey(name)));
     keys.forEach(pinned -> pinned.queuedTaskCount++);
-    tasks.add(new QueuedTask(keys, access.readKeys().size(), action, onDamage));
+    tasks.add(
+        new QueuedTask(keys, access.readKeys().size(), access.readsValues(), action, onDamage));
     runLoadedTasks();
   }
 
@@ -81,7 +87,7 @@ public final class LoadQueue {
     List<QueuedTask> failedTasks = new ArrayList<>();
     for (int count = tasks.size(); count > 0; count--) {
       QueuedTask task = tasks.remove();
-      if (pinned.committed == null && task.keys().subList(0, task.readCount()).contains(pinned)) {
+      if (!pinned.isLoaded() && task.keys().subList(0, task.readCount()).contains(pinned)) {
         failedTasks.add(task);
         releaseKeys(task);
       } else {
@@ -106,7 +112,7 @@ public final class LoadQueue {
   private static boolean isLoaded(QueuedTask task) {
     // Loads finish roughly in order, so the last key is the most likely to be missing.
     for (int i = task.readCount() - 1; i >= 0; i--) {
-      if (task.keys().get(i).committed == null) {
+      if (!task.keys().get(i).isLoaded()) {
         return false;
       }
     }
@@ -114,7 +120,9 @@ public final class LoadQueue {
   }
 
   private void releaseKeys(QueuedTask task) {
-    for (PinnedKey pinned : task.keys()) {
+    for (int i = 0; i < task.keys().size(); i++) {
+      PinnedKey pinned = task.keys().get(i);
+      pinned.valueTaskCount -= task.readsValues() && i < task.readCount() ? 1 : 0;
       pinned.queuedTaskCount--;
       rows.releaseKey(pinned);
     }

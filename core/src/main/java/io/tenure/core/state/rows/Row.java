@@ -5,6 +5,7 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Invariants;
 import java.util.Arrays;
 
 /**
@@ -22,6 +23,9 @@ public record Row(
     long changeIndex,
     long leaseId,
     long deadlineMicros) {
+  /** A row that only a write needs keeps a value up to this length, which covers every counter. */
+  private static final int MAX_KEPT_VALUE_BYTES = 256;
+
   private static final byte[] EMPTY = {};
 
   public static Row createAbsent(long changeIndex) {
@@ -62,6 +66,24 @@ public record Row(
     writer.writeRaw(array, valueOffset, valueLength);
   }
 
+  /** Returns this row without a large value. Its length, version, lease and deadline remain. */
+  Row withoutLargeValue() {
+    return valueLength > MAX_KEPT_VALUE_BYTES && hasValue()
+        ? new Row(EMPTY, 0, valueLength, changeIndex, leaseId, deadlineMicros)
+        : this;
+  }
+
+  /** Returns false if {@link #withoutLargeValue} has removed the value. */
+  boolean hasValue() {
+    return valueLength <= array.length;
+  }
+
+  @Override
+  public byte[] array() {
+    Invariants.checkInvariant(hasValue(), "the value of a row is not loaded");
+    return array;
+  }
+
   public boolean isPresent() {
     return valueLength >= 0;
   }
@@ -79,6 +101,6 @@ public record Row(
   }
 
   public byte[] copyValue() {
-    return Arrays.copyOfRange(array, valueOffset, valueOffset + valueLength);
+    return Arrays.copyOfRange(array(), valueOffset, valueOffset + valueLength);
   }
 }

@@ -34,6 +34,9 @@ public final class RowCache {
   /** After this many, a call evicts used rows too, so that it stays short if all are used. */
   private static final int MAX_RETAINED_ROWS_PER_EVICTION = 2048;
 
+  /** Limits the loaded values that cannot be evicted yet. No caller is charged for them. */
+  private static final int MAX_LOADED_BYTES = 4 << 20;
+
   /** The window has this fraction of the capacity. */
   private static final int WINDOW_DIVISOR = 10;
 
@@ -94,6 +97,7 @@ public final class RowCache {
   private FrequencySketch sketch = new FrequencySketch(1);
 
   private long allocatedBytes;
+  private long pinnedValueBytes;
   private int retainedRowCount;
   private int lastTableId;
 
@@ -129,6 +133,22 @@ public final class RowCache {
   /** Counts memory outside the segments against the capacity. */
   void addBytes(long addedBytes) {
     allocatedBytes += addedBytes;
+  }
+
+  /** Like {@link #addBytes}, for the values of {@link PinnedKey}s. */
+  void addPinnedValueBytes(long addedBytes) {
+    pinnedValueBytes += addedBytes;
+    addBytes(addedBytes);
+  }
+
+  /** Returns whether the values that wait for their tasks are so large that loads must pause. */
+  boolean hasPinnedValueBacklog() {
+    return pinnedValueBytes > MAX_LOADED_BYTES;
+  }
+
+  /** Returns whether a further load must wait for {@link #evictRows}. */
+  boolean needsEviction() {
+    return getUsedBytes() > capacityBytes + MAX_LOADED_BYTES;
   }
 
   boolean needsDedicatedSegment(int rowBytes) {

@@ -9,7 +9,9 @@ import io.tenure.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class RowLoader {
   private static final int MAX_BATCH_BYTES = 512 << 10;
 
   private record Load(
+      long sequence,
       RowTable table,
       PinnedKey pinned,
       Runnable onLoaded,
@@ -35,7 +38,9 @@ public final class RowLoader {
   private final StateStore store;
   private final RowCache cache;
   private final ArrayDeque<Worker> idleReaders = new ArrayDeque<>();
-  private final ArrayDeque<Load> queuedLoads = new ArrayDeque<>();
+  private final PriorityQueue<Load> queuedLoads =
+      new PriorityQueue<>(Comparator.comparingLong(Load::sequence));
+  private long lastSequence;
 
   public RowLoader(NodeContext context, Worker.Factory workers, StateStore store, RowCache cache) {
     this.loop = context.loop();
@@ -57,11 +62,16 @@ public final class RowLoader {
     if (queuedLoads.isEmpty()) {
       loop.defer(this::submitBatches);
     }
-    queuedLoads.add(new Load(table, pinned, onLoaded, onDamage));
+    queuedLoads.add(new Load(++lastSequence, table, pinned, onLoaded, onDamage));
   }
 
+  /**
+   * Tasks run in order, so a value stays pinned until all earlier loads have ended. While many are
+   * pinned, only the oldest loads proceed, on one reader.
+   */
   private void submitBatches() {
-    while (!queuedLoads.isEmpty() && !idleReaders.isEmpty()) {
+    while (!queuedLoads.isEmpty()
+        && idleReaders.size() >= (cache.hasPinnedValueBacklog() ? READER_COUNT : 1)) {
       List<Load> loads = new ArrayList<>();
       while (loads.size() < MAX_BATCH_KEYS && !queuedLoads.isEmpty()) {
         loads.add(queuedLoads.remove());
@@ -72,7 +82,7 @@ public final class RowLoader {
           result -> {
             idleReaders.push(reader);
             int endedCount = Math.max(1, result.values().size());
-            loads.subList(endedCount, loads.size()).reversed().forEach(queuedLoads::addFirst);
+            queuedLoads.addAll(loads.subList(endedCount, loads.size()));
             submitBatches();
             if (result.damage() != null) {
               loads.getFirst().onDamage().accept(result.damage());

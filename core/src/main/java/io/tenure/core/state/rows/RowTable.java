@@ -41,10 +41,14 @@ public final class RowTable {
   public Row getCommittedRow(Key key) {
     int hash = computeHash(key);
     PinnedKey pinned = findPinnedKey(key, hash);
-    if (pinned != null && pinned.committed != null) {
-      return pinned.committed;
+    Row pinnedRow = pinned == null ? null : pinned.committed;
+    if (pinnedRow != null && pinnedRow.hasValue()) {
+      return pinnedRow;
     }
     long address = cache.index.findAddress(hash, id, key.bytes);
+    if (address == NO_ADDRESS && pinnedRow != null) {
+      return pinnedRow;
+    }
     Invariants.checkInvariant(address != NO_ADDRESS, "the committed row of a key is not loaded");
     return readRow(address);
   }
@@ -112,7 +116,7 @@ public final class RowTable {
     long address = cache.index.findAddress(hash, id, key.bytes);
     if (address != NO_ADDRESS) {
       cache.getSegment(address).addUses(RowCache.getOffset(address), 1);
-    } else if (pinned == null || !pinned.isAwaited()) {
+    } else if ((pinned == null || !pinned.isAwaited()) && !cache.needsEviction()) {
       address = tryLoadRow(key, hash);
     }
     return isQueued(pinned) ? NO_ADDRESS : address;
@@ -162,7 +166,7 @@ public final class RowTable {
 
   /** Keeps the committed row of an awaited key. Returns false if only the store has it. */
   boolean pinCommittedRow(PinnedKey pinned) {
-    if (pinned.committed == null) {
+    if (!pinned.isLoaded()) {
       long address = cache.index.findAddress(pinned.hash, id, pinned.key.bytes);
       if (address == NO_ADDRESS) {
         return false;
@@ -172,17 +176,20 @@ public final class RowTable {
     return true;
   }
 
-  /** Removes {@code pinned} if its last reason to exist has ended. */
+  /** Removes {@code pinned}, or only its large value, if the last reason to keep it has ended. */
   void releaseKey(PinnedKey pinned) {
     if (!pinned.isAwaited() && pinned.uncommitted == null) {
       pinnedKeys.removeEntry(pinned);
       cache.addBytes(-pinned.getByteCount());
+      setPinnedRow(pinned, null);
+    } else {
+      setPinnedRow(pinned, pinned.committed);
     }
   }
 
   /** Caches what the store returned, unless a record was applied to the key during the load. */
   void completeLoad(PinnedKey pinned, byte @Nullable [] stored) {
-    if (pinned.committed == null) {
+    if (pinned.committed == null || !pinned.committed.hasValue()) {
       Row row = decodeRow(stored);
       long address = addStoredRow(pinned.key, pinned.hash, row);
       setPinnedRow(pinned, cache.getSegment(address).dedicated ? readRow(address) : row);
@@ -239,10 +246,12 @@ public final class RowTable {
         segment, segment.appendRow(id, hash, key.bytes, row, storedDeadlineMicros));
   }
 
+  /** During a load the value stays, by which {@link #completeLoad} recognizes a newer row. */
   private void setPinnedRow(PinnedKey pinned, @Nullable Row row) {
-    cache.addBytes(-pinned.getByteCount());
-    pinned.committed = row;
-    cache.addBytes(pinned.getByteCount());
+    int previousBytes = pinned.getValueBytes();
+    pinned.committed =
+        row == null || pinned.loading || pinned.valueTaskCount > 0 ? row : row.withoutLargeValue();
+    cache.addPinnedValueBytes(pinned.getValueBytes() - previousBytes);
   }
 
   private @Nullable PinnedKey findPinnedKey(Key key, int hash) {

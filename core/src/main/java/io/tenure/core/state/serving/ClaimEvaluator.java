@@ -113,7 +113,7 @@ final class ClaimEvaluator {
         }
         Key key = new Key(claim.name);
         state.committed.loads.addTask(
-            new KeyAccess(List.of(key), List.of()),
+            KeyAccess.fromValueRead(key),
             responder.createContinuation(
                 call,
                 () -> {

@@ -177,7 +177,7 @@ final class ClaimQueue {
         return;
       } else if (!candidates.isEmpty()) {
         Key key = candidates.first();
-        KeyAccess access = new KeyAccess(List.of(key), List.of());
+        KeyAccess access = KeyAccess.fromValueRead(key);
         if (!loads.isReady(access)) {
           loads.addTask(
               access,

@@ -156,7 +156,7 @@ final class KeySweeper {
     }
     turn.setEffectCount(keys.size());
     state.committed.loads.addTask(
-        new KeyAccess(keys, List.of()),
+        new KeyAccess(keys, List.of(), /* readsValues= */ false),
         () -> {
           state.readClock();
           expireDueKeys(keys);

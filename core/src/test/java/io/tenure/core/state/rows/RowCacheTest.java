@@ -156,6 +156,7 @@ class RowCacheTest {
     PinnedKey pinned = table.pinKey(key);
     pinned.loading = true;
     pinned.queuedTaskCount++;
+    pinned.valueTaskCount++;
     Row newer = commitValue(table, key, 2 * CAPACITY_BYTES);
     writeBatch(drainChanges(table));
     cache.evictRows();
