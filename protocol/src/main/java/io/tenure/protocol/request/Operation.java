@@ -98,7 +98,11 @@ public sealed interface Operation
       case ShowLease.TYPE -> new ShowLease(reader.readVarLong());
       case AwaitGrant.TYPE ->
           new AwaitGrant(
-              reader.readBytes(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+              reader.readBytes(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.getRemaining() > 0 && reader.readBoolean());
       case CancelWait.TYPE ->
           new CancelWait(
               reader.readBytes(),
@@ -134,6 +138,8 @@ public sealed interface Operation
    * @param endBefore the key at which the scan stops, in its direction, or empty
    * @param otherPartitions further partitions for the same node to scan, each with its {@code
    *     startAfter}. The result can then be {@link Result.KeyPages}
+   * @param skipsDueKeys whether the page may omit a key whose TTL has ended for good, but whose
+   *     expiry follows the page's index in the log. Otherwise the scan waits for that expiry
    */
   record Scan(
       byte[] prefix,
@@ -141,7 +147,8 @@ public sealed interface Operation
       int limit,
       byte[] endBefore,
       boolean reverse,
-      List<PartitionStart> otherPartitions)
+      List<PartitionStart> otherPartitions,
+      boolean skipsDueKeys)
       implements Operation {
     static final int TYPE = 5;
 
@@ -155,8 +162,26 @@ public sealed interface Operation
       this(prefix, startAfter, limit, new byte[0], false, List.of());
     }
 
+    public Scan(
+        byte[] prefix,
+        byte[] startAfter,
+        int limit,
+        byte[] endBefore,
+        boolean reverse,
+        List<PartitionStart> otherPartitions) {
+      this(
+          prefix,
+          startAfter,
+          limit,
+          endBefore,
+          reverse,
+          otherPartitions,
+          /* skipsDueKeys= */ false);
+    }
+
     public Scan withStarts(byte[] newStartAfter, List<PartitionStart> newOtherPartitions) {
-      return new Scan(prefix, newStartAfter, limit, endBefore, reverse, newOtherPartitions);
+      return new Scan(
+          prefix, newStartAfter, limit, endBefore, reverse, newOtherPartitions, skipsDueKeys);
     }
 
     @Override
@@ -166,7 +191,7 @@ public sealed interface Operation
       writer.writeBytes(prefix);
       writer.writeBytes(startAfter);
       writer.writeVarInt(limit);
-      if (hasRange || !otherPartitions.isEmpty()) {
+      if (hasRange || !otherPartitions.isEmpty() || skipsDueKeys) {
         writer.writeBytes(endBefore);
         writer.writeBoolean(reverse);
         writer.writeList(
@@ -175,6 +200,9 @@ public sealed interface Operation
               target.writeVarInt(start.partition());
               target.writeBytes(start.startAfter());
             });
+      }
+      if (skipsDueKeys) {
+        writer.writeBoolean(true);
       }
     }
 
@@ -190,7 +218,8 @@ public sealed interface Operation
               reader.readBoolean(),
               reader.readList(
                   Limits.MAX_PARTITIONS,
-                  source -> new PartitionStart(source.readVarInt(), source.readBytes())));
+                  source -> new PartitionStart(source.readVarInt(), source.readBytes())),
+              reader.getRemaining() > 0 && reader.readBoolean());
     }
   }
 
@@ -323,9 +352,16 @@ public sealed interface Operation
    * replaces this one; or {@code LEASE_NOT_FOUND} once the claim has ended.
    *
    * @param claimId from {@link Result.Queued}, or 0 for whichever claim the lease has on the lock
+   * @param pollsAgain whether the sender polls again as soon as it gets {@link Result.Queued},
+   *     which the primary may then send before a grant, to learn that it still runs
    */
-  record AwaitGrant(byte[] name, long leaseId, long waitMillis, long claimId) implements Operation {
+  record AwaitGrant(byte[] name, long leaseId, long waitMillis, long claimId, boolean pollsAgain)
+      implements Operation {
     static final int TYPE = 11;
+
+    public AwaitGrant(byte[] name, long leaseId, long waitMillis, long claimId) {
+      this(name, leaseId, waitMillis, claimId, /* pollsAgain= */ false);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -334,6 +370,9 @@ public sealed interface Operation
       writer.writeVarLong(leaseId);
       writer.writeVarLong(waitMillis);
       writer.writeVarLong(claimId);
+      if (pollsAgain) {
+        writer.writeBoolean(true);
+      }
     }
   }
 

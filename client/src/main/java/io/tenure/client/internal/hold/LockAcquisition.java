@@ -274,7 +274,8 @@ public final class LockAcquisition {
         Math.min(
             POLL_MILLIS, TimeUnit.NANOSECONDS.toMillis(Math.max(0, getRemainingWaitNanos())) + 1);
     Operation poll =
-        new Operation.AwaitGrant(acquire.name(), renewer.getLeaseId(), waitMillis, claimId);
+        new Operation.AwaitGrant(
+            acquire.name(), renewer.getLeaseId(), waitMillis, claimId, /* pollsAgain= */ true);
     engine.startCall(
         new Call(
             partition,

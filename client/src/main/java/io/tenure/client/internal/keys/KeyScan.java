@@ -43,7 +43,13 @@ public final class KeyScan implements Scan {
     MergedScan.OperationFactory factory =
         (prefixBytes, startAfter, limit) ->
             new Operation.Scan(
-                prefixBytes, startAfter, limit, endBefore, options.isReverse(), List.of());
+                prefixBytes,
+                startAfter,
+                limit,
+                endBefore,
+                options.isReverse(),
+                List.of(),
+                /* skipsDueKeys= */ true);
     return new MergedScan<>(engine, partitionCount, prefix, options, factory, decoder);
   }
 

@@ -50,7 +50,14 @@ public abstract class PrefixDeletion {
         prefix,
         options,
         (prefixBytes, startAfter, limit) ->
-            new Operation.Scan(prefixBytes, startAfter, limit, new byte[0], false, List.of()),
+            new Operation.Scan(
+                prefixBytes,
+                startAfter,
+                limit,
+                new byte[0],
+                false,
+                List.of(),
+                /* skipsDueKeys= */ true),
         Results::toRowPage);
   }
 

@@ -5,6 +5,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.EventLoop;
@@ -13,12 +14,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The long polls of a primary's queued waiters, at most one for each. */
 final class GrantPolls {
+  /** An older poll is no evidence that its waiter still runs, even on an open connection. */
+  private static final long MAX_GRANTED_POLL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private record WaiterId(Key name, long leaseId) {}
 
-  private record Poll(ClientCall call, long claimId, ScheduledTask timeout) {}
+  private record Poll(ClientCall call, long claimId, long arrivalNanos, ScheduledTask timeout) {}
 
   private final SpeculativeState state;
   private final Responder responder;
@@ -60,6 +65,7 @@ final class GrantPolls {
           new Poll(
               call,
               claim.id,
+              loop.getNanos(),
               loop.schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> finishPoll(waiter))));
     }
   }
@@ -75,9 +81,20 @@ final class GrantPolls {
   }
 
   void onLockChanged(Effect.LockChange change) {
-    boolean polled =
-        !polls.isEmpty() && finishPoll(new WaiterId(new Key(change.key()), change.leaseId()));
-    if (!polled && change.claimId() != 0) {
+    WaiterId waiter = new WaiterId(new Key(change.key()), change.leaseId());
+    Poll poll = polls.isEmpty() ? null : removePoll(waiter);
+    if (poll != null && (change.kind() != EffectKind.LOCK_GRANT || !needsRepetition(poll))) {
+      sendClaimStatus(poll.call(), waiter, poll.claimId());
+      return;
+    }
+    if (poll != null) {
+      // A running waiter polls again at once. For any other the grant stays unannounced.
+      responder.sendObservedResult(
+          poll.call(),
+          state.getLeaseIndex(),
+          new Result.Queued(waiter.leaseId(), poll.claimId(), 0));
+    }
+    if (change.claimId() != 0) {
       unclaimedGrants.watchGrant(change.key(), change.token());
     }
   }
@@ -90,14 +107,24 @@ final class GrantPolls {
     polls.clear();
   }
 
-  /** Returns whether the waiter had a poll. */
-  private boolean finishPoll(WaiterId waiter) {
+  private boolean needsRepetition(Poll poll) {
+    return ((Operation.AwaitGrant) poll.call().getRequest().operation()).pollsAgain()
+        && loop.getNanos() - poll.arrivalNanos() > MAX_GRANTED_POLL_AGE_NANOS;
+  }
+
+  private void finishPoll(WaiterId waiter) {
+    Poll poll = removePoll(waiter);
+    if (poll != null) {
+      sendClaimStatus(poll.call(), waiter, poll.claimId());
+    }
+  }
+
+  private @Nullable Poll removePoll(WaiterId waiter) {
     Poll poll = polls.remove(waiter);
     if (poll != null) {
       poll.timeout().cancel();
-      sendClaimStatus(poll.call(), waiter, poll.claimId());
     }
-    return poll != null;
+    return poll;
   }
 
   private void sendClaimStatus(ClientCall call, WaiterId waiter, long claimId) {

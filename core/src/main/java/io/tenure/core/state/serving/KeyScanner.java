@@ -23,6 +23,9 @@ import java.util.Set;
 /**
  * Answers scans from the stored state, after the commit of fenced writes (R18). A page that has a
  * key past its deadline is read again once a record has expired that key.
+ *
+ * <p>A scan may instead skip the keys that were due at the time of a committed record. No later
+ * primary's clock is behind that time, so they cannot reappear.
  */
 final class KeyScanner {
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -38,11 +41,13 @@ final class KeyScanner {
     final List<ScanRow> rows = new ArrayList<>();
     final List<Key> dueKeys = new ArrayList<>();
     int byteCount;
+    long skippedBytes;
     boolean hasMore;
     byte[] largeRowKey = new byte[0];
 
     // The state that the view had.
     long readIndex;
+    long appliedTimeMicros;
     boolean mayHaveDueLease;
     Set<Long> changedDueLeaseIds = Set.of();
 
@@ -104,6 +109,7 @@ final class KeyScanner {
             return;
           }
           page.readIndex = committed.header.appliedIndex;
+          page.appliedTimeMicros = committed.header.appliedTimeMicros;
           page.changedDueLeaseIds = state.leases.findChangedDueLeaseIds(scanCall.arrivalMicros);
           page.mayHaveDueLease =
               state.leases.getFirstDeadlineMicros() <= scanCall.arrivalMicros
@@ -113,7 +119,7 @@ final class KeyScanner {
               scanner,
               view -> readPage(view, committed.keyspace, scanCall, timeMicros, page),
               _ -> {
-                onTurnEnded.accept(page.byteCount);
+                onTurnEnded.accept(page.byteCount + page.skippedBytes);
                 onRead.run();
               },
               () -> {
@@ -128,7 +134,7 @@ final class KeyScanner {
    * over the deletions of all earlier turns, which takes quadratic time.
    */
   private void resumeScan(ScanCall scanCall, StoredPage expired) {
-    if (expired.dueKeys.size() < ExpiryPacer.TURN_EFFECTS) {
+    if (expired.dueKeys.size() < ExpiryPacer.TURN_EFFECTS || scanCall.scan.skipsDueKeys()) {
       queueScan(scanCall);
     } else {
       queueRead(
@@ -201,6 +207,10 @@ final class KeyScanner {
         return false;
       }
       Row row = Row.decode(value);
+      if (scanCall.scan.skipsDueKeys() && row.isTtlExpired(page.appliedTimeMicros)) {
+        page.skippedBytes += key.length + value.length;
+        return true;
+      }
       if (row.isTtlExpired(scanCall.arrivalMicros)) {
         page.dueKeys.add(new Key(key));
       } else {

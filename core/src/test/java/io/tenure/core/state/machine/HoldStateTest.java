@@ -243,6 +243,39 @@ final class HoldStateTest {
     assertThat(findToken()).isEmpty();
   }
 
+  @ParameterizedTest(name = "pollsAgain={0}")
+  @ValueSource(booleans = {true, false})
+  void announcesAGrantOnlyToARecentPoll(boolean pollsAgain) {
+    Result.LockGranted first = acquireLock();
+    Result.Queued wait = enqueueWaiter();
+    FakeCall oldPoll = node.startCall(createPoll(wait));
+    node.runWithCommits(ofSeconds(4));
+
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+    assertThat(node.awaitResult(oldPoll)).isInstanceOf(Result.Queued.class);
+    node.runWithCommits(ofMillis(2_900));
+    Optional<Long> expectedToken =
+        pollsAgain
+            ? Optional.of(((Result.LockGranted) node.runOperation(createPoll(wait))).token())
+            : Optional.empty();
+
+    node.runWithCommits(ofSeconds(10));
+    assertThat(findToken()).isEqualTo(expectedToken);
+  }
+
+  @Test
+  void announcesAGrantToAnOldPollWhoseSenderWouldNotRepeatIt() {
+    Result.LockGranted first = acquireLock();
+    Result.Queued wait = enqueueWaiter();
+    FakeCall poll =
+        node.startCall(new Operation.AwaitGrant(LOCK, wait.leaseId(), 5_000, wait.claimId()));
+    node.runWithCommits(ofSeconds(4));
+
+    node.runOperation(new Mutation.Release(LOCK, first.token(), SECRET));
+
+    assertThat(node.awaitResult(poll)).isInstanceOf(Result.LockGranted.class);
+  }
+
   @Test
   void keepsAGrantWhoseWaiterCouldNotPollDuringAStall() {
     Result.LockGranted first = acquireLock();
@@ -391,7 +424,8 @@ final class HoldStateTest {
   }
 
   private static Operation createPoll(Result.Queued wait) {
-    return new Operation.AwaitGrant(LOCK, wait.leaseId(), 5_000, wait.claimId());
+    return new Operation.AwaitGrant(
+        LOCK, wait.leaseId(), 5_000, wait.claimId(), /* pollsAgain= */ true);
   }
 
   private static Operation createCancel(Result.Queued wait, boolean keepGrant) {

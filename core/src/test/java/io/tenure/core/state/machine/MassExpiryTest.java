@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many leases or keys are due at once, and other calls neither wait for them nor observe them. */
 final class MassExpiryTest {
@@ -110,15 +110,37 @@ final class MassExpiryTest {
         .allMatch(record -> StateFixture.listEffects(record).size() <= 256);
   }
 
+  @Test
+  void scanSkipsDueKeysThatNoLaterPrimaryReturns() {
+    for (int i = 0; i < KEY_COUNT; i++) {
+      node.runOperation(new Mutation.Put(createKey(i), EMPTY, 1000, 0));
+    }
+    node.runOperation(new Mutation.Put(LOCK, EMPTY));
+    node.pauseProcess(ofSeconds(2));
+
+    Result page =
+        node.runOperation(
+            new Operation.Scan(EMPTY, EMPTY, 1, EMPTY, false, List.of(), /* skipsDueKeys= */ true));
+
+    assertThat(((Result.KeyPage) page).rows()).map(row -> row.key()).containsExactly(LOCK);
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isLessThan(KEY_COUNT / 5);
+    node.stopServing();
+    node.startServing(node.state.getAppliedTimeMicros());
+    assertThat(node.runOperation(new Operation.Get(createKey(KEY_COUNT - 1))))
+        .isInstanceOf(Result.NotFound.class);
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void scanReturnsTheLiveKeysAmongManyExpiredOnes(boolean reverse) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void scanReturnsTheLiveKeysAmongManyExpiredOnes(boolean reverse, boolean skipsDueKeys) {
     for (int i = 1000; i < 5000; i++) {
       node.runOperation(new Mutation.Put(createKey(i), EMPTY, i % 1000 == 0 ? 0 : 1000, 0));
     }
     node.pauseProcess(ofSeconds(2));
 
-    Result page = node.runOperation(new Operation.Scan(EMPTY, EMPTY, 3, EMPTY, reverse, List.of()));
+    Result page =
+        node.runOperation(
+            new Operation.Scan(EMPTY, EMPTY, 3, EMPTY, reverse, List.of(), skipsDueKeys));
 
     List<Integer> expected = reverse ? List.of(4000, 3000, 2000) : List.of(1000, 2000, 3000);
     assertThat(((Result.KeyPage) page).rows().stream().map(row -> row.key()))
