@@ -171,6 +171,15 @@ def test_wait_keeps_unknown_outcome_of_earlier_request(server, client):
         client.acquire_lock("name", wait=3600)
 
 
+def test_unreceived_grant_is_released(server, client):
+    server.responses.extend(
+        [create_error(504, "outcome_unknown", lease="7"), (200, {}), create_error(403, "not_authorized")]
+    )
+    with expect_error("outcome_unknown"):
+        client.acquire_lock("name")
+    assert [request.target for request in server.requests] == ["/v1/locks/name", "/v1/leases/7"]
+
+
 def test_prefix_deletion_has_unknown_outcome_after_first_page(server, client):
     server.responses.extend([(200, {"deleted": 1, "next_start_after": "a"}), create_error(403, "not_authorized")])
     with expect_error("outcome_unknown"):

@@ -122,6 +122,16 @@ func TestFailureAfterPossibleGrantHasUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestUnreceivedGrantIsReleased(t *testing.T) {
+	unknown := scriptedResponse{504, `{"error": "outcome_unknown", "message": "scripted", "lease": "7"}`}
+	client, listRequests := connectToScript(t, unknown, scriptedResponse{200, "{}"}, createError(403, "not_authorized"))
+	_, err := client.AcquireLock(t.Context(), "name", LockOptions{})
+	expectCode(t, err, "outcome_unknown")
+	if requests := listRequests(); len(requests) != 2 || requests[1].content != "/v1/leases/7" {
+		t.Fatalf("got requests %v; expected the deletion of lease 7 as the second", requests)
+	}
+}
+
 func TestPrefixDeletionHasUnknownOutcomeAfterFirstPage(t *testing.T) {
 	client, _ := connectToScript(t, scriptedResponse{200, `{"deleted": 1, "next_start_after": "a"}`}, createError(403, "not_authorized"))
 	_, err := client.DeletePrefix(t.Context(), "prefix/")

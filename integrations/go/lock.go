@@ -104,8 +104,13 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 				return &Job{response.decodeEntry(), lock}, nil
 			}
 		}
+		failure := new(Error)
+		if errors.As(err, &failure) && failure.Lease != "" {
+			// No attempt has returned this grant, so it has no holder. If this call fails, it expires.
+			_ = c.call(ctx, request{method: "DELETE", target: buildPath("leases", failure.Lease)}, &struct{}{})
+		}
 		// After the deadline, a request with wait_id leaves the queue.
-		if failure := new(Error); errors.As(err, &failure) && failure.WaitID != "" {
+		if failure.WaitID != "" {
 			body["wait_id"] = failure.WaitID
 			continue
 		}

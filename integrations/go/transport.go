@@ -33,6 +33,7 @@ type Error struct {
 	Message          string `json:"message"`
 	CurrentVersion   int64  `json:"current_version"`
 	WaitID           string `json:"wait_id"`
+	Lease            string `json:"lease"` // With "outcome_unknown", the lease of a grant that is not repeated.
 	ServerTimeMillis int64  `json:"server_time_ms"`
 	cause            error
 	unanswered       bool // No server sent it.
@@ -158,6 +159,9 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		failure := new(Error)
 		if errors.As(err, &failure) && !failure.unanswered {
 			unansweredCount--
+		}
+		if failure.Lease != "" {
+			return err
 		}
 		ambiguous = ambiguous || unansweredCount > 0 || HasCode(err, "outcome_unknown", "internal")
 		if failure.ServerTimeMillis != 0 {

@@ -7,7 +7,7 @@ import threading
 import weakref
 from collections import Counter
 from collections.abc import Callable, Generator, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Self, TypeVar, cast
 
@@ -298,6 +298,10 @@ class Client:
                 possibly_granted = True
                 lock = Lock(self._transport, grant, first_send_time, ttl, on_lost)
             except TenureError as error:
+                if error.lease:
+                    # No attempt has returned this grant, so it has no holder. If this call fails, it expires.
+                    with suppress(TenureError):
+                        self._transport.call("DELETE", build_path("leases", error.lease))
                 still_queued = bool(wait_id) and error.code not in ("lock_held", "lease_not_found")
                 possibly_granted |= still_queued or error.code in ("outcome_unknown", "stale_token")
                 # After the deadline, a request with wait_id leaves the queue.

@@ -18,6 +18,7 @@ class TenureError(Exception):
         self.current_version = current_version
         self.wait_id = wait_id
         self.server_time_ms: int | None = None
+        self.lease: str | None = None
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -100,6 +101,7 @@ def decode_entry(fields: Json) -> Entry:
 def decode_error(fields: Json) -> TenureError:
     error = TenureError(fields["error"], fields["message"], fields.get("current_version"), fields.get("wait_id"))
     error.server_time_ms = fields.get("server_time_ms")
+    error.lease = fields.get("lease")
     return error
 
 

@@ -208,7 +208,7 @@ class Transport:
             else:
                 self._return_connection(index, connection)
                 return fields
-            if error.code in RECORDED_CODES:
+            if error.code in RECORDED_CODES or error.lease:
                 self._return_connection(index, connection)
                 raise error
             connection.close()

@@ -96,9 +96,17 @@ public final class LockApi {
             secret,
             waitMillis,
             body.getBoolean("keep_queued"));
-    exchange.sendJson(
-        secret.addToResponse(
-            waitId != null ? request.continueWait(waitId) : request.acquireLock()));
+    try {
+      exchange.sendJson(
+          secret.addToResponse(
+              waitId != null ? request.continueWait(waitId) : request.acquireLock()));
+    } catch (ApiException failure) {
+      // Without the secret, the caller could only revoke the lease that the error names.
+      if (failure.getBody().has("lease")) {
+        secret.addToResponse(failure.getBody());
+      }
+      throw failure;
+    }
   }
 
   private void getLock(Exchange exchange) {

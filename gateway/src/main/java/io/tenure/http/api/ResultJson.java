@@ -24,6 +24,13 @@ final class ResultJson {
       failure.getBody().put("current_version", conflict.currentVersion());
       throw failure;
     }
+    if (result instanceof Result.Conflict conflict
+        && conflict.code() == ErrorCode.OUTCOME_UNKNOWN
+        && conflict.lock() != null) {
+      ApiException failure = new ApiException(ApiError.OUTCOME_UNKNOWN, conflict.message());
+      putLease(failure.getBody(), conflict.lock().leaseId());
+      throw failure;
+    }
     if (result instanceof Result.Failure failure
         && failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED) {
       throw new ApiException(ApiError.IDEMPOTENCY_KEY_REUSED, failure.message());

@@ -7,6 +7,7 @@ import io.tenure.core.state.leases.Lease;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -69,7 +70,8 @@ final class HoldAnnouncer {
           && acquire.leaseId() != LeaseIds.NONE) {
         return createUnknownOutcome(
             "lease %d was queued for lock %s before the upgrade, and may hold or wait for it"
-                .formatted(queued.leaseId(), Keys.formatKey(getLockName(call))));
+                .formatted(queued.leaseId(), Keys.formatKey(getLockName(call))),
+            null);
       }
       Claim claim = state.leases.findClaim(getLockName(call), queued.leaseId(), queued.claimId());
       if (claim != null) {
@@ -143,13 +145,20 @@ final class HoldAnnouncer {
             && claim.index <= log.getBaseIndex()
         ? createUnknownOutcome(
             "lock %s was granted to lease %d before its partition restarted, so its token is not repeated; end that lease unless an earlier attempt returned the grant"
-                .formatted(Keys.formatKey(claim.name), claim.lease.id))
+                .formatted(Keys.formatKey(claim.name), claim.lease.id),
+            claim.lease.endsWithLocks
+                ? new LockStatus(claim.name, claim.holder, /* token= */ 0, claim.lease.id, 0, 0)
+                : null)
         : null;
   }
 
-  /** Returns a conflict, because a client would retry a failure and get it again. */
-  private static Result createUnknownOutcome(String message) {
-    return new Result.Conflict(ErrorCode.OUTCOME_UNKNOWN, message, -1, 0, null);
+  /**
+   * Returns a conflict, because a client would retry a failure and get it again.
+   *
+   * @param lock names the lease, if the request created it
+   */
+  private static Result createUnknownOutcome(String message, @Nullable LockStatus lock) {
+    return new Result.Conflict(ErrorCode.OUTCOME_UNKNOWN, message, -1, 0, lock);
   }
 
   private Result announceGrant(ClientCall call, Result.LockGranted grant) {

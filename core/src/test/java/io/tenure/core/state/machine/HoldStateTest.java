@@ -376,6 +376,18 @@ final class HoldStateTest {
     return new FakeCall(7, 1, Request.MIN_KEYED_SEQUENCE, 1, operation);
   }
 
+  @Test
+  void namesTheLeaseButNotTheTokenOfAGrantThatIsNotRepeated() {
+    Result.LockGranted grant = (Result.LockGranted) node.runCall(createKeyedCall(createAcquire(0)));
+    restartNode(grant.token());
+
+    LockStatus lock = ((Result.Conflict) node.runCall(createKeyedCall(createAcquire(0)))).lock();
+
+    assertThat(lock)
+        .extracting(LockStatus::leaseId, LockStatus::token)
+        .containsExactly(grant.leaseId(), 0L);
+  }
+
   /** A client retries a {@link Result.Failure} with this code, but never a conflict. */
   private static void assertFinalUnknownOutcome(Result result) {
     assertThat(result)
