@@ -11,8 +11,9 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the <em>stalled</em> nodes: those that are up, but join none of the in-sync sets that wait
- * for them, for example because their disk is stuck or full.
+ * Finds the <em>stalled</em> nodes: those that join none of the in-sync sets that wait for them,
+ * for example because their disk is stuck or full, or that keep failing before they have joined
+ * all.
  */
 final class JoinProgress {
   /** How many rebuild delays a running node may take for its next join before it is replaced. */
@@ -28,16 +29,27 @@ final class JoinProgress {
   /** For each node, since when a partition has waited for it without any join. */
   private final long[] awaitedSinceNanos = new long[ClusterSettings.MAX_NODES];
 
+  /** For each node, its first failure since it was last in sync wherever it is needed. */
+  private final long[] firstFailureNanos = new long[ClusterSettings.MAX_NODES];
+
+  /** The nodes that have failed since the last round. */
+  private final BitSet failedNodeIds = new BitSet();
+
   private final long[] stalledUntilNanos = new long[ClusterSettings.MAX_NODES];
 
   JoinProgress(ClusterState state) {
     this.state = state;
     Arrays.fill(awaitedSinceNanos, NOT_AWAITED);
+    Arrays.fill(firstFailureNanos, NOT_AWAITED);
   }
 
   void onMapChanged(MapChange change) {
     for (NodeInfo previous : change.previousNodes()) {
-      recordProgress(previous.id());
+      // A restart may be the cure, so the node is a candidate again unless a partition awaits it.
+      stalledUntilNanos[previous.id()] = 0;
+      if (previous.up() && !state.isHealthy(previous.toMember())) {
+        failedNodeIds.set(previous.id());
+      }
     }
     for (PartitionConfig previous : change.previousConfigs()) {
       for (Member member : state.getConfig(previous.partition()).inSync()) {
@@ -59,18 +71,27 @@ final class JoinProgress {
    */
   BitSet findStalledNodes(long rebuildDelayNanos, long nowNanos) {
     BitSet awaitedNodeIds = new BitSet();
+    BitSet neededNodeIds = new BitSet();
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       PartitionConfig config = state.getConfig(partition);
       if (state.isHealthy(config.primary())) {
         for (int nodeId : Plan.getTargets(config)) {
-          if (state.isUp(nodeId) && !state.isHealthyInSync(config, nodeId)) {
+          if (!state.isHealthyInSync(config, nodeId)) {
             awaitedNodeIds.set(nodeId);
+            neededNodeIds.set(nodeId, neededNodeIds.get(nodeId) || lacksReplica(state, config));
           }
         }
       }
     }
     BitSet stalledNodeIds = new BitSet();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
+      if (!neededNodeIds.get(nodeId)) {
+        firstFailureNanos[nodeId] = NOT_AWAITED;
+      } else if (failedNodeIds.get(nodeId)) {
+        // The failure has undone the joins since the first one.
+        firstFailureNanos[nodeId] = Math.min(firstFailureNanos[nodeId], nowNanos);
+        awaitedSinceNanos[nodeId] = Math.min(awaitedSinceNanos[nodeId], firstFailureNanos[nodeId]);
+      }
       if (!awaitedNodeIds.get(nodeId)) {
         awaitedSinceNanos[nodeId] = NOT_AWAITED;
       } else if (awaitedSinceNanos[nodeId] == NOT_AWAITED) {
@@ -81,6 +102,12 @@ final class JoinProgress {
       }
       stalledNodeIds.set(nodeId, nowNanos < stalledUntilNanos[nodeId]);
     }
+    failedNodeIds.clear();
     return stalledNodeIds;
+  }
+
+  static boolean lacksReplica(ClusterState state, PartitionConfig config) {
+    return config.inSync().stream().filter(state::isHealthy).count()
+        < ClusterSettings.REPLICA_COUNT;
   }
 }

@@ -190,9 +190,20 @@ public final class PlacementPlanner {
               || state.isLostForGood(nodeId)
               || state.getNode(nodeId).getLifecycle() != NodeLifecycle.ACTIVE);
     }
+    int[] expectedNodeIds =
+        IntStream.range(0, state.getNodeCount())
+            .filter(
+                nodeId ->
+                    plan.isAvailable(nodeId)
+                        || (!leavingNodeIds.get(nodeId) && plan.getReplicaCount(nodeId) > 0))
+            .toArray();
     ReplicaMoves moves =
         new ReplicaMoves(
-            state, plan, acceptsReplicas, Math.max(1, settings.maxRebuildsPerNode / slowdown));
+            state,
+            plan,
+            expectedNodeIds,
+            acceptsReplicas,
+            Math.max(1, settings.maxRebuildsPerNode / slowdown));
     BitSet stalledNodeIds =
         joinProgress.findStalledNodes(slowdown * settings.rebuildDelay.toNanos(), nowNanos);
     new RepairPlanner(state, plan, moves, reports, leavingNodeIds, awaitedNodeIds, stalledNodeIds)

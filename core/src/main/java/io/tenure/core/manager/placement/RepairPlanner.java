@@ -186,9 +186,7 @@ final class RepairPlanner {
   }
 
   private boolean needsReplica(PartitionConfig config, int targetId) {
-    return !state.isHealthyInSync(config, targetId)
-        && config.inSync().stream().filter(state::isHealthy).count()
-            < ClusterSettings.REPLICA_COUNT;
+    return !state.isHealthyInSync(config, targetId) && JoinProgress.lacksReplica(state, config);
   }
 
   private boolean canReplace(PartitionConfig config, int index, int nodeId) {

@@ -107,7 +107,7 @@ final class ReplicaBalancer {
         int difference = donorCount - plan.getReplicaCount(receiverId);
         if (difference < 2
             || donorCount <= minDonorCount
-            || !moves.isAllowed(config, index, receiverId)) {
+            || !moves.isAllowedForBalancing(config, index, receiverId)) {
           continue;
         }
         int cost = moves.getScatterCost(config, index, receiverId);

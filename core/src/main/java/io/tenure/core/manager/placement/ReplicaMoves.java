@@ -18,7 +18,8 @@ final class ReplicaMoves {
 
   private final ClusterState state;
   private final Plan plan;
-  private final FailureDomains domains;
+  private final FailureDomains expectedDomains;
+  private final FailureDomains availableDomains;
   private final IntPredicate acceptsReplicas;
   private final int maxMovesPerNode;
 
@@ -29,19 +30,28 @@ final class ReplicaMoves {
   private final int[] incomingCounts;
   private final int[] outgoingCounts;
 
-  ReplicaMoves(ClusterState state, Plan plan, IntPredicate acceptsReplicas, int maxMovesPerNode) {
+  /**
+   * Rates moves against the layout of {@code expectedNodeIds}: the available nodes, and those that
+   * keep their replicas while they restart. So a restart makes no other replica misplaced.
+   */
+  ReplicaMoves(
+      ClusterState state,
+      Plan plan,
+      int[] expectedNodeIds,
+      IntPredicate acceptsReplicas,
+      int maxMovesPerNode) {
     this.acceptsReplicas = acceptsReplicas;
     this.state = state;
     this.plan = plan;
     this.maxMovesPerNode = maxMovesPerNode;
-    int[] availableNodeIds = plan.getAvailableNodeIds();
-    domains = new FailureDomains(state, availableNodeIds);
+    expectedDomains = new FailureDomains(state, expectedNodeIds);
+    availableDomains = new FailureDomains(state, plan.getAvailableNodeIds());
     scatterWidth =
-        state.getSettings().getScatterWidth() < availableNodeIds.length - 1
+        state.getSettings().getScatterWidth() < expectedNodeIds.length - 1
             ? state.getSettings().getScatterWidth()
             : 0;
     meanReplicaCount =
-        Arrays.stream(availableNodeIds).map(plan::getReplicaCount).average().orElse(0);
+        Arrays.stream(expectedNodeIds).map(plan::getReplicaCount).average().orElse(0);
     incomingCounts = new int[state.getNodeCount()];
     outgoingCounts = new int[state.getNodeCount()];
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
@@ -66,8 +76,22 @@ final class ReplicaMoves {
     return scatterWidth != 0;
   }
 
-  /** Returns whether the hosts and zones permit {@code nodeId} as the target at {@code index}. */
+  /**
+   * Returns whether the hosts and zones permit {@code nodeId} as the target at {@code index}. A
+   * repair cannot wait for the absent nodes, so it may use what the others permit.
+   */
   boolean isAllowed(PartitionConfig config, int index, int nodeId) {
+    return isAllowedForBalancing(config, index, nodeId)
+        || isAllowedBy(availableDomains, config, index, nodeId);
+  }
+
+  /** Like {@link #isAllowed}, for a move that must still be right once the absent nodes return. */
+  boolean isAllowedForBalancing(PartitionConfig config, int index, int nodeId) {
+    return isAllowedBy(expectedDomains, config, index, nodeId);
+  }
+
+  private static boolean isAllowedBy(
+      FailureDomains domains, PartitionConfig config, int index, int nodeId) {
     return domains.allowsReplica(
         nodeId, Plan.getOtherTarget(config, index, 1), Plan.getOtherTarget(config, index, 2));
   }

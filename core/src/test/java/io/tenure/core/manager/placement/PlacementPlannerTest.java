@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlacementPlannerTest {
   @ParameterizedTest(name = "nodes={0} partitions={1} nodesPerHost={2} zones={3} scatterWidth={4}")
@@ -146,6 +147,47 @@ final class PlacementPlannerTest {
     assertFullyReplicated(fixture, 1);
     assertThat((long) fixture.copyCount).isBetween(lostCount, lostCount * 5 / 4);
     assertThat(fixture.getPeerCounts().getMax()).isLessThanOrEqualTo(16);
+  }
+
+  @ParameterizedTest(name = "zones={0}")
+  @ValueSource(strings = {"abbbccc", "aabbbccc", "aabbccc", "abbb", "aaaaaaaa"})
+  void movesNoReplicaDuringRestart(String zones) {
+    PlannerFixture fixture = createFixture(64, 3);
+    for (int index = 0; index < zones.length(); index++) {
+      fixture.observeChange(
+          fixture.cluster.addNode("other-host-" + index, "other-" + zones.charAt(index)));
+    }
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      fixture.observeChange(fixture.cluster.setLifecycle(nodeId, NodeLifecycle.DRAINING));
+    }
+    fixture.runUntilStable();
+    fixture.runFor(Duration.ofMinutes(5));
+    fixture.copyCount = 0;
+
+    for (int nodeId = 3; nodeId < fixture.state.getNodeCount(); nodeId++) {
+      fixture.setLiveness(nodeId, Liveness.DOWN);
+      fixture.runFor(Duration.ofSeconds(50));
+      fixture.setLiveness(nodeId, Liveness.UP);
+      fixture.runFor(Duration.ofMinutes(2));
+      assertThat(fixture.copyCount).as("copies after the restart of node %d", nodeId).isZero();
+    }
+  }
+
+  @ParameterizedTest(name = "joinedPartitions={0}")
+  @ValueSource(ints = {0, 4})
+  void replacesNodeThatKeepsFailingBeforeItIsInSync(int joinedPartitionCount) {
+    PlannerFixture fixture = createFixture(8, 4);
+    fixture.refusesFirstNode = partition -> partition >= joinedPartitionCount;
+    for (int cycle = 0; cycle < 12; cycle++) {
+      assertThat(fixture.copyCount > 0).as("copies in cycle %d", cycle).isEqualTo(cycle > 10);
+      fixture.setLiveness(0, Liveness.DOWN);
+      fixture.runFor(Duration.ofSeconds(29));
+      fixture.setLiveness(0, Liveness.UP);
+      fixture.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(fixture.cluster.getConfigs())
+        .allMatch(config -> config.inSync().stream().filter(fixture.state::isHealthy).count() >= 3);
   }
 
   @Test

@@ -21,8 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs a planner against a state machine, with primaries that complete every join and handover in
@@ -38,6 +40,10 @@ final class PlannerFixture {
   final Set<Integer> fullNodeIds = new HashSet<>();
   boolean completesJoins = true;
   boolean completesHandovers = true;
+
+  /** The partitions that node 0 does not join. */
+  IntPredicate refusesFirstNode = _ -> false;
+
   int copyCount;
   int handoverCount;
 
@@ -150,6 +156,12 @@ final class PlannerFixture {
         .summaryStatistics();
   }
 
+  private Stream<Integer> listJoinableNodes(PartitionConfig config) {
+    return config.assigned().stream()
+        .filter(state::isUp)
+        .filter(nodeId -> nodeId != 0 || !refusesFirstNode.test(config.partition()));
+  }
+
   private void runRound() {
     nowNanos += ROUND_INTERVAL.toNanos();
     observeChange(cluster.applyChanges(planner.planChanges(nowNanos)));
@@ -171,13 +183,12 @@ final class PlannerFixture {
       }
       if (completesJoins
           && config.inSync().size() < config.assigned().size()
-          && config.assigned().stream()
-              .anyMatch(nodeId -> state.isUp(nodeId) && config.findInSync(nodeId) == null)) {
+          && listJoinableNodes(config).anyMatch(nodeId -> config.findInSync(nodeId) == null)) {
         proposals.add(
             ClusterFixture.createProposal(
                     config,
                     config.primary(),
-                    config.assigned().stream().filter(state::isUp).map(state::getMember).toList())
+                    listJoinableNodes(config).map(state::getMember).toList())
                 .build());
       } else if (completesHandovers && config.handoverTarget() != PartitionConfig.NO_NODE) {
         proposals.add(
