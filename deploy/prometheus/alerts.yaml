@@ -8,10 +8,19 @@ groups:
           max by (job, kind) (tenure_problems and on (job, instance) tenure_manager_is_leader == 1)
           or max by (job, kind) (tenure_problems)
       - alert: TenurePartitionsUnavailable
-        expr: job_kind:tenure_problems:max{kind="partitions_unavailable"} > 0
+        # A node that runs without a manager link reports no_manager_leader. If none does, they are down.
+        expr: >-
+          job_kind:tenure_problems:max{kind="partitions_unavailable"} > 0
+          or (job_kind:tenure_problems:max{kind="partitions_unknown"} > 0
+          unless on (job) tenure_problems{kind="no_manager_leader"} > 0)
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} partitions refuse requests."}
+      - alert: TenurePartitionsUnknown
+        expr: job_kind:tenure_problems:max{kind="partitions_unknown"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The manager leader hears no replica of {{ $value }} partitions, so they are down or cannot fail over."}
       - alert: TenureHealthUnknown
         expr: count by (job) (up{job="tenure"}) unless count by (job) (tenure_healthy)
         for: 1m

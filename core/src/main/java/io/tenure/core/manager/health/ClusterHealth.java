@@ -34,6 +34,10 @@ public final class ClusterHealth {
   private final ClusterMap map;
   private final @Nullable ManagerStatus managerStatus;
   private final Set<Integer> unreachableNodeIds;
+
+  /** Whether the unreachable nodes have failed a probe, and do not merely lack a manager link. */
+  private final boolean probed;
+
   private final Set<Member> lostMembers;
   private final Set<Member> absentStoreMembers;
   private final Map<Integer, List<String>> nodeNamesByMissingHistory = new HashMap<>();
@@ -47,6 +51,15 @@ public final class ClusterHealth {
    */
   public ClusterHealth(
       ClusterMap map, @Nullable ManagerStatus managerStatus, Set<Integer> unreachableNodeIds) {
+    this(map, managerStatus, unreachableNodeIds, /* probed= */ true);
+  }
+
+  private ClusterHealth(
+      ClusterMap map,
+      @Nullable ManagerStatus managerStatus,
+      Set<Integer> unreachableNodeIds,
+      boolean probed) {
+    this.probed = probed;
     this.map = map;
     this.managerStatus = managerStatus;
     this.unreachableNodeIds = unreachableNodeIds;
@@ -72,7 +85,8 @@ public final class ClusterHealth {
 
   /**
    * Creates the view of the leader itself, which probes no node. An unlinked node counts as running
-   * if it shares an in-sync set with a linked one, whose report would otherwise mark it down.
+   * if it shares an in-sync set with a linked one, whose report would otherwise mark it down. A
+   * partition that lacks only other unlinked nodes may serve, so its state is unknown.
    */
   public static ClusterHealth createLeaderView(ClusterMap map, ManagerStatus status) {
     Set<Integer> unlinkedNodeIds = Set.copyOf(status.getUnlinkedNodeIdsList());
@@ -83,7 +97,7 @@ public final class ClusterHealth {
         nodeIds.forEach(unreachableNodeIds::remove);
       }
     }
-    return new ClusterHealth(map, status, unreachableNodeIds);
+    return new ClusterHealth(map, status, unreachableNodeIds, /* probed= */ false);
   }
 
   public ClusterMap getMap() {
@@ -164,6 +178,15 @@ public final class ClusterHealth {
             .sorted(Comparator.comparingInt(Member::nodeId))
             .toList();
     if (!failedMembers.isEmpty()) {
+      List<String> failedNames =
+          failedMembers.stream().map(member -> map.getNode(member.nodeId()).name()).toList();
+      if (!probed && failedMembers.stream().allMatch(this::isListedAsUp)) {
+        return new PartitionHealth(
+            HealthState.UNKNOWN,
+            "no in-sync replica has a link to the manager leader",
+            "start these nodes, or repair the network between them and the managers",
+            failedNames);
+      }
       Remedy remedy = findRemedy(config);
       return new PartitionHealth(
           HealthState.UNAVAILABLE,
@@ -171,7 +194,7 @@ public final class ClusterHealth {
               + "; "
               + remedy.condition(),
           remedy.action(),
-          failedMembers.stream().map(member -> map.getNode(member.nodeId()).name()).toList());
+          failedNames);
     }
     String stalledName = primaryNamesByStalledPartition.get(partition);
     if (stalledName != null) {
@@ -278,10 +301,12 @@ public final class ClusterHealth {
   }
 
   private boolean isRunning(Member member) {
+    return isListedAsUp(member) && !unreachableNodeIds.contains(member.nodeId());
+  }
+
+  private boolean isListedAsUp(Member member) {
     NodeInfo node = map.getNode(member.nodeId());
-    return node.up()
-        && node.incarnation() == member.incarnation()
-        && !unreachableNodeIds.contains(node.id());
+    return node.up() && node.incarnation() == member.incarnation();
   }
 
   private boolean hasLostData(Member member) {

@@ -52,9 +52,11 @@ public record HealthReport(List<PartitionHealth> partitions, List<Problem> probl
         (health, numbers) ->
             problems.add(
                 new Problem(
-                    health.state() == HealthState.UNAVAILABLE
-                        ? Problem.Kind.PARTITIONS_UNAVAILABLE
-                        : Problem.Kind.PARTITIONS_DEGRADED,
+                    switch (health.state()) {
+                      case UNAVAILABLE -> Problem.Kind.PARTITIONS_UNAVAILABLE;
+                      case UNKNOWN -> Problem.Kind.PARTITIONS_UNKNOWN;
+                      case DEGRADED, HEALTHY -> Problem.Kind.PARTITIONS_DEGRADED;
+                    },
                     health.cause(),
                     health.action(),
                     health.nodeNames(),

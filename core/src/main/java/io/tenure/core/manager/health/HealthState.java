@@ -5,5 +5,7 @@ public enum HealthState {
   HEALTHY,
   /** Serving, but with less fault tolerance than configured. */
   DEGRADED,
+  /** The manager leader hears no replica, so it cannot tell an outage from its own isolation. */
+  UNKNOWN,
   UNAVAILABLE
 }

@@ -17,6 +17,7 @@ public record Problem(
   /** The kinds, most urgent first. Each has an alert rule and a section in the runbook. */
   public enum Kind {
     PARTITIONS_UNAVAILABLE,
+    PARTITIONS_UNKNOWN,
     NO_MANAGER_LEADER,
     DISK_FULL,
     MANAGER_DOWN,
@@ -41,7 +42,11 @@ public record Problem(
     }
 
     public HealthState getState() {
-      return this == PARTITIONS_UNAVAILABLE ? HealthState.UNAVAILABLE : HealthState.DEGRADED;
+      return switch (this) {
+        case PARTITIONS_UNAVAILABLE -> HealthState.UNAVAILABLE;
+        case PARTITIONS_UNKNOWN -> HealthState.UNKNOWN;
+        default -> HealthState.DEGRADED;
+      };
     }
 
     public String getAlertName() {

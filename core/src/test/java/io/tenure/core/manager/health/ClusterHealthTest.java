@@ -97,8 +97,20 @@ final class ClusterHealthTest {
     ClusterHealth outage =
         ClusterHealth.createLeaderView(
             cluster.state.getMap(), status.addUnlinkedNodeIds(2).build());
-    assertThat(HealthReport.create(outage).countPartitions(HealthState.UNAVAILABLE)).isEqualTo(2);
+    assertThat(HealthReport.create(outage).countPartitions(HealthState.UNKNOWN)).isEqualTo(2);
+    assertThat(listKinds(outage))
+        .containsOnly(Problem.Kind.PARTITIONS_UNKNOWN, Problem.Kind.NODE_DOWN);
     assertThat(outage.computeNodeHealth()).noneMatch(node -> node.state().isRunning());
+  }
+
+  @Test
+  void leaderReportsUnlinkedPartitionAsUnavailableIfAMemberIsKnownToHaveFailed() {
+    cluster.setLiveness(1, Liveness.DOWN);
+    cluster.setLiveness(2, Liveness.DOWN);
+    ManagerStatus status =
+        ManagerStatus.newBuilder().addAllUnlinkedNodeIds(List.of(0, 1, 2)).build();
+    assertThat(listKinds(ClusterHealth.createLeaderView(cluster.state.getMap(), status)))
+        .containsOnly(Problem.Kind.PARTITIONS_UNAVAILABLE, Problem.Kind.NODE_DOWN);
   }
 
   @Test
