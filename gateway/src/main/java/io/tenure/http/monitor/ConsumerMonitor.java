@@ -12,9 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the lag of named consumers. A measurement reads every partition, so requests share a
@@ -24,18 +21,12 @@ public final class ConsumerMonitor {
   private static final Duration MAX_AGE = Duration.ofSeconds(10);
   private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(5);
 
-  /**
-   * However many consumers there are, a node measures for at most one part in this many of its
-   * time.
-   */
-  private static final int DUTY_DIVISOR = 10;
-
   /** A status without its cursor, which has a position for each partition. */
   private record Summary(String name, int instanceCount, FeedLag lag, Optional<String> warning) {}
 
   private final GatewayClients clients;
-  private @Nullable CompletableFuture<List<Summary>> measurement;
-  private volatile long expiryNanos;
+  private final SharedMeasurement<List<Summary>> measurement =
+      new SharedMeasurement<>(this::loadSummaries, MAX_AGE);
 
   public ConsumerMonitor(GatewayClients clients) {
     this.clients = clients;
@@ -47,12 +38,7 @@ public final class ConsumerMonitor {
   }
 
   void addMetrics(MetricList metrics) {
-    Optional<List<Summary>> consumers =
-        measureLag()
-            .thenApply(Optional::of)
-            .orTimeout(SCRAPE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-            .exceptionally(_ -> Optional.empty())
-            .join();
+    Optional<List<Summary>> consumers = measurement.awaitResult(SCRAPE_TIMEOUT);
     metrics.addFlag("consumer_lag_measured", consumers.isPresent());
     for (Summary consumer : consumers.orElse(List.of())) {
       FeedLag lag = consumer.lag();
@@ -70,7 +56,7 @@ public final class ConsumerMonitor {
   private void listConsumers(Exchange exchange) {
     ObjectNode json = Json.createObject();
     ArrayNode rows = json.putArray("consumers");
-    for (Summary consumer : measureLag().join()) {
+    for (Summary consumer : measurement.getMeasurement().join()) {
       FeedLag lag = consumer.lag();
       ObjectNode row =
           rows.addObject()
@@ -89,16 +75,7 @@ public final class ConsumerMonitor {
     exchange.sendJson(json);
   }
 
-  private synchronized CompletableFuture<List<Summary>> measureLag() {
-    if (measurement == null || (measurement.isDone() && System.nanoTime() - expiryNanos > 0)) {
-      measurement = CompletableFuture.supplyAsync(this::loadSummaries, Thread::startVirtualThread);
-    }
-    return measurement;
-  }
-
   private List<Summary> loadSummaries() {
-    long startNanos = System.nanoTime();
-    expiryNanos = startNanos + MAX_AGE.toNanos();
     List<Summary> summaries = new ArrayList<>();
     new Consumers(clients.getNodeClient())
         .forEachStatus(
@@ -109,8 +86,6 @@ public final class ConsumerMonitor {
                         status.instances().size(),
                         status.lag(),
                         status.findWarning())));
-    expiryNanos =
-        startNanos + Math.max(MAX_AGE.toNanos(), DUTY_DIVISOR * (System.nanoTime() - startNanos));
     return summaries;
   }
 }
