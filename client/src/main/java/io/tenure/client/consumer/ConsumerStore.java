@@ -262,7 +262,7 @@ final class ConsumerStore {
         && start != FeedOptions.Start.CURSOR) {
       throw new RefusedException(
           TenureException.Code.CURSOR_EXPIRED,
-          "consumer %s is not in the backup that this cluster was restored from, and would skip changes if it ran before the restore; start it from a snapshot, or run 'tenure consumer allow-new' once all earlier consumers run again"
+          "consumer %s is unknown since this cluster was restored from a backup or recovered by force, and would skip changes if it ran before that; start it from a snapshot, or run 'tenure consumer allow-new' once all earlier consumers run again"
               .formatted(name));
     }
   }

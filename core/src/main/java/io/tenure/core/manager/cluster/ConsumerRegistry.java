@@ -59,11 +59,22 @@ public final class ConsumerRegistry {
                         || entry.getKey() == ANY_NAME
                         || entry.getKey() == nameHash)
             .anyMatch(entry -> entry.getValue() < generationIndex);
-    boolean restored = state.getSettings().getAwaitsRestore() && !newConsumersAllowed;
     return ConsumerLoss.newBuilder()
         .setRecoveryIndex(recovered ? generationIndex : 0)
-        .setRestoreIndex(restored ? state.getSettings().getBaseIndex() : 0)
+        .setRestoreIndex(newConsumersAllowed ? 0 : getUnregisteredLossIndex(generationIndex))
         .build();
+  }
+
+  /**
+   * Returns the index of the last event that may have lost a consumer which this registry lacks, or
+   * 0: a restore, or a forced recovery in a cluster of release 0.1.0, which registered none.
+   */
+  private long getUnregisteredLossIndex(long generationIndex) {
+    long baseIndex = state.getSettings().getBaseIndex();
+    if (generationIndex > baseIndex && state.getLeaderHistory().startsWithoutLeaderIds()) {
+      return generationIndex;
+    }
+    return state.getSettings().getAwaitsRestore() ? baseIndex : 0;
   }
 
   private long getGenerationIndex(int slot) {

@@ -34,6 +34,16 @@ public final class LeaderHistory {
     return leaderId == 0 || records.size() == MAX_RECORDS;
   }
 
+  /**
+   * Returns whether release 0.1.0, whose leaders had no id, is known to have changed the map. The
+   * bootstrap command has none either, and may write version 1.
+   */
+  boolean startsWithoutLeaderIds() {
+    return !records.isEmpty()
+        && records.size() < MAX_RECORDS
+        && records.getFirst().getFirstMapVersion() > 2;
+  }
+
   public List<LeaderRecord> getRecords() {
     return Collections.unmodifiableList(records);
   }
