@@ -68,6 +68,9 @@ final class FailureDetector {
    */
   private final BitSet outvotedNodeIds = new BitSet();
 
+  /** The result of {@link NodeLinks#isInGracePeriod} for the present evaluation. */
+  private boolean inGracePeriod;
+
   FailureDetector(ClusterState state, NodeLinks links, NodeHistory history, ChangeQueue queue) {
     this.state = state;
     this.links = links;
@@ -77,6 +80,7 @@ final class FailureDetector {
 
   void evaluateNodes(long nowNanos) {
     Map<Integer, List<Integer>> reportersBySuspect = collectReports();
+    inGracePeriod = links.isInGracePeriod();
     outvotedNodeIds.clear();
     reportersBySuspect.forEach(
         (nodeId, reporterIds) -> {
@@ -137,8 +141,11 @@ final class FailureDetector {
     } else if (liveness == Liveness.UP) {
       next =
           confirmed || (linkLost && isUnwitnessed(nodeId, nowNanos)) ? Liveness.DOWN : Liveness.UP;
-    } else if (failed || !links.isLinked(nodeId) || links.isInGracePeriod()) {
+    } else if (failed || linkLost) {
       clearedSinceNanos.remove(nodeId);
+      next = Liveness.DOWN;
+    } else if (inGracePeriod || !links.isLinked(nodeId)) {
+      // The leader's own pause is no evidence, so it does not restart the readmission delay.
       next = Liveness.DOWN;
     } else {
       long clearedNanos = nowNanos - clearedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos);

@@ -28,11 +28,17 @@ final class NodeLinks {
   private final ClusterState state;
   private final @Nullable NodeSession[] sessionsByNodeId =
       new NodeSession[ClusterSettings.MAX_NODES];
+
+  /** For each node, for how long the running leader had not heard it when its last pause began. */
+  private final long[] earlierSilenceNanos = new long[ClusterSettings.MAX_NODES];
+
+  private final long startNanos;
   private long nowNanos;
   private long runningSinceNanos;
 
   NodeLinks(ClusterState state, long nowNanos) {
     this.state = state;
+    this.startNanos = nowNanos;
     this.nowNanos = nowNanos;
     this.runningSinceNanos = nowNanos;
   }
@@ -40,6 +46,9 @@ final class NodeLinks {
   /** Sets the time at which links are judged. */
   void advanceClock(long newNanos) {
     if (newNanos - nowNanos > PAUSE_THRESHOLD_NANOS) {
+      for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
+        earlierSilenceNanos[nodeId] = Math.max(0, getSilenceNanos(nodeId));
+      }
       runningSinceNanos = newNanos;
     }
     nowNanos = newNanos;
@@ -47,11 +56,26 @@ final class NodeLinks {
 
   /**
    * Returns whether the leader started or resumed so recently that a healthy node may not have
-   * reached it.
+   * reached it. After a pause that ends as soon as no node is awaited, because slow syncs can pause
+   * the leader more often than the period lasts.
    */
   boolean isInGracePeriod() {
-    return nowNanos - runningSinceNanos
-        < LinkTiming.getSilenceTimeoutNanos(state.getNodeCount()) + RECONNECT_ALLOWANCE_NANOS;
+    return nowNanos - startNanos < getGraceNanos()
+        || (nowNanos - runningSinceNanos < getGraceNanos()
+            && IntStream.range(0, state.getNodeCount()).anyMatch(this::isAwaited));
+  }
+
+  /** Returns whether the leader's start or last pause may explain that it lacks a heartbeat. */
+  private boolean isAwaited(int nodeId) {
+    NodeSession session = findLinkedSession(nodeId);
+    return nowNanos - runningSinceNanos < getGraceNanos()
+        && (session == null || !session.hasHeartbeat)
+        && (getLastFrameNanos(nodeId) >= runningSinceNanos
+            || earlierSilenceNanos[nodeId] < getGraceNanos());
+  }
+
+  private long getGraceNanos() {
+    return LinkTiming.getSilenceTimeoutNanos(state.getNodeCount()) + RECONNECT_ALLOWANCE_NANOS;
   }
 
   void attachSession(NodeSession session, Member member) {
@@ -125,13 +149,20 @@ final class NodeLinks {
   }
 
   boolean isLinkLost(int nodeId) {
-    return !isLinked(nodeId) && !isInGracePeriod();
+    return !isLinked(nodeId) && !isAwaited(nodeId);
   }
 
   /** Returns for how long the running leader has received nothing from the node. */
   long getSilenceNanos(int nodeId) {
+    long lastFrameNanos = getLastFrameNanos(nodeId);
+    return lastFrameNanos >= runningSinceNanos
+        ? nowNanos - lastFrameNanos
+        : earlierSilenceNanos[nodeId] + nowNanos - runningSinceNanos;
+  }
+
+  private long getLastFrameNanos(int nodeId) {
     NodeSession session = sessionsByNodeId[nodeId];
-    return nowNanos - Math.max(runningSinceNanos, session == null ? 0 : session.lastFrameNanos);
+    return session == null ? Long.MIN_VALUE : session.lastFrameNanos;
   }
 
   List<Integer> getUnlinkedNodeIds() {
