@@ -9,10 +9,10 @@
 **Fix.** `security revoke` lists a token's hash under `revoked_tokens`, as it already lists certificates. Nodes report both lists, and the manager leader sends their union to every node, which refuses those
 credentials and closes their connections. Gateways report their file's hash and error, and are compared like the other servers.
 
-The union is not in the managers' log. It is derived from the files, so correcting a mistaken revocation in them withdraws it, and nothing can lock a cluster out for good. A new leader sends it only after its grace period, when it has heard the nodes.
+The union was not in the managers' log [at first](spread_revocation_ends_with_its_node.md). It was derived from the files, so correcting a mistaken revocation in them withdrew it.
 
-**What remains.** A stale node learns nothing without a manager leader or a linked node that has the new file. Refusing callers then would stop healthy partitions whenever the managers are down.
-Other edits, such as a narrower role or a token deleted by hand, apply only where the file is. Managers and gateways enforce their own files; nodes check a gateway's callers again.
+**What remains.** A stale server learns nothing without a manager leader. Refusing callers then would stop healthy partitions whenever the managers are down.
+Other edits, such as a narrower role or a token deleted by hand, apply only where the file is.
 
 **Cost.** A server of the previous commit rejects a file with `revoked_tokens`, so upgrade before revoking.
 

@@ -96,6 +96,9 @@ public final class GatewayProcess extends ServerProcess {
                   new Gateway(loop, network, endpoints, Runtime.getRuntime().maxMemory());
               var _ = gateway.start(listenAddress).thenAccept(id -> reportServing(gateway, id));
               ServerSecurity security = findSecurity();
+              if (security != null) {
+                gateway.setRevocationListener(security::setClusterRevocations);
+              }
               gateway.startReporting(
                   formatAddress(),
                   security == null ? SecurityStatus::getDefaultInstance : security::getStatus);

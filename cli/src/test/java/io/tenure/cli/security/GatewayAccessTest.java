@@ -38,6 +38,8 @@ import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Network;
 import io.tenure.server.process.SecurityConfig;
 import io.tenure.server.security.CertificateKind;
+import io.tenure.server.security.PeerCredential;
+import io.tenure.server.security.ServerSecurity;
 import io.tenure.transport.NettyEventLoop;
 import io.tenure.transport.PemFile;
 import java.io.IOException;
@@ -177,8 +179,12 @@ class GatewayAccessTest {
     cluster.security.issueClientCertificate("replaced", List.of(), DISTANT_EXPIRY, renewed);
     copyGatewayFiles(directory);
     Address address = reserveGatewayAddress();
-    try (GatewayProcess _ = startGateway(address, directory);
+    try (GatewayProcess gateway = startGateway(address, directory);
         TenureClient client = connectTo(address, cluster.loadCertificate(file))) {
+      // As while the managers have no leader, the gateway hears of no revocation.
+      waitUntil(() -> gateway.findParts() != null);
+      GatewayProcess.Parts parts = gateway.findParts();
+      parts.loop().execute(() -> parts.gateway().setRevocationListener(_ -> {}));
       assertThat(client.scan("shop/absent")).isEmpty();
       X509Certificate earlier = readCertificate(file);
       Files.copy(renewed, file, REPLACE_EXISTING);
@@ -195,6 +201,25 @@ class GatewayAccessTest {
       revokeOnNodes(readCertificate(file));
       waitUntil(() -> catchThrowable(() -> client.get("shop/absent")) != null);
       assertNotAuthorized(() -> client.get("shop/absent"));
+    }
+  }
+
+  @Test
+  void gatewayWithStaleFileRefusesRevokedCertificateItself(@TempDir Path directory)
+      throws Exception {
+    X509Certificate certificate = readCertificate(issueShopCertificate("spread"));
+    copyGatewayFiles(directory);
+    try (GatewayProcess gateway = startGateway(reserveGatewayAddress(), directory)) {
+      ServerSecurity security = gateway.findSecurity();
+      PeerCredential credential =
+          security.verifyCredential(certificate, new Authenticate("", null));
+      assertThat(security.authenticate(credential).getName()).isEqualTo("spread");
+
+      revokeOnNodes(certificate);
+
+      waitUntil(() -> catchThrowable(() -> security.authenticate(credential)) != null);
+      assertThat(catchThrowable(() -> security.authenticate(credential)))
+          .hasMessageContaining("is revoked");
     }
   }
 

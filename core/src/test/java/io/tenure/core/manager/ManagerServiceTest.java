@@ -15,6 +15,7 @@ import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.Simulation;
@@ -195,6 +196,38 @@ final class ManagerServiceTest {
     group.leader.process.kill();
     group.electLeader(1);
     assertMapStaysAt(initialVersion);
+  }
+
+  @Test
+  void judgesNodesWhileSlowSyncsKeepPausingTheLeader() {
+    nodeA.process.pause();
+    nodeB.reportSuspects(nodeA);
+    nodeC.reportSuspects(nodeA);
+    simulation.runUntil(() -> countPrimaries(getMap(), nodeA) == 0, TIMEOUT);
+    runWithSlowLeader();
+    nodeA.process.resume();
+    nodes.forEach(ModelNode::reportSuspects);
+    runWithSlowLeader();
+    assertThat(isFullyReplicated()).isTrue();
+
+    // The lost link is the second witness.
+    nodeB.reportSuspects(nodeA, nodeC);
+    nodeC.machine.losePower();
+    runWithSlowLeader();
+    assertThat(getMap().getNodes())
+        .filteredOn(NodeInfo::up)
+        .extracting(NodeInfo::name)
+        .containsExactlyInAnyOrder("a", "b");
+  }
+
+  /** Ends in a pause, and never lets the leader run for a whole grace period. */
+  private void runWithSlowLeader() {
+    for (int cycle = 0; cycle < 10; cycle++) {
+      group.leader.process.resume();
+      simulation.runFor(Duration.ofMillis(700));
+      group.leader.process.pause();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   @Test
@@ -480,6 +513,54 @@ final class ManagerServiceTest {
     nodeA.link.setReportSupplier(ServerReport::getDefaultInstance);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(received.getLast()).isEqualTo(Revocations.getDefaultInstance());
+  }
+
+  @Test
+  void keepsRevocationWhoseOnlyFileIsGone() {
+    Revocations revocations = Revocations.newBuilder().addTokenHashes("01").build();
+    ServerReport report = ServerReport.newBuilder().setRevocations(revocations).build();
+    List<Revocations> receivedByManager = new ArrayList<>();
+    group.managers.get(1).service.setRevocationListener(receivedByManager::add);
+    nodeA.link.setReportSupplier(() -> report);
+    simulation.runFor(Duration.ofSeconds(1));
+    nodeA.process.kill();
+    startNode(nodeA);
+    simulation.runFor(Duration.ofSeconds(5));
+    nodeB.process.kill();
+    group.leader.process.kill();
+    group.electLeader(1);
+    simulation.runFor(Duration.ofSeconds(1));
+    group.leader.service.installSnapshot(group.leader.service.takeSnapshot());
+
+    startNode(nodeB);
+    List<Revocations> receivedByNode = new ArrayList<>();
+    nodeB.link.setRevocationListener(receivedByNode::add);
+    simulation.runUntil(() -> nodeB.self != null, TIMEOUT);
+    assertThat(receivedByNode).containsOnly(revocations);
+    simulation.runFor(TIMEOUT);
+    assertThat(receivedByNode).containsOnly(revocations);
+    assertThat(receivedByManager).containsOnly(revocations);
+  }
+
+  @Test
+  void withdrawsNoRevocationThatTheFileOfAnAbsentNodeLists() {
+    Revocations revocations = Revocations.newBuilder().addCertificateSerialNumbers("1").build();
+    ServerReport report = ServerReport.newBuilder().setRevocations(revocations).build();
+    List<Revocations> received = new ArrayList<>();
+    nodeC.link.setRevocationListener(received::add);
+    nodeA.link.setReportSupplier(() -> report);
+    nodeB.link.setReportSupplier(() -> report);
+    simulation.runFor(Duration.ofSeconds(1));
+    nodeA.process.kill();
+    group.leader.process.kill();
+    group.electLeader(1);
+    simulation.runFor(Duration.ofSeconds(5));
+    nodeB.link.setReportSupplier(ServerReport::getDefaultInstance);
+    simulation.runFor(TIMEOUT);
+    assertThat(received).containsOnly(revocations);
+
+    startNode(nodeA);
+    simulation.runUntil(() -> received.getLast().equals(Revocations.getDefaultInstance()), TIMEOUT);
   }
 
   private void startNode(ModelNode node) {

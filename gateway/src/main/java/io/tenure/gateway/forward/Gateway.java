@@ -2,6 +2,7 @@ package io.tenure.gateway.forward;
 
 import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.manager.proto.GatewayReport;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,13 @@ public final class Gateway {
                 .setSecurity(securitySupplier.get())
                 .setClientCount(measureUsage().clientCount())
                 .build());
+  }
+
+  /**
+   * Sets the receiver of the revocations that the managers store. It needs {@link #startReporting}.
+   */
+  public void setRevocationListener(Consumer<Revocations> revocationListener) {
+    mapFollower.setRevocationListener(revocationListener);
   }
 
   /** Returns why the gateway should get no new client, or null if it is ready. */

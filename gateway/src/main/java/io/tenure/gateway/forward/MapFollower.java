@@ -1,7 +1,11 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.cluster.RevocationSets;
+import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.GatewayReport;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.EndpointKind;
@@ -23,6 +27,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +54,8 @@ final class MapFollower {
   private final BiConsumer<UUID, ClusterMap> listener;
   private @Nullable ClusterMap map;
   private @Nullable Supplier<GatewayReport> reportSupplier;
+  private Consumer<Revocations> revocationListener = _ -> {};
+  private int revocationsHash;
   private int endpointIndex;
   private int unacceptedPollCount;
   private String lastFailure = "no response";
@@ -78,6 +85,11 @@ final class MapFollower {
     this.reportSupplier = reportSupplier;
   }
 
+  /** Sets the receiver of the revocations with which the manager leader answers a report. */
+  void setRevocationListener(Consumer<Revocations> revocationListener) {
+    this.revocationListener = revocationListener;
+  }
+
   void startPoll() {
     Poll poll = new Poll();
     NodeConnection node = selectNode();
@@ -92,7 +104,10 @@ final class MapFollower {
     connection.send(new MapRequest(map == null ? 0 : map.getVersion()));
     if (reportSupplier != null && map != null) {
       AdminRequest request =
-          AdminRequest.newBuilder().setGatewayReport(reportSupplier.get()).build();
+          AdminRequest.newBuilder()
+              .setGatewayReport(
+                  reportSupplier.get().toBuilder().setRevocationsHash(revocationsHash))
+              .build();
       connection.send(new AdminMessage(0, request.toByteArray()));
     }
     loop.schedule(map == null ? ENDPOINT_TIMEOUT_NANOS : POLL_NANOS, connection::close);
@@ -117,6 +132,7 @@ final class MapFollower {
         case FrameTypes.WELCOME -> handleWelcome(Welcome.decode(body));
         case FrameTypes.REFUSAL -> recordFailure(Refusal.decode(body).message());
         case FrameTypes.MAP_UPDATE -> handleUpdate(MapUpdate.decode(body));
+        case FrameTypes.ADMIN -> handleReportReply(AdminMessage.decode(body));
         default -> {} // A client's other frames do not concern a poll.
       }
     }
@@ -137,6 +153,14 @@ final class MapFollower {
         unacceptedPollCount = 0;
         lastFailure = "no response";
         clusterId = welcome.clusterId();
+      }
+    }
+
+    private void handleReportReply(AdminMessage message) {
+      AdminReply reply = ManagerMessages.parseMessage(AdminReply.parser(), message.payload());
+      if (reply.hasRevocations() && clusterId.equals(nodes.getClusterId())) {
+        revocationsHash = RevocationSets.computeHash(reply.getRevocations());
+        revocationListener.accept(reply.getRevocations());
       }
     }
 

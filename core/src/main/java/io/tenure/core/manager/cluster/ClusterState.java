@@ -9,6 +9,8 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.NodeRecord;
 import io.tenure.core.manager.proto.RestoreChange;
+import io.tenure.core.manager.proto.RevocationChange;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.core.manager.proto.StoreRecord;
 import io.tenure.protocol.map.ClusterMap;
@@ -44,6 +46,8 @@ public final class ClusterState {
   private final ClusterMap map;
 
   private ClusterMode mode;
+  private Revocations revocations = Revocations.getDefaultInstance();
+  private int revocationsHash;
   private ByteString restoreManifestHash = ByteString.EMPTY;
   private final BitSet changedNodeIds = new BitSet();
   private final BitSet changedPartitions = new BitSet();
@@ -62,6 +66,8 @@ public final class ClusterState {
     state.restoreManifestHash = snapshot.getRestoreManifestHash();
     MapUpdate update = StoredMap.decodeMap(snapshot, state.mode);
     state.consumers.restoreFrom(snapshot);
+    state.applyRevocationChange(
+        RevocationChange.newBuilder().setAdded(snapshot.getRevocations()).build());
     state.nodes.addAll(snapshot.getNodesList());
     state.failovers.addAll(snapshot.getFailoversList());
     state.leaderHistory.restoreRecords(snapshot.getLeadersList());
@@ -78,6 +84,7 @@ public final class ClusterState {
     return consumers
         .addTo(StateSnapshot.newBuilder())
         .setBootstrap(settings)
+        .setRevocations(revocations)
         .addAllLeaders(leaderHistory.getRecords())
         .addAllNodes(nodes)
         .setMap(StoredMap.encodeMap(update))
@@ -104,6 +111,22 @@ public final class ClusterState {
 
   public ConsumerRegistry getConsumers() {
     return consumers;
+  }
+
+  /** Returns the credentials that every server refuses. The instance changes only with them. */
+  public Revocations getRevocations() {
+    return revocations;
+  }
+
+  public int getRevocationsHash() {
+    return revocationsHash;
+  }
+
+  void applyRevocationChange(RevocationChange change) {
+    revocations =
+        RevocationSets.computeDifference(
+            RevocationSets.computeUnion(revocations, change.getAdded()), change.getWithdrawn());
+    revocationsHash = RevocationSets.computeHash(revocations);
   }
 
   public LeaderHistory getLeaderHistory() {

@@ -36,6 +36,9 @@ public final class ClusterStateMachine {
         new PromotionRules(state, unlinkedNodeIds, command.getFloorCountsHosts());
     StoreRules storeRules = new StoreRules(state);
     command.getCountersList().forEach(storeRules::applyCounter);
+    if (command.hasRevocationChange()) {
+      state.applyRevocationChange(command.getRevocationChange());
+    }
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case REGISTRATION -> nodeRules.applyRegistration(change.getRegistration());

@@ -121,7 +121,10 @@ final class AdminHandler {
           submitChange(Change.newBuilder().setNewConsumersAllowed(true), () -> true, callback);
       case GATEWAY_REPORT -> {
         statusCollector.recordGateway(request.getGatewayReport());
-        callback.accept(AdminReply.getDefaultInstance());
+        callback.accept(
+            request.getGatewayReport().getRevocationsHash() == state.getRevocationsHash()
+                ? AdminReply.getDefaultInstance()
+                : AdminReply.newBuilder().setRevocations(state.getRevocations()).build());
       }
       case START_BACKUP, KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");

@@ -3,6 +3,7 @@ package io.tenure.core.manager.leader;
 import io.tenure.core.manager.Consensus;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
+import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ final class ChangeQueue {
   private final Consensus consensus;
   private final NodeLinks links;
   private final CounterRecorder counters;
-  private final List<Change> changes = new ArrayList<>();
+  private final Command.Builder nextCommand = Command.newBuilder();
   private final List<Callback> callbacks = new ArrayList<>();
   private final long leaderId;
   private boolean stopped;
@@ -46,8 +47,14 @@ final class ChangeQueue {
     if (callbacks.isEmpty()) {
       loop.defer(this::writeEntry);
     }
-    changes.addAll(newChanges);
+    nextCommand.addAllChanges(newChanges);
     callbacks.add(callback);
+  }
+
+  /** Submits {@code change}, of which at most one may be uncommitted. */
+  void submitRevocationChange(RevocationChange change, Callback callback) {
+    nextCommand.setRevocationChange(change);
+    submitChanges(List.of(), callback);
   }
 
   /** Discards queued changes and suppresses all later callbacks. */
@@ -57,15 +64,14 @@ final class ChangeQueue {
 
   private void writeEntry() {
     Command command =
-        Command.newBuilder()
+        nextCommand
             .setLeaderId(leaderId)
             .setFloorCountsHosts(true)
-            .addAllChanges(changes)
             .addAllCounters(counters.takeCountersForEntry(loop.getNanos()))
             .addAllUnlinkedNodeIds(links.getUnlinkedNodeIds())
             .build();
     List<Callback> entryCallbacks = List.copyOf(callbacks);
-    changes.clear();
+    nextCommand.clear();
     callbacks.clear();
     if (!stopped) {
       consensus.replicate(

@@ -87,7 +87,7 @@ public final class Leader {
     counters = new CounterRecorder(state, links, loop.getNanos());
     queue = new ChangeQueue(loop, consensus, links, counters);
     publisher = new MapPublisher(loop, state);
-    revocations = new RevocationRelay(state, links);
+    revocations = new RevocationRelay(state, queue);
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     suppressor = new Suppressor(state, links, history, queue);
@@ -152,6 +152,7 @@ public final class Leader {
     change.previousConfigs().forEach(this::markAffected);
     change.partitions().forEach(partition -> markAffected(state.getConfig(partition)));
     for (NodeInfo node : change.previousNodes()) {
+      revocations.onNodesChanged();
       NodeSession session = links.findLastSession(node.id());
       if (session != null && node.up() && state.isFailed(node.toMember())) {
         publisher.cancelLargeDeltas(session);
@@ -206,7 +207,7 @@ public final class Leader {
     }
     if (heartbeat.hasReport()) {
       session.report = heartbeat.getReport().toBuilder().clearRevocations().build();
-      revocations.recordReport(session, heartbeat.getReport().getRevocations());
+      revocations.recordReport(member, heartbeat.getReport().getRevocations());
     }
     if (heartbeat.hasReplicas()) {
       session.replicas = heartbeat.getReplicas();
@@ -263,6 +264,7 @@ public final class Leader {
     recovery.evaluatePartitions(loop.getNanos());
     stalls.evaluatePartitions(loop.getNanos());
     submitPlan();
+    revocations.submitChange();
     raiseFeatureLevel();
     if (counters.needsEntry(loop.getNanos())) {
       queue.submitChanges(List.of(), _ -> {});

@@ -12,6 +12,7 @@ import io.tenure.core.manager.proto.Command;
 import io.tenure.core.manager.proto.Leadership;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
   private final ClusterStateMachine stateMachine = new ClusterStateMachine();
   private final Set<NodeSession> sessions = new LinkedHashSet<>();
   private List<Address> announcedMembers = List.of();
+  private Consumer<Revocations> revocationListener = _ -> {};
   private boolean leading;
   private boolean sweepScheduled;
   private @Nullable Leader leader;
@@ -71,10 +74,18 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
     return leader == null ? null : leader.getStatus();
   }
 
+  /** Sets the receiver of the stored revocations, before the first command. */
+  public void setRevocationListener(Consumer<Revocations> revocationListener) {
+    this.revocationListener = revocationListener;
+  }
+
   @Override
   public void applyCommand(byte[] command) {
-    MapChange change =
-        stateMachine.applyCommand(ManagerMessages.parseMessage(Command.parser(), command));
+    Command parsedCommand = ManagerMessages.parseMessage(Command.parser(), command);
+    MapChange change = stateMachine.applyCommand(parsedCommand);
+    if (parsedCommand.hasRevocationChange()) {
+      announceRevocations();
+    }
     if (leader == null) {
       startLeaderIfReady();
     } else if (!change.isEmpty()) {
@@ -91,6 +102,7 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
   public void installSnapshot(byte[] snapshot) {
     stopLeader();
     stateMachine.installSnapshot(snapshot);
+    announceRevocations();
     startLeaderIfReady();
   }
 
@@ -130,6 +142,13 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
         session.close();
       }
     };
+  }
+
+  private void announceRevocations() {
+    ClusterState state = stateMachine.findState();
+    if (state != null) {
+      revocationListener.accept(state.getRevocations());
+    }
   }
 
   private void prepareRelay(NodeSession session, Connection connection, Hello hello) {

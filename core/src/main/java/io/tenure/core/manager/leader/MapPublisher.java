@@ -134,10 +134,13 @@ final class MapPublisher {
     }
     if (session.attachPending && session.member != null) {
       session.attachPending = false;
+      session.sentRevocations = state.getRevocations();
       session.sendMessage(
           LinkMessage.newBuilder()
               .setAttachReply(
-                  AttachReply.newBuilder().setMember(ManagerMessages.toMemberId(session.member))));
+                  AttachReply.newBuilder()
+                      .setMember(ManagerMessages.toMemberId(session.member))
+                      .setRevocations(state.getRevocations())));
     }
     return byteCount;
   }

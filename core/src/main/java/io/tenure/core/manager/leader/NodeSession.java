@@ -31,7 +31,6 @@ public final class NodeSession {
   long sentMapLeaderId;
   ServerReport report = ServerReport.getDefaultInstance();
   ReplicaReport replicas = ReplicaReport.getDefaultInstance();
-  Revocations revocations = Revocations.getDefaultInstance();
   @Nullable Revocations sentRevocations;
   List<MemberId> suspects = List.of();
   List<MemberId> laggingPeers = List.of();

@@ -1,68 +1,119 @@
 package io.tenure.core.manager.leader;
 
+import static io.tenure.core.manager.cluster.RevocationSets.computeDifference;
+import static io.tenure.core.manager.cluster.RevocationSets.computeUnion;
+import static io.tenure.core.manager.cluster.RevocationSets.limitAdditions;
+
 import io.tenure.core.manager.cluster.ClusterState;
+import io.tenure.core.manager.cluster.RevocationSets;
 import io.tenure.core.manager.proto.HeartbeatReply;
+import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.core.manager.proto.Revocations;
+import io.tenure.protocol.map.Member;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Tells every node what any node's access file revokes, so that one stale file admits no revoked
- * credential.
+ * Stores what any node's access file revokes, and tells every node, so that no stale file admits a
+ * revoked credential.
+ *
+ * <p>A file that lacks a revocation may be stale, also on all nodes. So one is withdrawn only after
+ * a running node has seen it leave its file, and once no node's file lists it.
  */
 final class RevocationRelay {
-  private final ClusterState state;
-  private final NodeLinks links;
-  private Revocations revocations = Revocations.getDefaultInstance();
-  private boolean outdated = true;
+  private static final Logger logger = LoggerFactory.getLogger(RevocationRelay.class);
+  private static final Revocations NONE = Revocations.getDefaultInstance();
 
-  RevocationRelay(ClusterState state, NodeLinks links) {
+  /** The limit of each list, with which both fit in one log entry and in one frame. */
+  private static final int MAX_STORED_COUNT = 30_000;
+
+  private record Report(Member sender, Revocations revocations) {}
+
+  private final ClusterState state;
+  private final ChangeQueue queue;
+  private final Map<Integer, Report> reportsByNodeId = new HashMap<>();
+
+  /** What has left the file of a running node, and has entered none since. */
+  private Revocations removedFromFiles = NONE;
+
+  private boolean outdated;
+  private boolean changePending;
+
+  RevocationRelay(ClusterState state, ChangeQueue queue) {
     this.state = state;
-    this.links = links;
+    this.queue = queue;
   }
 
-  /**
-   * A lost link alone withdraws nothing, so the union shrinks only when some node reports again.
-   */
-  void recordReport(NodeSession session, Revocations reported) {
-    session.revocations = reported;
+  void recordReport(Member sender, Revocations reported) {
+    Report report = new Report(sender, reported);
+    Report previous = reportsByNodeId.put(sender.nodeId(), report);
+    if (report.equals(previous)) {
+      return;
+    }
+    Revocations earlier =
+        previous != null && previous.sender.equals(sender) ? previous.revocations : NONE;
+    removedFromFiles =
+        computeDifference(
+            computeUnion(removedFromFiles, computeDifference(earlier, reported)),
+            computeDifference(reported, earlier));
     outdated = true;
   }
 
-  HeartbeatReply createReply(NodeSession session) {
-    // A new leader may not have heard the nodes with the newest file yet.
-    if (links.isInGracePeriod()) {
-      return HeartbeatReply.getDefaultInstance();
-    }
-    if (outdated) {
-      outdated = false;
-      updateRevocations();
-    }
-    if (revocations.equals(session.sentRevocations)) {
-      return HeartbeatReply.getDefaultInstance();
-    }
-    session.sentRevocations = revocations;
-    return HeartbeatReply.newBuilder().setRevocations(revocations).build();
+  /** A withdrawal may have waited for a node that is now removed. */
+  void onNodesChanged() {
+    outdated |= !removedFromFiles.equals(NONE);
   }
 
-  private void updateRevocations() {
-    Set<String> tokenHashes = new TreeSet<>();
-    Set<String> serialNumbers = new TreeSet<>();
+  /** Brings the stored revocations up to date with the reports. */
+  void submitChange() {
+    if (!outdated || changePending) {
+      return;
+    }
+    outdated = false;
+    Set<Revocations> distinctReports = new LinkedHashSet<>();
+    boolean reportMissing = false;
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
-      NodeSession session = links.findLinkedSession(nodeId);
-      if (session != null) {
-        tokenHashes.addAll(session.revocations.getTokenHashesList());
-        serialNumbers.addAll(session.revocations.getCertificateSerialNumbersList());
+      if (!state.isLostForGood(nodeId)) {
+        Report report = reportsByNodeId.get(nodeId);
+        reportMissing |= report == null || !state.isCurrent(report.sender);
+        distinctReports.add(report == null ? NONE : report.revocations);
       }
     }
-    Revocations union =
-        Revocations.newBuilder()
-            .addAllTokenHashes(tokenHashes)
-            .addAllCertificateSerialNumbers(serialNumbers)
-            .build();
-    // An unchanged instance keeps the comparison in each reply cheap.
-    if (!union.equals(revocations)) {
-      revocations = union;
+    Revocations listed = distinctReports.stream().reduce(NONE, RevocationSets::computeUnion);
+    Revocations unlisted = reportMissing ? NONE : computeDifference(removedFromFiles, listed);
+    Revocations withdrawn = limitAdditions(unlisted, NONE, MAX_STORED_COUNT);
+    Revocations missing = computeDifference(listed, state.getRevocations());
+    Revocations added = limitAdditions(missing, state.getRevocations(), MAX_STORED_COUNT);
+    if (!added.equals(missing)) {
+      logger.error(
+          "The managers store at most {} revoked tokens and as many certificates. The others are"
+              + " refused only where the access file lists them; remove the expired ones from it",
+          MAX_STORED_COUNT);
     }
+    if (!added.equals(NONE) || !withdrawn.equals(NONE)) {
+      changePending = true;
+      removedFromFiles = computeDifference(removedFromFiles, withdrawn);
+      queue.submitRevocationChange(
+          RevocationChange.newBuilder().setAdded(added).setWithdrawn(withdrawn).build(),
+          applied -> {
+            changePending = false;
+            outdated = true;
+            if (!applied) {
+              removedFromFiles = computeUnion(removedFromFiles, withdrawn);
+            }
+          });
+    }
+  }
+
+  HeartbeatReply createReply(NodeSession session) {
+    if (state.getRevocations().equals(session.sentRevocations)) {
+      return HeartbeatReply.getDefaultInstance();
+    }
+    session.sentRevocations = state.getRevocations();
+    return HeartbeatReply.newBuilder().setRevocations(state.getRevocations()).build();
   }
 }

@@ -209,7 +209,7 @@ public final class NetworkManagerLink implements ManagerLink {
     this.reportSupplier = reportSupplier;
   }
 
-  /** Sets the receiver of what the nodes' access files revoke. */
+  /** Sets the receiver of the revocations that the managers store. */
   public void setRevocationListener(Consumer<Revocations> revocationListener) {
     this.revocationListener = revocationListener;
   }
@@ -309,7 +309,12 @@ public final class NetworkManagerLink implements ManagerLink {
   private void handleAttachReply(AttachReply reply) {
     recordReply();
     switch (reply.getOutcomeCase()) {
-      case MEMBER -> completeAttach(ManagerMessages.toMember(reply.getMember()));
+      case MEMBER -> {
+        if (reply.hasRevocations()) {
+          revocationListener.accept(reply.getRevocations());
+        }
+        completeAttach(ManagerMessages.toMember(reply.getMember()));
+      }
       case BASE_INCARNATION -> sendAttachRequest(reply.getBaseIncarnation());
       case CONFLICT, CLONE_CONFLICT -> {
         conflictDeadlineNanos =
