@@ -22,5 +22,5 @@ It does not model a sole voter's learners, or the comparison at a barrier.
 **What remains.** If every store with an entry is rolled back or declared lost, the rest equals a valid older group. The nodes then detect the loss.
 
 **Tests.** `StartupRecoveryTest`: `waitsForTheFifthReportAfterTwoRollbacks`, `countsNoReportFromAnEmptyManagerAtAReplacedAddress` and `haltsAtTheBarrierOfALongerHistoryThatReplacesIt`, each with a broken variant.
-Two older variants, which remove the check of appends and of a barrier's position, now also remove the new comparison. With it in place their scenarios still halt the intact manager,
-so neither older check has a scenario of its own any more.
+Two older variants, which remove the check of appends and of a barrier's position, now also remove the new comparison. With it in place their scenarios still halt the intact manager.
+`ForkedLeaderTest` therefore sends a single append or barrier, and has a variant for each older check alone.

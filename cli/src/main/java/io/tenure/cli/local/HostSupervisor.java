@@ -2,7 +2,6 @@ package io.tenure.cli.local;
 
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.server.process.ConfigurationException;
-import io.tenure.server.process.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,7 +26,7 @@ public final class HostSupervisor implements AutoCloseable {
 
   private final Path clusterFile;
   private final String hostName;
-  private final DataDirectory directory;
+  private final HostLock lock;
   private final Consumer<String> eventSink;
 
   /** The managers, the nodes and the gateways. */
@@ -49,7 +48,7 @@ public final class HostSupervisor implements AutoCloseable {
         Stream.of(processes.createManagers(), processes.createNodes(), processes.createGateways())
             .map(group -> group.stream().map(Restarter::new).toList())
             .toList();
-    this.directory = DataDirectory.lockDirectory(processes.dataDirectory());
+    this.lock = new HostLock(processes.dataDirectory());
   }
 
   /**
@@ -76,7 +75,7 @@ public final class HostSupervisor implements AutoCloseable {
       return;
     }
     closed = true;
-    try (directory) {
+    try (lock) {
       stopProcesses();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -87,6 +86,7 @@ public final class HostSupervisor implements AutoCloseable {
     if (closed) {
       return false;
     }
+    lock.renewLock();
     List<Restarter> restarters = groups.stream().flatMap(List::stream).toList();
     for (Restarter restarter : restarters) {
       restarter.pollProcess(System.nanoTime());

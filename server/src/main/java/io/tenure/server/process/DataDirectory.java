@@ -68,7 +68,7 @@ public final class DataDirectory implements Closeable {
   }
 
   /** See {@link FileSystemDirectory#checkPath}. Thread-safe. */
-  void checkPath() throws IOException {
+  public void checkPath() throws IOException {
     directory.checkPath();
   }
 

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +26,19 @@ public final class ManagerProcess extends ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ManagerProcess.class);
 
   private final ManagerConfig config;
+  private final UnaryOperator<Directory> directoryDecorator;
   private volatile @Nullable Parts parts;
+  private boolean diskWasFull;
 
   /** What monitoring may read, on {@code loop} only. */
   public record Parts(NettyEventLoop loop, RaftManager raft, ManagerService service) {}
 
-  private ManagerProcess(ManagerConfig config, @Nullable ServerSecurity security) {
+  private ManagerProcess(
+      ManagerConfig config,
+      @Nullable ServerSecurity security,
+      UnaryOperator<Directory> directoryDecorator) {
     super(security);
+    this.directoryDecorator = directoryDecorator;
     this.config = config;
   }
 
@@ -42,6 +50,15 @@ public final class ManagerProcess extends ServerProcess {
   /** Locks the data directory and starts in the background; see {@link #getTermination}. */
   public static ManagerProcess start(ManagerConfig config, SecurityConfig securityConfig)
       throws IOException {
+    return start(config, securityConfig, UnaryOperator.identity());
+  }
+
+  /** Starts a manager whose store is in the result of {@code directoryDecorator}. */
+  static ManagerProcess start(
+      ManagerConfig config,
+      SecurityConfig securityConfig,
+      UnaryOperator<Directory> directoryDecorator)
+      throws IOException {
     ServerSecurity security =
         securityConfig.loadSecurity(CertificateKind.MANAGER, config.listenAddress());
     Ports.checkAvailable(config.listenAddress());
@@ -49,8 +66,9 @@ public final class ManagerProcess extends ServerProcess {
       throw new ConfigurationException(
           "data directory %s belongs to a node".formatted(config.dataDirectory()));
     }
-    ManagerProcess process = new ManagerProcess(config, security);
-    process.startThread("manager", DataDirectory.lockDirectory(config.dataDirectory()));
+    ManagerProcess process = new ManagerProcess(config, security, directoryDecorator);
+    process.startThread(
+        "manager", openWithDiskSpace(() -> DataDirectory.lockDirectory(config.dataDirectory())));
     return process;
   }
 
@@ -65,8 +83,13 @@ public final class ManagerProcess extends ServerProcess {
       throws IOException {
     NettyEventLoop loop = runtime.getLoop();
     Network network = runtime.createNetwork(findSecurity());
-    Directory directory =
+    FileSystemDirectory raftDirectory =
         FileSystemDirectory.open(config.dataDirectory().resolve(ManagerConfig.RAFT_DIRECTORY));
+    Directory directory = directoryDecorator.apply(raftDirectory);
+    if (diskWasFull) {
+      // A member that failed again at once would only disturb the group.
+      RaftManager.checkDiskSpace(directory);
+    }
     ServerReport report =
         ServerReport.newBuilder()
             .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
@@ -78,11 +101,28 @@ public final class ManagerProcess extends ServerProcess {
               raft.setReportSupplier(() -> addSecurityStatus(report));
               resources.add(raft);
               ManagerService service = new ManagerService(loop, network, raft, config.settings());
+              ServerSecurity security = findSecurity();
+              if (security != null) {
+                service.setRevocationListener(security::setClusterRevocations);
+              }
               raft.start(config.listenAddress(), service, service);
               parts = new Parts(loop, raft, service);
               return raft;
             }));
     LOG.info("Listening on {} with data in {}", config.listenAddress(), config.dataDirectory());
-    runtime.awaitAny(stopRequest);
+    while (!stopRequest.isDone()) {
+      runtime.awaitAny(
+          stopRequest,
+          new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS));
+      // An empty manager touches no file, and so would not notice that its volume was mounted.
+      raftDirectory.checkPath();
+    }
+  }
+
+  @Override
+  boolean prepareRestart(Throwable failure) throws IOException {
+    parts = null;
+    diskWasFull = awaitDiskSpace(failure);
+    return diskWasFull;
   }
 }

@@ -10,13 +10,11 @@ import io.tenure.runtime.Network;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
-import io.tenure.storage.DiskErrors;
 import io.tenure.storage.log.DiskFullException;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess extends ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration DISK_SPACE_RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final NodeDirectory directory;
@@ -76,7 +73,8 @@ public final class NodeProcess extends ServerProcess {
         securityConfig.loadSecurity(
             CertificateKind.NODE, config.listenAddress(), config.advertisedAddress().host());
     Ports.checkAvailable(config.listenAddress());
-    NodeDirectory directory = openDirectory(config);
+    NodeDirectory directory =
+        openWithDiskSpace(() -> NodeDirectory.open(config.dataDirectory(), config.name()));
     NodeProcess process = new NodeProcess(config, security, directory, startListener);
     process.startThread(config.name(), directory);
     return process;
@@ -211,32 +209,5 @@ public final class NodeProcess extends ServerProcess {
   private static boolean needsReopening(@Nullable Throwable failure) {
     return failure != null
         && (failure instanceof DiskFullException || needsReopening(failure.getCause()));
-  }
-
-  private static NodeDirectory openDirectory(NodeConfig config) throws IOException {
-    while (true) {
-      try {
-        return NodeDirectory.open(config.dataDirectory(), config.name());
-      } catch (IOException failure) {
-        if (!awaitDiskSpace(failure)) {
-          throw failure;
-        }
-      }
-    }
-  }
-
-  /** Delays the next attempt to start and returns true, if a full disk caused {@code failure}. */
-  private static boolean awaitDiskSpace(Throwable failure) throws InterruptedIOException {
-    if (!DiskErrors.reportsFullDisk(failure)) {
-      return false;
-    }
-    LOG.warn("The start-up waits for disk space: {}", failure.getMessage());
-    try {
-      Thread.sleep(DISK_SPACE_RETRY_INTERVAL);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while the start-up waited for disk space");
-    }
-    return true;
   }
 }

@@ -2,15 +2,20 @@ package io.tenure.server.process;
 
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.server.security.ServerSecurity;
+import io.tenure.storage.DiskErrors;
 import io.tenure.storage.disk.NativeCalls;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The life cycle of a node, manager or gateway: one thread starts it, waits, and releases its
@@ -19,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 public abstract class ServerProcess implements AutoCloseable {
   static {
     NativeCalls.disableMessageTranslation();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+  private static final Duration DISK_SPACE_RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Opens a resource on disk. */
+  interface Opener<T> {
+    T open() throws IOException;
   }
 
   private final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
@@ -89,6 +102,34 @@ public abstract class ServerProcess implements AutoCloseable {
   /** Returns whether to start again, on a new runtime, after {@code failure}. */
   boolean prepareRestart(Throwable failure) throws IOException {
     return false;
+  }
+
+  /** Repeats {@code opener} for as long as it fails on a full disk. */
+  static <T> T openWithDiskSpace(Opener<T> opener) throws IOException {
+    while (true) {
+      try {
+        return opener.open();
+      } catch (IOException failure) {
+        if (!awaitDiskSpace(failure)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Delays the next attempt to start and returns true, if a full disk caused {@code failure}. */
+  static boolean awaitDiskSpace(Throwable failure) throws InterruptedIOException {
+    if (!DiskErrors.reportsFullDisk(failure)) {
+      return false;
+    }
+    LOG.warn("The start-up waits for disk space: {}", failure.getMessage());
+    try {
+      Thread.sleep(DISK_SPACE_RETRY_INTERVAL);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while the start-up waited for disk space");
+    }
+    return true;
   }
 
   protected final void startThread(String serverName, Closeable dataDirectory) {

@@ -56,12 +56,21 @@ final class DurableRaftStore implements RaftStore {
 
   /** Returns null if {@code file} is absent or damaged. */
   static @Nullable DurableRaftStore recover(RaftLogFile file) throws IOException {
+    return replayBatches(file, file.recoverBatches(), /* rewriteNeeded= */ false);
+  }
+
+  /** Like {@link #recover}, but changes no file before the first {@link #flush}. */
+  static @Nullable DurableRaftStore read(RaftLogFile file) throws IOException {
+    return replayBatches(file, file.readBatches(), /* rewriteNeeded= */ true);
+  }
+
+  private static @Nullable DurableRaftStore replayBatches(
+      RaftLogFile file, List<byte[]> batches, boolean rewriteNeeded) throws IOException {
     DurableRaftStore store = new DurableRaftStore(file);
-    List<byte[]> batches = file.recoverBatches();
     for (byte[] batch : batches) {
       RaftProto.StoreBatch.parseFrom(batch).getRecordsList().forEach(store::applyRecord);
     }
-    store.rewriteNeeded = false;
+    store.rewriteNeeded = rewriteNeeded;
     return batches.isEmpty() ? null : store;
   }
 

@@ -97,6 +97,11 @@ final class GroupBootstrap {
       throw new GroupException(
           "manager %s was replaced; restart it with an empty data directory".formatted(address));
     }
+    if (response.getStoreUnreadable()) {
+      throw new GroupException(
+          "manager %s cannot read its %s, which may belong to a cluster; repair its disk"
+              .formatted(address, RaftLogFile.NAME));
+    }
     if (!response.getClusterId().isEmpty()) {
       throw new AlreadyInitializedException(address, UUID.fromString(response.getClusterId()));
     }

@@ -24,6 +24,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The calls to managers that make up one operation of a {@link GroupClient}, under one deadline.
@@ -76,6 +77,15 @@ final class GroupCalls {
     call.addressFixed = true;
     call.startAttempt();
     return call.result;
+  }
+
+  /** Returns the leader that {@code response} names, and then the group's addresses. */
+  static List<Address> listNamedAddresses(GroupResponse response) {
+    return Stream.concat(
+            Stream.of(response.getLeaderAddress()).filter(address -> !address.isEmpty()),
+            response.getManagerAddressesList().stream())
+        .map(GroupMember::decodeAddress)
+        .toList();
   }
 
   private final class RepeatedCall implements ConnectionHandler {
@@ -154,9 +164,7 @@ final class GroupCalls {
 
     private void handleResponse(GroupResponse response) {
       if (!addressFixed) {
-        response
-            .getManagerAddressesList()
-            .forEach(address -> addresses.add(GroupMember.decodeAddress(address)));
+        addresses.addAll(listNamedAddresses(response));
       }
       attemptCleanup.run();
       if (!response.getError().isEmpty()) {

@@ -157,16 +157,20 @@ public final class GroupClient {
         newManager.getPhase() == RaftProto.Phase.EMPTY
             && (newManager.getClusterId().isEmpty()
                 || newManager.getClusterId().equals(leader.getClusterId()));
-    if (!empty && !leader.getManagerAddressesList().contains(replacement.getNewAddress())) {
+    // A voter that is being replaced can take its place back.
+    if (!empty
+        && !leader.getManagerAddressesList().contains(replacement.getNewAddress())
+        && !leader.getVoterAddressesList().contains(replacement.getNewAddress())) {
       throw new GroupException(
           "new manager %s holds cluster state; restart it with an empty data directory"
               .formatted(replacement.getNewAddress()));
     }
     return calls.callUntil(
-        getManagerAddresses(leader),
+        GroupCalls.listNamedAddresses(leader),
         GroupRequest.newBuilder().setReplacement(replacement).build(),
         response ->
-            response.getVoterAddressesList().contains(replacement.getNewAddress())
+            response.getManagerAddressesList().contains(replacement.getNewAddress())
+                && response.getVoterAddressesList().contains(replacement.getNewAddress())
                 && !response.getVoterAddressesList().contains(replacement.getOldAddress()),
         "manager %s did not replace %s"
             .formatted(replacement.getNewAddress(), replacement.getOldAddress()));

@@ -3,6 +3,7 @@ package io.tenure.server.raft;
 import io.tenure.core.manager.ConsensusStateMachine;
 import io.tenure.core.manager.proto.SecurityStatus;
 import io.tenure.core.manager.proto.ServerReport;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.runtime.Address;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * EMPTY       -> PREPARED     first phase of bootstrap
  * PREPARED    -> WAITING      second phase, or an envelope from a manager that had it
  * (start)     -> WAITING      an intact store exists
+ * EMPTY       -> WAITING      an unreadable store has become readable
  * WAITING     -> CATCHING_UP  barrier or cold start, see {@link StartupRecovery}
  * EMPTY       -> CATCHING_UP  barrier, after the leader added this manager as a learner
  * CATCHING_UP -> CURRENT      the log reached the barrier or the vote floor
@@ -53,6 +55,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupParticipant.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MIN_WAIT_WARNING_TICKS = 10;
+  private static final long READ_RETRY_TICKS = 10;
 
   private final EventLoop loop;
   private final RaftLogFile file;
@@ -78,6 +81,13 @@ final class GroupParticipant implements RaftReplica.Listener {
   private @Nullable GroupSupervisor supervisor;
   private Set<Address> reportTargets = new LinkedHashSet<>();
   private long tickCount;
+
+  /**
+   * Whether a read error hides the store. That may be temporary, so the file stays in place, in
+   * phase EMPTY, until a leader has committed this manager's new id.
+   */
+  private boolean storeUnreadable;
+
   private boolean broadcastPending;
   private boolean closed;
 
@@ -103,7 +113,24 @@ final class GroupParticipant implements RaftReplica.Listener {
   }
 
   void start() throws IOException {
-    store = DurableRaftStore.recover(file);
+    openStore();
+    loop.execute(this::runTick);
+  }
+
+  private void openStore() throws IOException {
+    try {
+      store = DurableRaftStore.recover(file);
+    } catch (UnreadableDataException e) {
+      if (!storeUnreadable) {
+        LOGGER.warn(
+            "This manager waits until it can read its store, or until a leader has replaced that:"
+                + " {}",
+            e.getMessage());
+      }
+      storeUnreadable = true;
+      return;
+    }
+    storeUnreadable = false;
     if (getPhase() == Phase.REPLACED) {
       logReplacement();
     } else if (store != null && store.getIdentity().getActive()) {
@@ -113,7 +140,6 @@ final class GroupParticipant implements RaftReplica.Listener {
           "This manager has no cluster state: waiting for `tenure init` or for the leader of an"
               + " existing group");
     }
-    loop.execute(this::runTick);
   }
 
   void close() throws IOException {
@@ -181,6 +207,10 @@ final class GroupParticipant implements RaftReplica.Listener {
     return store == null ? null : store.getIdentity();
   }
 
+  boolean isStoreUnreadable() {
+    return storeUnreadable;
+  }
+
   long getProcessId() {
     return peers.getLocalNonce().getProcessId();
   }
@@ -195,7 +225,7 @@ final class GroupParticipant implements RaftReplica.Listener {
 
   /** Stores {@code identity}, unless this manager has one or has had one. */
   void prepareBootstrap(RaftProto.Identity identity) {
-    if (store == null && replicatedState == null && !closed) {
+    if (store == null && !storeUnreadable && replicatedState == null && !closed) {
       store = DurableRaftStore.create(file, identity.toBuilder().setActive(false).build());
     }
   }
@@ -219,7 +249,7 @@ final class GroupParticipant implements RaftReplica.Listener {
    * @throws GroupException if it does not wait for that store
    */
   boolean declareLost(Address address) {
-    if (recovery == null || getPhase() != Phase.WAITING) {
+    if (recovery == null || isFollowingLeader()) {
       return false;
     }
     List<MemberReport> reports = collectReports();
@@ -231,6 +261,13 @@ final class GroupParticipant implements RaftReplica.Listener {
     // The peers may need the declaration, and this manager's start may end at its next step.
     broadcastReport();
     return true;
+  }
+
+  /**
+   * Without a leader, a member that runs Raft may be unable to catch up, and needs a cold start.
+   */
+  private boolean isFollowingLeader() {
+    return replica != null && replica.getLeader() != null;
   }
 
   private List<String> listAwaitedAddresses(StartupRecovery activeRecovery) {
@@ -267,11 +304,18 @@ final class GroupParticipant implements RaftReplica.Listener {
       return;
     }
     loop.schedule(TICK_NANOS, this::runTick);
+    if (storeUnreadable && (tickCount + 1) % READ_RETRY_TICKS == 0) {
+      try {
+        openStore();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     links.closeIdleLinks();
     peers.expireReports();
     advanceRecovery();
     requestBroadcast();
-    if (++tickCount % waitWarningTicks == 0 && recovery != null && getPhase() == Phase.WAITING) {
+    if (++tickCount % waitWarningTicks == 0 && recovery != null && !isFollowingLeader()) {
       LOGGER.warn(
           "Manager {} needs a leader, or reports from the stores of all managers and of a majority,"
               + " to start. It waits for {}. Start each with its data directory or, if that is"
@@ -383,6 +427,12 @@ final class GroupParticipant implements RaftReplica.Listener {
     } else if (result.getRemoved()) {
       discardStore("was removed from the manager group");
     } else if (replica == null) {
+      if (storeUnreadable) {
+        LOGGER.warn(
+            "The unreadable store is renamed to {}; this manager copies the state from the others",
+            RaftLogFile.DAMAGED_NAME);
+        renameStoreFile(RaftLogFile.DAMAGED_NAME);
+      }
       if (store == null) {
         store =
             DurableRaftStore.create(
@@ -490,8 +540,13 @@ final class GroupParticipant implements RaftReplica.Listener {
     localMember =
         new GroupMember(loop.getRandom().nextLong(), Objects.requireNonNull(localMember).address());
     reportTargets.clear();
+    renameStoreFile(RaftLogFile.REMOVED_NAME);
+  }
+
+  private void renameStoreFile(String newName) {
+    storeUnreadable = false;
     try {
-      file.discardFile();
+      file.renameFile(newName);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -123,6 +123,7 @@ final class GroupRequestHandler implements ConnectionHandler {
     response
         .setWallMillis(loop.getWallMillis())
         .setPhase(participant.getPhase())
+        .setStoreUnreadable(participant.isStoreUnreadable())
         .setProcessId(participant.getProcessId())
         .setClusterId(participant.getClusterId());
     participant
@@ -133,6 +134,10 @@ final class GroupRequestHandler implements ConnectionHandler {
       response.setDefinition(identity.getDefinition());
     }
     RaftReplica replica = participant.getReplica();
+    GroupMember leader = replica == null ? null : replica.getLeader();
+    if (leader != null) {
+      response.setLeaderAddress(leader.address().toString());
+    }
     if (replica != null && replica.isLeader()) {
       response.setLeader(true);
       replica

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class RaftLogFile implements Closeable {
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 36;
   private static final int BATCH_OVERHEAD_BYTES = 2 * Integer.BYTES;
+  private static final int SPARE_BYTES = 1 << 20;
 
   private final Directory directory;
   private @Nullable DiskFile file;
@@ -53,13 +55,11 @@ final class RaftLogFile implements Closeable {
    * damaged file is renamed to {@link #DAMAGED_NAME}.
    */
   List<byte[]> recoverBatches() throws IOException {
-    if (!directory.listFiles().contains(NAME)) {
+    if (!exists()) {
       return List.of();
     }
-    DiskFile openedFile = directory.openFile(NAME);
-    file = openedFile;
-    byte[] content = new byte[Math.toIntExact(openedFile.getSize())];
-    openedFile.read(0, ByteBuffer.wrap(content));
+    byte[] content = readContent();
+    DiskFile openedFile = Objects.requireNonNull(file);
     List<byte[]> batches = List.of();
     try {
       batches = decodeContent(content);
@@ -78,11 +78,45 @@ final class RaftLogFile implements Closeable {
           NAME,
           DAMAGED_NAME,
           e.getMessage());
-      close();
-      directory.renameFile(NAME, DAMAGED_NAME);
+      renameFile(DAMAGED_NAME);
+      return batches;
     }
     directory.sync();
     return batches;
+  }
+
+  /**
+   * Like {@link #recoverBatches}, but changes no file. The next write must be {@link
+   * #replaceContent}.
+   */
+  List<byte[]> readBatches() throws IOException {
+    try {
+      return exists() ? decodeContent(readContent()) : List.of();
+    } catch (MalformedDataException e) {
+      LOGGER.warn("{} is damaged: {}", NAME, e.getMessage());
+      return List.of();
+    } finally {
+      close();
+    }
+  }
+
+  /** Throws unless the disk takes a rewrite of the file and {@link #SPARE_BYTES} more. */
+  void checkDiskSpace() throws IOException {
+    long requiredBytes = SPARE_BYTES;
+    if (exists()) {
+      try (DiskFile logFile = directory.openFile(NAME)) {
+        requiredBytes += logFile.getSize();
+      }
+    }
+    // The free space does not show a quota, and zeros may take no space.
+    byte[] content = new byte[Math.toIntExact(requiredBytes)];
+    new SplittableRandom(0).nextBytes(content);
+    try (DiskFile probeFile = directory.openFile(TEMPORARY_NAME)) {
+      probeFile.write(0, ByteBuffer.wrap(content));
+      probeFile.sync();
+    } finally {
+      directory.deleteFile(TEMPORARY_NAME);
+    }
   }
 
   /** Durably appends {@code batch}. */
@@ -108,11 +142,11 @@ final class RaftLogFile implements Closeable {
     directory.sync();
   }
 
-  /** Renames the file to {@link #REMOVED_NAME}, since it may have entries that the leader lost. */
-  void discardFile() throws IOException {
+  /** Keeps the file as {@code newName}, since it may have entries that the leader lost. */
+  void renameFile(String newName) throws IOException {
     close();
-    if (directory.listFiles().contains(NAME)) {
-      directory.renameFile(NAME, REMOVED_NAME);
+    if (exists()) {
+      directory.renameFile(NAME, newName);
     }
     directory.sync();
   }
@@ -123,6 +157,18 @@ final class RaftLogFile implements Closeable {
       file.close();
       file = null;
     }
+  }
+
+  private boolean exists() throws IOException {
+    return directory.listFiles().contains(NAME);
+  }
+
+  private byte[] readContent() throws IOException {
+    close();
+    file = directory.openFile(NAME);
+    byte[] content = new byte[Math.toIntExact(file.getSize())];
+    file.read(0, ByteBuffer.wrap(content));
+    return content;
   }
 
   private void syncFile(DiskFile openedFile) throws IOException {

@@ -59,6 +59,13 @@ public final class RaftManager implements Consensus, Closeable {
     this.snapshotInterval = snapshotInterval;
   }
 
+  /**
+   * Throws unless {@code directory}, in which no manager runs, has space for a manager's writes.
+   */
+  public static void checkDiskSpace(Directory directory) throws IOException {
+    new RaftLogFile(directory).checkDiskSpace();
+  }
+
   /** Sets the source of what this manager reports about itself, before the start. */
   public void setReportSupplier(Supplier<ServerReport> reportSupplier) {
     this.reportSupplier = reportSupplier;
@@ -67,8 +74,8 @@ public final class RaftManager implements Consensus, Closeable {
   /**
    * Listens on {@code listenAddress} and reads the directory.
    *
-   * @throws IOException if the address cannot be bound, or the store cannot be read or has another
-   *     format version
+   * @throws IOException if the address cannot be bound, or the store cannot be written or has
+   *     another format version
    */
   public void start(
       Address listenAddress, ConsensusStateMachine stateMachine, Acceptor.Service nodeService)

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * have forgotten votes and acknowledgements.
  *
  * <p><b>Barrier.</b> The others commit a no-op without this member. It then runs Raft, and votes
- * once its log holds the no-op.
+ * only for a log that holds the no-op.
  *
  * <p><b>Cold start.</b> Without a leader, it waits for a report from the store of every voter, so
  * that old stores on a minority cannot hide a term or a committed entry. An empty manager does not
@@ -70,10 +70,10 @@ final class StartupRecovery {
 
   /**
    * Returns whether this member, before it has caught up, may support a candidate whose log ends at
-   * {@code candidatePosition}.
+   * {@code candidatePosition}. It could catch up from that log, and would then vote for it.
    */
   boolean canVoteFor(RaftProto.Position candidatePosition) {
-    return isAtLeast(candidatePosition, voteFloor);
+    return isCaughtUp(candidatePosition);
   }
 
   /**

@@ -30,10 +30,12 @@ public final class StoreRecovery implements Closeable {
     this.store = store;
   }
 
-  /** Opens the store, or throws {@link GroupException} if it cannot seed a group. */
+  /**
+   * Reads the store and changes no file. Throws {@link GroupException} if it cannot seed a group.
+   */
   public static StoreRecovery openStore(Directory directory) throws IOException {
     RaftLogFile file = new RaftLogFile(directory);
-    DurableRaftStore store = DurableRaftStore.recover(file);
+    DurableRaftStore store = DurableRaftStore.read(file);
     if (store == null || store.getLastPosition().getIndex() == 0) {
       file.close();
       throw new GroupException("this manager's store is empty or damaged; use another manager's");

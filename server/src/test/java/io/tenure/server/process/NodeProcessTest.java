@@ -38,14 +38,7 @@ class NodeProcessTest {
     Address managerAddress = findFreeAddress();
     manager =
         ManagerProcess.start(new ManagerConfig(managerPath, managerAddress, new ManagerSettings()));
-    try (NettyEventLoop loop = NettyEventLoop.start("bootstrap")) {
-      new GroupClient(loop, loop.getNetwork())
-          .bootstrap(
-              List.of(managerAddress),
-              _ -> new ClusterSettings(1, 3).toBootstrapCommand(),
-              Duration.ofSeconds(60))
-          .get();
-    }
+    bootstrapGroup(managerAddress);
     Address address = findFreeAddress();
     config =
         new NodeConfig(
@@ -57,6 +50,17 @@ class NodeProcessTest {
             "",
             List.of(managerAddress),
             new NodeSettings());
+  }
+
+  static void bootstrapGroup(Address managerAddress) throws Exception {
+    try (NettyEventLoop loop = NettyEventLoop.start("bootstrap")) {
+      new GroupClient(loop, loop.getNetwork())
+          .bootstrap(
+              List.of(managerAddress),
+              _ -> new ClusterSettings(1, 3).toBootstrapCommand(),
+              Duration.ofSeconds(60))
+          .get();
+    }
   }
 
   @AfterEach
@@ -144,7 +148,7 @@ class NodeProcessTest {
     return storeId;
   }
 
-  private static Address findFreeAddress() throws IOException {
+  static Address findFreeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Address("127.0.0.1", socket.getLocalPort());
     }

@@ -179,6 +179,7 @@ final class SimulatedGroup {
   /** A machine and its latest manager process. */
   final class Manager {
     final SimulatedMachine machine;
+    final FaultyDirectory faults = new FaultyDirectory();
     SimulatedProcess process;
     RaftManager raft;
     CheckedState state;
@@ -194,7 +195,7 @@ final class SimulatedGroup {
           new RaftManager(
               process.getEventLoop(),
               process.getNetwork(),
-              getDirectory(),
+              faults.decorate(getDirectory()),
               settings,
               snapshotInterval);
       process

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -165,6 +166,27 @@ final class StartupRecoveryTest {
     assertThat(group.awaitResult(replacement)).doesNotContain(replaced.getAddress());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "3,false", "3,true"})
+  void replacesAFailedSuccessorOfTheLeader(int managerCount, boolean byTheLeader) {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, managerCount, 512);
+    Manager leader = group.awaitLeader();
+    Manager failed = group.startEmptyManager();
+    group.network.partition(List.of(leader.machine), List.of(failed.machine));
+    var replacement = group.startReplacement(leader.getAddress(), failed.getAddress());
+    group.simulation.runUntil(replacement::isCompletedExceptionally, ofSeconds(60));
+    failed.process.kill();
+    assertThat(leader.isLeader()).isTrue();
+
+    Manager successor = byTheLeader ? leader : group.startEmptyManager();
+    assertThat(
+            group.awaitResult(group.startReplacement(failed.getAddress(), successor.getAddress())))
+        .contains(successor.getAddress())
+        .doesNotContain(failed.getAddress());
+    group.managers.set(group.managers.indexOf(leader), successor);
+    group.awaitConvergence();
+  }
+
   @Test
   void waitsForTheFifthReportAfterTwoRollbacks() {
     SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
@@ -281,6 +303,56 @@ final class StartupRecoveryTest {
     assertNoLeader(group, faulty, lagging);
     group.network.heal();
     group.awaitConvergence();
+  }
+
+  /** The third manager has the barrier, and with it all that the restarted one may have lost. */
+  @Test
+  void electsALeaderAfterAWipeBetweenABarrierAndItsAppend() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 512);
+    Manager leader = group.awaitLeader();
+    Manager restarted = group.getFollowers().getFirst();
+    restarted.process.kill();
+    group.commitCommands(10);
+    restarted.start();
+    wipeWhileCatchingUp(group, leader, restarted);
+
+    group.commitCommands(1);
+    leader.start();
+    group.awaitConvergence();
+  }
+
+  /** Only the wiped manager had the entry at the vote floor. */
+  @Test
+  void acceptsADeclarationWhileItCatchesUpWithoutALeader() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 512);
+    Manager leader = group.awaitLeader();
+    Manager restarted = group.getFollowers().getFirst();
+    Manager lagging = group.getFollowers().getLast();
+    group.network.isolate(lagging.machine);
+    group.commitCommands(5);
+    restarted.process.kill();
+    assertThat(group.awaitResult(leader.proposeCommand())).isFalse();
+    leader.process.kill();
+    group.network.heal();
+    group.network.partition(List.of(leader.machine), List.of(lagging.machine));
+    leader.start();
+    restarted.start();
+    wipeWhileCatchingUp(group, leader, restarted);
+    leader.start();
+    assertNoLeader(group, restarted, lagging);
+
+    assertThat(group.declareLost(leader)).isTrue();
+    group.awaitConvergence();
+  }
+
+  private static void wipeWhileCatchingUp(SimulatedGroup group, Manager wiped, Manager restarted) {
+    group.simulation.runUntil(() -> restarted.raft.getReplica() != null, SimulatedGroup.TIMEOUT);
+    group.network.blockLink(wiped.machine, restarted.machine);
+    wiped.machine.losePower();
+    wiped.getDirectory().wipe();
+    group.simulation.runFor(ofMillis(100));
+    group.network.heal();
+    assertThat(restarted.raft.isCurrent()).isFalse();
   }
 
   @Test

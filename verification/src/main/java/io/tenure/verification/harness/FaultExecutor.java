@@ -149,19 +149,9 @@ final class FaultExecutor {
         });
   }
 
-  /** A full disk may end a manager, but a node must outlast it. */
+  /** Every server must outlast a full disk. */
   private void fillDisks() throws IOException, InterruptedException {
-    runPhases(
-        server -> {
-          server.setExitExpected(server.isManager());
-          server.shim.setDiskFull(true);
-        },
-        server -> {
-          server.shim.setDiskFull(false);
-          if (server.isManager()) {
-            restartServer(server, _ -> {});
-          }
-        });
+    runPhases(server -> server.shim.setDiskFull(true), server -> server.shim.setDiskFull(false));
   }
 
   private static boolean awaitExit(ServerHost server) {

@@ -11,6 +11,10 @@ final class ManagerVariants {
   private static final String REPORTS_TEST = "server.raft.ColdStartReportsTest.";
   private static final String ROLLBACK_AFTER_RECOVERY_TEST =
       "ManagerRecoveryTest.waitsForItsPeersAfterRollbackToTheRecoveredStore";
+  private static final String FORK_TEST = "server.raft.ForkedLeaderTest.";
+  private static final String APPEND_CONDITION = "rpc.getTerm() >= state.term() && rpc.hasAppend()";
+  private static final String BARRIER_CHECK =
+      "store.checkLeaderPosition(GroupMember.decode(envelope.getSender()), result.getPosition());";
 
   private ManagerVariants() {}
 
@@ -69,7 +73,14 @@ final class ManagerVariants {
         new BrokenVariant(
                 "Cold starter votes below the floor",
                 GROUP_TEST + "refusesToElectARunningManagerBelowTheVoteFloor")
-            .replaceSource(RECOVERY, "isAtLeast(candidatePosition, voteFloor)", "true"),
+            .replaceSource(RECOVERY, "isCaughtUp(candidatePosition)", "true"),
+        new BrokenVariant(
+                "Barrier permits no vote before the append",
+                GROUP_TEST + "electsALeaderAfterAWipeBetweenABarrierAndItsAppend")
+            .replaceSource(
+                RECOVERY,
+                "isCaughtUp(candidatePosition)",
+                "isAtLeast(candidatePosition, voteFloor)"),
         new BrokenVariant(
                 "Vote request survives a restart",
                 GROUP_TEST + "refusesAVoteRequestFromBeforeTheRestartOfAnotherVoter")
@@ -89,8 +100,13 @@ final class ManagerVariants {
         new BrokenVariant(
                 "Follower overwrites committed entries",
                 GROUP_TEST + "keepsTheLastCopyOfEntriesThatTheOtherManagersLost")
-            .replaceSource(REPLICA, "rpc.getTerm() >= state.term() && rpc.hasAppend()", "false")
+            .replaceSource(REPLICA, APPEND_CONDITION, "false")
             .replaceSource(PARTICIPANT, "result.hasComparedPosition()", "false"),
+        new BrokenVariant("Append is not compared", FORK_TEST + "haltsAtAnAppend")
+            .replaceSource(REPLICA, APPEND_CONDITION, "false"),
+        new BrokenVariant(
+                "Barrier's position is not compared", FORK_TEST + "haltsAtABarrierThatRemovesIt")
+            .replaceSource(PARTICIPANT, BARRIER_CHECK, ""),
         new BrokenVariant("Recovered store starts alone", ROLLBACK_AFTER_RECOVERY_TEST)
             .replaceSource("server.raft.StoreRecovery", "RaftGroupMembers.MAX_LEARNER_COUNT", "0"),
         new BrokenVariant("Sole voter runs on an old store", ROLLBACK_AFTER_RECOVERY_TEST)
@@ -98,11 +114,7 @@ final class ManagerVariants {
         new BrokenVariant(
                 "Barrier of another history deletes a store",
                 "ManagerRecoveryTest.keepsStoreWithCommittedEntriesThatTheRecoveredGroupLacks")
-            .replaceSource(
-                PARTICIPANT,
-                "store.checkLeaderPosition(GroupMember.decode(envelope.getSender()),"
-                    + " result.getPosition());",
-                "")
+            .replaceSource(PARTICIPANT, BARRIER_CHECK, "")
             .replaceSource(PARTICIPANT, "result.hasComparedPosition()", "false"),
         new BrokenVariant(
                 "Node's map is checked by version only",
