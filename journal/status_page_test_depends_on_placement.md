@@ -7,3 +7,8 @@ The failed run's count was not recorded, so that is an inference.
 
 **Fix.** The test takes a lock in each partition. Its assertions are the same: some locks are listed, and not all. A model's review noted that new locks need not survive the
 earlier tests' faults, so it first requires all 26 old ones.
+
+## A second dependency
+
+At load average 74, `namesDeadNodeAndThenItsDamagedStores` saw 59 partitions on a node instead of 48. The test before it pauses another node, and did not wait for its return. By reading, a fourth replica then has two sources:
+a second node that is suspected, or a stall of 5 s. Both block the partition, so the spare is needed, and balancing undoes it later. That run's log was not examined. The test now waits for a healthy, balanced cluster before its kill; its assertions are the same.

@@ -3,6 +3,7 @@ package io.tenure.verification.http;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;
@@ -159,6 +160,7 @@ class StatusPageTest {
   @Test
   @Order(6)
   void namesDeadNodeAndThenItsDamagedStores() throws Exception {
+    waitUntil(StatusPageTest::isHealthyAndBalanced);
     LocalProcess node = CLUSTER.getProcess(3);
     node.kill();
     browser.waitForText("problems", "node-3 is down; 2 replicas are in sync");
@@ -206,6 +208,13 @@ class StatusPageTest {
     CLUSTER.getProcess(3).kill();
     browser.waitForText("summary", "0 of " + PARTITION_COUNT);
     assertThat(browser.getText("summary")).contains("1 of 4", "no leader");
+  }
+
+  /** If a second node was suspected during the pause, blocked partitions have taken spares. */
+  private static boolean isHealthyAndBalanced() throws Exception {
+    JsonNode status = CLUSTER.getNode(0).getJson("/v1/status");
+    return status.path("health").asText().equals("healthy")
+        && status.path("nodes").valueStream().allMatch(node -> node.path("replicas").asInt() == 48);
   }
 
   private static void acquireLockInEachPartition(String prefix) throws Exception {
