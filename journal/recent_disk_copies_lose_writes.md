@@ -18,4 +18,4 @@ A longer timeout, or a lock holdoff after a promotion without a report, would on
 older cluster, and no rule can tell. Tokens still rise, and an original that returns saves its records.
 
 **Tests.** `OldDiskRulesTest.waitsForThirdReportAfterTwoRecentCopies` now waits two minutes, and the variant "Two reports suffice" fails it. The simulator's exemption for these losses is deleted:
-a run ends early only if the faults have destroyed every in-sync copy. The model of disks has no violation of the rule with `strict=1 timeouts=0 own_store=1`.
+a run ends early only if the faults have destroyed every in-sync copy, and each absent member was declared lost (`invariantRejectsPromotionBesideUndeclaredMemberThatLostItsData`). The model of disks has no violation of the rule with `strict=1 timeouts=0 own_store=1`.

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /** Sends the requests of the administrative commands. */
 public final class SimulatedOperator extends SimulatedHost {
   private final Set<SimulatedNode> declaredNodes = new HashSet<>();
+  private final Set<SimulatedNode> nodesWithDeclaredStores = new HashSet<>();
 
   SimulatedOperator(SimulatedCluster cluster) {
     super(cluster, "operator");
@@ -65,12 +66,20 @@ public final class SimulatedOperator extends SimulatedHost {
   /** States that the stores which {@code node} used before its present one will not return (R7). */
   public CompletableFuture<AdminReply> declareStoresLost(SimulatedNode node) {
     cluster.addTraceLine("the operator declares the earlier stores of %s lost", node);
+    nodesWithDeclaredStores.add(node);
     return sendRequest(AdminRequest.newBuilder().setDeclareStoresLost(node.getName()).build());
   }
 
   /** Returns whether {@link #declareLost} was called for {@code node}, whatever its result. */
   public boolean hasDeclaredLost(SimulatedNode node) {
     return declaredNodes.contains(node);
+  }
+
+  /**
+   * Returns whether {@link #declareStoresLost} was called for {@code node}, whatever its result.
+   */
+  public boolean hasDeclaredStoresLost(SimulatedNode node) {
+    return nodesWithDeclaredStores.contains(node);
   }
 
   /** Recovers {@code partition} by force from its best candidate (R15). */

@@ -106,10 +106,21 @@ public final class RestartsKeepCommittedRecords extends Invariant {
   /** Without a recent copy among the reporters, none is intact, and R7 must not promote at all. */
   private boolean isLossUndetectable(PartitionConfig previous, RestartPromotion promotion) {
     return previous.inSync().stream().allMatch(this::isCopyDestroyed)
+        && previous.inSync().stream().allMatch(member -> isAccountedFor(member, promotion))
         && promotion.getReportsList().stream()
             .map(report -> previous.findInSync(report.getSender().getNodeId()))
             .anyMatch(
                 member -> member != null && cluster.getNode(member.nodeId()).isRecentCopy(member));
+  }
+
+  /** The managers cannot know that an absent member has lost its data, so they must wait for it. */
+  private boolean isAccountedFor(Member member, RestartPromotion promotion) {
+    SimulatedNode node = cluster.getNode(member.nodeId());
+    return member.isPlaceholder()
+        || cluster.getOperator().hasDeclaredLost(node)
+        || cluster.getOperator().hasDeclaredStoresLost(node)
+        || promotion.getReportsList().stream()
+            .anyMatch(report -> report.getSender().getNodeId() == member.nodeId());
   }
 
   /** Returns whether neither the disk of {@code member} nor an unmounted volume has its data. */

@@ -1,16 +1,20 @@
 package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.manager.proto.RestartPromotion;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer.Backup;
+import io.tenure.verification.simulator.invariant.RestartsKeepCommittedRecords;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +98,21 @@ class OldDiskRulesTest extends ScriptedPartition {
     cluster.runFor(LONG_ABSENCE);
     assertThat(getConfig().primaryEpoch()).isOne();
     assertRecovery();
+  }
+
+  /** No copy has the write, but only a declaration could have told the managers so. */
+  @Test
+  void invariantRejectsPromotionBesideUndeclaredMemberThatLostItsData() {
+    cluster.getMonitor().addObserver(new RestartsKeepCommittedRecords(cluster));
+    stopAllNodesAndRollBack(nodeB, nodeC);
+    nodeA.wipeDisk();
+    startNodes(nodeB, nodeC);
+    Change.Builder promotion = createRestartPromotion(nodeB, nodeC).toBuilder();
+    promotion.getRestartPromotionBuilder().setTimeout(RestartPromotion.Timeout.EXPIRED);
+
+    assertThatThrownBy(() -> cluster.commitChanges(promotion.build()))
+        .isNotInstanceOf(RestartsKeepCommittedRecords.AllCopiesLostError.class)
+        .hasMessageContaining("RestartsKeepCommittedRecords: partition 0");
   }
 
   @Test
