@@ -16,5 +16,6 @@ the kernel closes one end and signals the owner of the other. The runner now rep
 | `ptrace` with `PTRACE_O_EXITKILL` | Reaches every descendant, but breaks debuggers and setuid programs, and containers often forbid it |
 
 **Limit.** A child that the command had already started survives SIGKILL to both supervisors, because no process is left to find it. A script starts no further step.
+[Most such children are now killed too](lock_run_child_survives_killed_supervisors.md).
 
 **Test.** `ScriptCommandsTest.endsCommandWhenEverySupervisorIsKilled`.

@@ -39,6 +39,7 @@ public final class Libc {
   private static final int F_SETFL = 4;
   private static final int F_SETOWN = 8;
   private static final int F_SETSIG = 10;
+  private static final int F_SETPIPE_SZ = 1031;
   private static final int FD_CLOEXEC = 1;
   private static final int SIG_SETMASK = 2;
   private static final int SIG_DFL = 0;
@@ -72,10 +73,25 @@ public final class Libc {
     return call("getsid", pid);
   }
 
+  /** Returns the process group of the process {@code pid}, or -1 if it does not exist. */
+  public static int getProcessGroupId(long pid) {
+    return call("getpgid", pid);
+  }
+
+  /** Returns how many more descriptors this process may open. */
+  public static int countFreeDescriptors() {
+    return call("getdtablesize") - listDescriptors().size();
+  }
+
+  /** Shrinks {@code pipe} to one page, because the kernel limits the capacity of a user's pipes. */
+  public static void minimizeCapacity(Pipe pipe) {
+    call("fcntl", pipe.readDescriptor(), F_SETPIPE_SZ, 1);
+  }
+
   /**
    * Has the kernel send SIGKILL to {@code target}, a pid or a negated process group, when the last
    * process that shares {@code pipe} exits. Closing either end signals the owner of the other. Does
-   * nothing if the target has exited.
+   * nothing if the target has exited. A {@code target} of 0 cancels the kill.
    */
   public static void killOnLastClose(Pipe pipe, int target) {
     for (int descriptor : List.of(pipe.readDescriptor(), pipe.writeDescriptor())) {
@@ -110,6 +126,19 @@ public final class Libc {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment text = arena.allocateFrom(line + "\n", StandardCharsets.US_ASCII);
       call("write", descriptor, text.address(), text.byteSize() - 1);
+    }
+  }
+
+  /** Returns whether any process has the read end of the pipe of {@code writeDescriptor} open. */
+  public static boolean hasReader(int writeDescriptor) {
+    try (Arena arena = Arena.ofConfined()) {
+      // A struct pollfd without events, for which poll reports only errors.
+      MemorySegment request = arena.allocateFrom(JAVA_INT, writeDescriptor, 0);
+      int readyCount;
+      do {
+        readyCount = call("poll", request.address(), 1, 0);
+      } while (readyCount < 0); // A signal has interrupted the call.
+      return readyCount == 0;
     }
   }
 

@@ -88,10 +88,10 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
         process.setDeadline(stopNanos);
         boolean exited = process.waitForExit(CHECK_INTERVAL);
         if (System.nanoTime() - stopNanos >= 0) {
-          throw createLossException(ExitCodes.UNAVAILABLE, "was not renewed in time");
+          throw createTimeoutException();
         }
         if (exited) {
-          return process.getExitCode();
+          return process.getExitCode().orElseThrow(this::createTimeoutException);
         }
         if (!lock.isHeld()) {
           throw createLossException(
@@ -133,6 +133,10 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
   /** Returns the time of SIGTERM. SIGKILL then precedes the lock's deadline by one grace period. */
   private static long getStopNanos(Lock lock, Duration gracePeriod) {
     return lock.deadlineNanos() - 2 * gracePeriod.toNanos();
+  }
+
+  private CommandException createTimeoutException() {
+    return createLossException(ExitCodes.UNAVAILABLE, "was not renewed in time");
   }
 
   private CommandException createLossException(int exitCode, String cause) {

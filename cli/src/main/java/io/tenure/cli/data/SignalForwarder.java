@@ -10,11 +10,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
- * Passes this process's signals on to a command in its process group, except those that were sent
- * to the whole group, as Ctrl-C is: the command has received those already.
+ * Passes this process's signals on to a command. One that was sent to the whole process group, as
+ * Ctrl-C is, has reached the command already, unless that has left the group.
  */
 final class SignalForwarder implements AutoCloseable {
   private static final List<String> SIGNAL_NAMES = List.of("HUP", "INT", "TERM", "USR1");
@@ -23,6 +24,7 @@ final class SignalForwarder implements AutoCloseable {
   private static final Duration GROUP_DELIVERY_TIMEOUT = Duration.ofMillis(100);
 
   private final IntConsumer signalSender;
+  private final BooleanSupplier commandInGroup;
   private final Set<Integer> receivedSignals = ConcurrentHashMap.newKeySet();
 
   /** A process that a signal to the group ends. A Java handler does not learn a signal's target. */
@@ -30,7 +32,8 @@ final class SignalForwarder implements AutoCloseable {
 
   private boolean closed;
 
-  SignalForwarder(IntConsumer signalSender) throws IOException {
+  SignalForwarder(IntConsumer signalSender, BooleanSupplier commandInGroup) throws IOException {
+    this.commandInGroup = commandInGroup;
     this.signalSender = signalSender;
     SIGNAL_NAMES.forEach(name -> setHandler(name, this::handleSignal));
     Libc.ignoreSignal(Libc.SIGQUIT); // The JVM would print its threads to the command's output.
@@ -53,7 +56,9 @@ final class SignalForwarder implements AutoCloseable {
     }
     try {
       boolean probeExited = groupProbe.waitFor(GROUP_DELIVERY_TIMEOUT);
-      if (!probeExited || groupProbe.exitValue() != 128 + signal) {
+      if (!probeExited
+          || groupProbe.exitValue() != 128 + signal
+          || !commandInGroup.getAsBoolean()) {
         signalSender.accept(signal);
       }
       if (probeExited) {

@@ -15,21 +15,22 @@ public final class SubreaperLauncher {
   private SubreaperLauncher() {}
 
   /**
-   * Takes the runner's script and its last two arguments, the grace period in centiseconds, and
-   * then descriptors: the control pipe, the status pipe, both ends of the kill pipe, and those that
-   * the runner inherits.
+   * Takes the runner's script and its last two arguments, the grace period in centiseconds, the
+   * number of the kill pipes' descriptors, and then descriptors: the control pipe, the status pipe,
+   * the kill pipes, and those that the runner inherits.
    */
   public static void main(String[] arguments) throws IOException {
-    List<Integer> descriptors = Arrays.stream(arguments).skip(4).map(Integer::valueOf).toList();
+    List<Integer> descriptors = Arrays.stream(arguments).skip(5).map(Integer::valueOf).toList();
     int controlDescriptor = descriptors.get(0);
     int statusDescriptor = descriptors.get(1);
+    int killPipesEndIndex = 2 + Integer.parseInt(arguments[4]);
     Libc.becomeSubreaper();
     Libc.unblockSignals();
     Libc.Pipe startPipe = Libc.createPipe();
 
     List<Integer> runnerDescriptors =
         new ArrayList<>(List.of(startPipe.readDescriptor(), statusDescriptor));
-    runnerDescriptors.addAll(descriptors.subList(4, descriptors.size()));
+    runnerDescriptors.addAll(descriptors.subList(killPipesEndIndex, descriptors.size()));
     Libc.setInheritedDescriptors(runnerDescriptors);
     Libc.spawnProcess(
         createShellCommand(
@@ -41,12 +42,10 @@ public final class SubreaperLauncher {
         ByteStrings.readEnvironment());
 
     Libc.createSession();
-    Libc.setInheritedDescriptors(
-        List.of(
-            startPipe.writeDescriptor(),
-            controlDescriptor,
-            descriptors.get(2),
-            descriptors.get(3)));
+    List<Integer> watchdogDescriptors =
+        new ArrayList<>(List.of(startPipe.writeDescriptor(), controlDescriptor));
+    watchdogDescriptors.addAll(descriptors.subList(2, killPipesEndIndex));
+    Libc.setInheritedDescriptors(watchdogDescriptors);
     Libc.execute(
         createShellCommand(
             Scripts.readScript("watchdog.bash"),

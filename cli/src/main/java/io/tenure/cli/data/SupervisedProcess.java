@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +71,7 @@ final class SupervisedProcess implements AutoCloseable {
       throw new IOException("the process is exiting");
     }
     watchdog.setKillTarget(commandPid.join());
-    signalForwarder = new SignalForwarder(this::sendSignal);
+    signalForwarder = new SignalForwarder(this::sendSignal, this::sharesProcessGroup);
     watchdog.sendLine(
         variables.entrySet().stream()
             .map(variable -> variable.getKey() + "=" + variable.getValue())
@@ -96,9 +97,13 @@ final class SupervisedProcess implements AutoCloseable {
     return exitCode.isDone();
   }
 
-  /** Throws if the runner or the watchdog has exited before the command. */
-  int getExitCode() {
-    return exitCode.join();
+  /**
+   * Returns nothing if the watchdog may have ended the command at a deadline. Throws if the runner
+   * or the watchdog has exited before the command.
+   */
+  OptionalInt getExitCode() {
+    int code = exitCode.join();
+    return watchdog.isSupervising() ? OptionalInt.of(code) : OptionalInt.empty();
   }
 
   synchronized boolean hasReceived(int signal) {
@@ -117,6 +122,11 @@ final class SupervisedProcess implements AutoCloseable {
     }
     long overdueNanos = Math.max(0, System.nanoTime() - deadlineNanos);
     watchdog.endProcesses(gracePeriod.minusNanos(overdueNanos));
+  }
+
+  private boolean sharesProcessGroup() {
+    return Libc.getProcessGroupId(commandPid.join())
+        == Libc.getProcessGroupId(ProcessHandle.current().pid());
   }
 
   private void sendSignal(int signal) {

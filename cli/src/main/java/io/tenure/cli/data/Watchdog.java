@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * runner, which starts the user's commands and reports on them in status lines.
  *
  * <p>If the watchdog is killed or paused, this JVM ends the descendants. If both are killed, the
- * kernel ends the {@linkplain #setKillTarget kill target}.
+ * kernel ends the targets of the {@link KillPipes}.
  */
 final class Watchdog {
   /** Variables that only the command gets, because they configure the launcher's JVM or bash. */
@@ -41,16 +42,14 @@ final class Watchdog {
   private static final List<String> REMOVED_VARIABLES = List.of("SHELLOPTS", "BASHOPTS");
 
   private static final Duration KILL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SCAN_INTERVAL = Duration.ofMillis(100);
 
   /** The caller's own processes, which this one inherited when it was executed. */
   private final Set<ProcessHandle> inheritedProcesses =
       ProcessHandle.current().descendants().collect(Collectors.toSet());
 
   private final Libc.Pipe controlPipe;
-
-  /** Both ends are open in this JVM and the watchdog, and in no other process. */
-  private final Libc.Pipe killPipe;
-
+  private final KillPipes killPipes;
   private final BufferedReader status;
   private final ProcessHandle process;
 
@@ -80,16 +79,13 @@ final class Watchdog {
     Libc.becomeSubreaper();
     controlPipe = Libc.createPipe();
     Libc.setNonBlocking(controlPipe.writeDescriptor());
-    killPipe = Libc.createPipe();
+    killPipes = new KillPipes();
     Libc.Pipe statusPipe = Libc.createPipe();
     status = Files.newBufferedReader(Libc.getDescriptorPath(statusPipe.readDescriptor()));
 
     List<Integer> pipeEnds = List.of(controlPipe.readDescriptor(), statusPipe.writeDescriptor());
     List<Integer> inheritedDescriptors =
-        Stream.of(
-                pipeEnds,
-                List.of(killPipe.readDescriptor(), killPipe.writeDescriptor()),
-                descriptors)
+        Stream.of(pipeEnds, killPipes.listDescriptors(), descriptors)
             .flatMap(List::stream)
             .toList();
     List<String> launcherCommand =
@@ -107,7 +103,8 @@ final class Watchdog {
                         runnerScript,
                         ProcessHandle.current().pid(),
                         runnerArgument,
-                        gracePeriod.toMillis() / 10),
+                        gracePeriod.toMillis() / 10,
+                        killPipes.listDescriptors().size()),
                     inheritedDescriptors.stream())
                 .map(String::valueOf)
                 .toList());
@@ -119,6 +116,14 @@ final class Watchdog {
     process = ProcessHandle.of(pid).orElseThrow();
     exit = process.onExit();
     pipeEnds.forEach(Libc::closeDescriptor);
+    Thread.ofPlatform().name("kill-targets").daemon().start(this::updateKillTargets);
+  }
+
+  private void updateKillTargets() {
+    while (!exit.isDone()) {
+      killPipes.updateTargets(process.pid());
+      LockSupport.parkNanos(SCAN_INTERVAL.toNanos());
+    }
   }
 
   private static List<String> createEnvironment(Map<String, String> variables) throws IOException {
@@ -151,6 +156,11 @@ final class Watchdog {
     }
   }
 
+  /** Returns false from before the watchdog sends its first signal. */
+  synchronized boolean isSupervising() {
+    return !closed && Libc.hasReader(controlPipe.writeDescriptor());
+  }
+
   /** Sends a control line of {@code watchdog.bash}. */
   synchronized void sendLine(String line) {
     if (!closed) {
@@ -159,10 +169,11 @@ final class Watchdog {
   }
 
   /**
-   * Selects what the kernel kills once no supervisor is left: a pid, or a negated process group.
+   * Selects what the kernel kills once no supervisor is left, beside the descendants of the last
+   * scan: a pid, or a negated process group.
    */
   void setKillTarget(int target) {
-    Libc.killOnLastClose(killPipe, target);
+    killPipes.setCommandTarget(target);
   }
 
   /**
@@ -215,6 +226,7 @@ final class Watchdog {
     if (!Libc.reapChild(process.pid())) {
       killOrphans();
     }
+    killPipes.close();
   }
 
   private boolean waitForExit(Duration timeout) {

@@ -61,8 +61,9 @@ supervise_command() {
 trap '' HUP INT QUIT TERM USR1 USR2 PIPE # This process must not end before its descendants.
 exec 2>/dev/null
 exec <&"$1" # `read -t` fails on a descriptor above 1,023.
-tenure_start=$2 tenure_grace=$3
+tenure_control=$1 tenure_start=$2 tenure_grace=$3
 supervise_command
+exec {tenure_control}<&- </dev/null # The client then knows that an exit code may follow a signal.
 
 # The grace period starts no later than the deadline, even if this process was paused past it.
 read_uptime

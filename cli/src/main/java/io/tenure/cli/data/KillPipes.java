@@ -1,0 +1,131 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.common.Libc;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Pipes that make the kernel kill the watchdog's descendants once this JVM and the watchdog, which
+ * alone share them, have both exited. Each pipe has one target: a pid, or a negated process group.
+ * A group also covers the processes that start in it later.
+ */
+final class KillPipes implements AutoCloseable {
+  /** The watchdog can only inherit pipes, so their number is fixed at its start. */
+  private static final int DESCENDANT_PIPE_COUNT = 64;
+
+  private final long ownPid = ProcessHandle.current().pid();
+
+  /** Whether this process was alone in its group, so that no caller's process is killed with it. */
+  private final boolean ownsProcessGroup =
+      Libc.getProcessGroupId(ownPid) == ownPid
+          && ProcessHandle.allProcesses()
+              .map(ProcessHandle::pid)
+              .noneMatch(pid -> pid != ownPid && Libc.getProcessGroupId(pid) == ownPid);
+
+  /** The first is the command's. */
+  private final List<Libc.Pipe> pipes = new ArrayList<>();
+
+  private final Deque<Libc.Pipe> freePipes = new ArrayDeque<>();
+  private final Map<Integer, Libc.Pipe> pipesByTarget = new HashMap<>();
+  private boolean closed;
+
+  /** Call this before this process starts a child. */
+  KillPipes() throws IOException {
+    // Most of a low limit stays available to the JVM.
+    long pipeCount = Math.min(DESCENDANT_PIPE_COUNT, Libc.countFreeDescriptors() / 8);
+    for (int index = 0; index <= pipeCount; index++) {
+      pipes.add(Libc.createPipe());
+      Libc.minimizeCapacity(pipes.getLast());
+    }
+    freePipes.addAll(pipes.subList(1, pipes.size()));
+  }
+
+  List<Integer> listDescriptors() {
+    return pipes.stream()
+        .flatMap(pipe -> Stream.of(pipe.readDescriptor(), pipe.writeDescriptor()))
+        .toList();
+  }
+
+  /** Targets the command before it starts, with its group if only descendants are in that. */
+  synchronized void setCommandTarget(int target) {
+    if (!closed) {
+      Libc.killOnLastClose(pipes.getFirst(), target > 0 ? selectTarget(target, Set.of()) : target);
+    }
+  }
+
+  /** Targets the present descendants of {@code watchdogPid}. Earlier targets keep their pipes. */
+  void updateTargets(long watchdogPid) {
+    List<Integer> pids = listChildren(watchdogPid);
+    for (int index = 0; index < pids.size(); index++) {
+      pids.addAll(listChildren(pids.get(index)));
+    }
+    Set<Integer> descendants = Set.copyOf(pids);
+    assignPipes(pids.stream().map(pid -> selectTarget(pid, descendants)).distinct().toList());
+  }
+
+  /** Returns the group of {@code pid} if only descendants are in it, and otherwise {@code pid}. */
+  private int selectTarget(int pid, Set<Integer> descendants) {
+    int groupId = Libc.getProcessGroupId(pid);
+    boolean isExclusive =
+        groupId == Libc.getProcessGroupId(ownPid)
+            ? ownsProcessGroup
+            : descendants.contains(groupId) || Libc.getSessionId(pid) != Libc.getSessionId(ownPid);
+    return isExclusive && groupId > 0 ? -groupId : pid;
+  }
+
+  /** A free pipe keeps its former target, which the kernel never confuses with a reused pid. */
+  private synchronized void assignPipes(List<Integer> targets) {
+    if (closed) {
+      return;
+    }
+    for (int target : List.copyOf(pipesByTarget.keySet())) {
+      if (!targets.contains(target)) {
+        freePipes.add(pipesByTarget.remove(target));
+      }
+    }
+    for (int target : targets) {
+      if (!freePipes.isEmpty() && !pipesByTarget.containsKey(target)) {
+        Libc.killOnLastClose(freePipes.element(), target);
+        pipesByTarget.put(target, freePipes.remove());
+      }
+    }
+  }
+
+  private static List<Integer> listChildren(long pid) {
+    List<Integer> children = new ArrayList<>();
+    String[] threadIds = new File("/proc/%d/task".formatted(pid)).list();
+    for (String threadId : Objects.requireNonNullElse(threadIds, new String[0])) {
+      try {
+        Stream.of(
+                Files.readString(Path.of("/proc/%d/task/%s/children".formatted(pid, threadId)))
+                    .split(" ", -1))
+            .filter(text -> !text.isBlank())
+            .forEach(text -> children.add(Integer.valueOf(text)));
+      } catch (IOException _) {
+        // The thread has exited, and the next scan finds its children under their new parent.
+      }
+    }
+    return children;
+  }
+
+  /** Closes the pipes without a kill. Call this once no descendant is left. */
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      pipes.forEach(pipe -> Libc.killOnLastClose(pipe, 0));
+      listDescriptors().forEach(Libc::closeDescriptor);
+    }
+  }
+}
