@@ -11,5 +11,6 @@ It exited with 3 after 23 s, and a continuous backup restarted its first snapsho
 **Cost.** About 11 more round trips at the start of a backup.
 
 **Limit.** The window counts rows, so a page can still have 1 MiB, and eight of them must arrive within `--timeout`. Large values that follow many small ones can overshoot once.
+[A later fix](snapshots_fail_on_slow_link.md) removed this limit.
 
 **Test.** `ReaderMemoryTest.requestsFewRowsUntilASlowStartHasMeasuredTheLink`. `ChangeLoaderTest` covers the window's rule.

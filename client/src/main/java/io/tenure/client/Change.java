@@ -30,7 +30,13 @@ public interface Change {
     LEASE_REVOKE,
     /** The holder ended the lease. */
     LEASE_RELEASE,
-    LEASE_EXPIRE
+    LEASE_EXPIRE,
+    /**
+     * {@link FeedOptions#snapshotIfExpired} has passed over history of the partition, whose
+     * removals are lost. A copy must now drop each key and lock of that partition that the store
+     * lacks. This change has no key, and the reader's kinds do not select it.
+     */
+    HISTORY_GAP
   }
 
   /**
@@ -52,7 +58,7 @@ public interface Change {
 
   Kind kind();
 
-  /** Returns the key or the lock name. It is empty for a change of a lease. */
+  /** Returns the key or the lock name. It is empty for a change of a lease, and for a gap. */
   String key();
 
   /** Returns a copy of the value of a put. It is empty for other kinds. */

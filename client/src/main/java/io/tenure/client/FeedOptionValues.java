@@ -30,7 +30,7 @@ final class FeedOptionValues implements FeedOptions {
         cursor,
         time,
         List.of(""),
-        EnumSet.allOf(Change.Kind.class),
+        EnumSet.complementOf(EnumSet.of(Change.Kind.HISTORY_GAP)),
         List.of(),
         false,
         false);
@@ -81,18 +81,16 @@ final class FeedOptionValues implements FeedOptions {
 
   @Override
   public FeedOptions kinds(Change.Kind... kinds) {
-    if (kinds.length == 0) {
-      throw new IllegalArgumentException("kinds is empty; name at least one kind");
+    Set<Change.Kind> selectedKinds = EnumSet.noneOf(Change.Kind.class);
+    selectedKinds.addAll(List.of(kinds));
+    selectedKinds.remove(
+        Change.Kind.HISTORY_GAP); // Stored consumers and cursors have no such kind.
+    if (selectedKinds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "kinds is empty; name at least one kind other than history_gap");
     }
     return new FeedOptionValues(
-        start,
-        cursor,
-        time,
-        prefixes,
-        EnumSet.copyOf(List.of(kinds)),
-        partitions,
-        untilCaughtUp,
-        snapshotIfExpired);
+        start, cursor, time, prefixes, selectedKinds, partitions, untilCaughtUp, snapshotIfExpired);
   }
 
   @Override

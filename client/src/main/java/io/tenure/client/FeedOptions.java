@@ -112,7 +112,8 @@ public sealed interface FeedOptions permits FeedOptionValues {
   /**
    * Replaces history that has expired by a snapshot of the keys and locks that were written after
    * the cursor, instead of failing with {@code CURSOR_EXPIRED}. Nothing that the cursor covers is
-   * delivered again, but the reader misses the removals and the overwritten values of that history.
+   * delivered again. The removals and the overwritten values of that history are lost, so a {@link
+   * Change.Kind#HISTORY_GAP} precedes the rows, unless the reader takes only puts and grants.
    */
   FeedOptions snapshotIfExpired();
 

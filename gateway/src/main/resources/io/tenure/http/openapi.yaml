@@ -828,7 +828,7 @@ components:
               kind:
                 type: string
                 enum: [put, delete, lock_grant, lock_release, lock_expire, waiter_add, waiter_remove,
-                       lease_grant, lease_renew, lease_revoke, lease_release, lease_expire]
+                       lease_grant, lease_renew, lease_revoke, lease_release, lease_expire, history_gap]
               key: {type: string}
               value: {type: string}
               value_base64: {type: string, contentEncoding: base64}

@@ -7,7 +7,6 @@ import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
-import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
@@ -212,7 +211,7 @@ public final class ConsumerCommand {
               List.of(
                   status.name(),
                   status.prefix().isEmpty() ? "-" : PlainText.escapeText(status.prefix()),
-                  status.kinds().size() == Change.Kind.values().length
+                  status.kinds().equals(FeedOptions.fromLatest().getKinds())
                       ? "all"
                       : status.kinds().stream()
                           .map(PlainText::formatConstant)

@@ -14,6 +14,8 @@ import java.util.List;
 
 /** Reads a snapshot of the feed to its end. */
 final class SnapshotReader {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
   interface BatchHandler {
     void handleChanges(List<Change> changes) throws IOException;
   }
@@ -23,36 +25,29 @@ final class SnapshotReader {
   /**
    * Passes the rows and changes of {@code options} to {@code handler}, and returns the last cursor.
    *
-   * @throws UnavailableException if no row arrives and no partition ends for {@code timeout}.
-   *     Changes are no progress: other partitions send them while one is unavailable
+   * @throws UnavailableException if there is no {@linkplain Backups#takeProgress progress} for
+   *     {@code timeout}
    */
   static FeedCursor readSnapshot(
       TenureClient client, FeedOptions options, Duration timeout, BatchHandler handler)
       throws IOException, InterruptedException {
     Backups.enableSlowStart(client);
     try (FeedReader reader = client.openFeed(options.untilCaughtUp())) {
-      int remainingCount = Backups.countSnapshotPartitions(reader.cursor());
       long waitedNanos = 0;
       while (!reader.isFinished()) {
         long startNanos = System.nanoTime();
-        List<Change> changes =
-            reader.poll(timeout.minusNanos(waitedNanos)).map(FeedBatch::changes).orElse(List.of());
+        List<Change> changes = reader.poll(POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of());
         waitedNanos += System.nanoTime() - startNanos;
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
         handler.handleChanges(changes);
-        if (changes.stream().anyMatch(Change::isSnapshot)) {
+        if (Backups.takeProgress(reader)) {
           waitedNanos = 0;
-        } else if (waitedNanos >= timeout.toNanos()) {
-          int previousCount = remainingCount;
-          remainingCount = Backups.countSnapshotPartitions(reader.cursor());
-          if (remainingCount == previousCount) {
-            throw new UnavailableException(
-                "the snapshot made no progress for %d ms; 'tenure status' shows unavailable partitions"
-                    .formatted(timeout.toMillis()));
-          }
-          waitedNanos = 0;
+        } else if (waitedNanos >= timeout.toNanos() && !reader.isFinished()) {
+          throw new UnavailableException(
+              "the snapshot made no progress for %d ms; 'tenure status' shows unavailable partitions"
+                  .formatted(timeout.toMillis()));
         }
       }
       return reader.cursor();

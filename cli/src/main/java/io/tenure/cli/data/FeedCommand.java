@@ -11,6 +11,7 @@ import io.tenure.client.consumer.AssignedShard;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
+import io.tenure.client.system.Backups;
 import io.tenure.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,8 +89,8 @@ public final class FeedCommand extends ClientCommand {
   @Option(
       names = "--snapshot-if-expired",
       description =
-          "If the cursor has expired, continue with the keys and locks written after it. Removals"
-              + " in the expired history are missed.")
+          "If the cursor has expired, continue with the keys and locks written after it. A"
+              + " history_gap change reports that a partition's removals were missed.")
   boolean snapshotIfExpired;
 
   @Option(
@@ -285,7 +286,9 @@ public final class FeedCommand extends ClientCommand {
         batch = next;
         deliveredCount = 0;
         if (untilCaughtUp
-            && stalls.recordPoll(next != null || reader.isFinished(), pollStartNanos)) {
+            && stalls.recordPoll(
+                Backups.takeProgress(reader) || next != null || reader.isFinished(),
+                pollStartNanos)) {
           throw stalls.createException();
         }
         if (monitor != null && !reader.isFinished()) {

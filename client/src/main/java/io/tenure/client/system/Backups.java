@@ -3,9 +3,11 @@ package io.tenure.client.system;
 import io.tenure.client.Change;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.feed.BufferedFeedReader;
 import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
@@ -37,6 +39,15 @@ public final class Backups {
     Clients.getEngine(client).enableSlowStart();
   }
 
+  /**
+   * Returns whether, since the last call, bytes have arrived that {@code reader} needs for its
+   * snapshot or to catch up. Later changes do not count: other partitions send them while one is
+   * unavailable.
+   */
+  public static boolean takeProgress(FeedReader reader) {
+    return ((BufferedFeedReader) reader).takeProgress();
+  }
+
   /** Returns the highest index that {@code cursor} has passed in any partition. */
   public static long getHighestIndex(FeedCursor cursor) {
     return PositionCursor.of(cursor).getHighestIndex();
@@ -45,11 +56,6 @@ public final class Backups {
   /** Returns the index that {@code cursor} has passed in each of its partitions. */
   public static long[] listIndexes(FeedCursor cursor) {
     return PositionCursor.of(cursor).listIndexes();
-  }
-
-  /** Returns the number of partitions that have snapshot rows after {@code cursor}. */
-  public static int countSnapshotPartitions(FeedCursor cursor) {
-    return PositionCursor.of(cursor).countSnapshotPartitions();
   }
 
   /** Returns the one of {@link Origins} under which a restore keeps the id of {@code change}. */

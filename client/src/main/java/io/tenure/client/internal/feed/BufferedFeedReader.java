@@ -53,6 +53,7 @@ public final class BufferedFeedReader implements FeedReader {
   /** Whether the start was resolved at open, and no batch has been made since. */
   private boolean startUnannounced;
 
+  private boolean progressed;
   private boolean unmetDemand;
   private boolean full;
   private boolean ended;
@@ -127,6 +128,17 @@ public final class BufferedFeedReader implements FeedReader {
       flushAdvances();
     }
     dispatchPoll();
+  }
+
+  synchronized void recordProgress() {
+    progressed = true;
+  }
+
+  /** See {@link io.tenure.client.system.Backups#takeProgress}. */
+  public synchronized boolean takeProgress() {
+    boolean result = progressed;
+    progressed = false;
+    return result;
   }
 
   synchronized long getBufferedBytes() {

@@ -3,9 +3,12 @@ package io.tenure.client.internal.feed;
 import io.tenure.client.Change;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.feed.EncodedChange;
+import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 
 /** The implementation of {@link Change}. */
@@ -20,6 +23,19 @@ final class DecodedChange extends EncodedChange implements Change {
     this.partition = partition;
     this.snapshot = snapshot;
     this.keepsVersion1Id = keepsVersion1Id;
+  }
+
+  /** Encodes a {@link Kind#HISTORY_GAP} for a snapshot's delivery, which has no other deletion. */
+  static FeedChanges encodeGap(long index) {
+    ByteWriter writer = new ByteWriter();
+    writeHeader(writer, index, 0, EffectKind.DELETE, 0, 0, 0);
+    writer.writeBytes(new byte[0]);
+    writer.writeBytes(new byte[0]);
+    return new FeedChanges(List.of(), writer.getSize(), writer.toByteArray());
+  }
+
+  boolean isGap() {
+    return snapshot && getEffectKind() == EffectKind.DELETE;
   }
 
   static Kind toKind(EffectKind kind) {
@@ -54,7 +70,7 @@ final class DecodedChange extends EncodedChange implements Change {
         + (SnapshotBound.writesRow(this) && !(keepsVersion1Id && isVersion1())
             ? (kind() == Kind.PUT ? "k" : "l")
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(copyKeyBytes())
-            : String.valueOf(ordinal()));
+            : isGap() ? "gap" : String.valueOf(ordinal()));
   }
 
   @Override
@@ -64,7 +80,7 @@ final class DecodedChange extends EncodedChange implements Change {
 
   @Override
   public Kind kind() {
-    return toKind(getEffectKind());
+    return isGap() ? Kind.HISTORY_GAP : toKind(getEffectKind());
   }
 
   @Override
@@ -83,7 +99,7 @@ final class DecodedChange extends EncodedChange implements Change {
 
   @Override
   public boolean isSnapshot() {
-    return snapshot;
+    return snapshot && !isGap();
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class FeedEngine implements FollowerHost {
   private int unpreparedCount;
   private int unreachedTargetCount;
   private long tickCount;
+  private long slowFrameNanos = Long.MIN_VALUE;
   private boolean reading = true;
   private @Nullable ScheduledTask tickTimer;
   private boolean stopped;
@@ -208,6 +209,10 @@ public final class FeedEngine implements FollowerHost {
     scheduleTick();
     tickCount++;
     dispatchCount = 0;
+    if (client.getLinks().getSlowFrameNanos() != slowFrameNanos) {
+      slowFrameNanos = client.getLinks().getSlowFrameNanos();
+      recordProgress();
+    }
     if (reading) {
       List.copyOf(streamsByNodeId.values()).forEach(NodeStream::checkTimeouts);
       continueSearches();
@@ -298,6 +303,11 @@ public final class FeedEngine implements FollowerHost {
       Collections.rotate(streams, client.getLoop().getRandom().nextInt());
       streams.forEach(stream -> stream.setReading(enabled));
     }
+  }
+
+  @Override
+  public void recordProgress() {
+    reader.recordProgress();
   }
 
   @Override

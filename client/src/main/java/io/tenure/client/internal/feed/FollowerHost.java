@@ -33,6 +33,9 @@ interface FollowerHost {
   /** Returns how much the consumer's queue takes before it is full. */
   long getFreeBytes();
 
+  /** Notes the arrival of data that the snapshot or the target needs. */
+  default void recordProgress() {}
+
   void onFollowerPrepared();
 
   void onTargetReached();

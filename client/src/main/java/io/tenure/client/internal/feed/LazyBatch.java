@@ -56,7 +56,7 @@ final class LazyBatch implements FeedBatch {
               new DecodedChange(
                   reader, advance.partition(), delivery.snapshot(), start.keepsVersion1Ids());
           if (delivery.snapshot()
-              ? advance.from().needsRow(change)
+              ? change.isGap() || advance.from().needsRow(change)
               : change.hasKnownKind()
                   && matchesAlternatives(change)
                   && advance.from().needsChange(change)) {

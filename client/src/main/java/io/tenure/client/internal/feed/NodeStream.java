@@ -57,6 +57,7 @@ final class NodeStream implements ConnectionHandler {
   private int silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
   private int silentTicks;
   private int idleTicks;
+  private int partialFrameBytes;
 
   /** The time since a gateway's TLS handshake first failed, or -1 if one has succeeded since. */
   private int tlsFailureTicks = -1;
@@ -103,10 +104,11 @@ final class NodeStream implements ConnectionHandler {
     if (gateway != null && connection.getPhase() != Connection.Phase.ESTABLISHED) {
       silentTicks = 0; // The handshake is with the gateway, whose own link detects its failure.
     }
+    measurePartialFrame(connection);
     idleTicks = partitions.isEmpty() ? idleTicks + 1 : 0;
     if (silentTicks >= (failed ? RECONNECT_TIMEOUT_TICKS : silenceTimeoutTicks)) {
       if (welcomed) {
-        // On a slow link, a large frame in transit looks like silence.
+        // On a slow link, a heartbeat can wait behind the frames of other connections.
         silenceTimeoutTicks = Math.min(2 * silenceTimeoutTicks, MAX_SILENCE_TIMEOUT_TICKS);
       }
       failConnection(null);
@@ -114,6 +116,20 @@ final class NodeStream implements ConnectionHandler {
       silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
       closeConnection();
     }
+  }
+
+  /** The bytes of an incomplete frame end the silence. */
+  private void measurePartialFrame(Connection open) {
+    int byteCount = open.getPartialFrameBytes();
+    if (byteCount > partialFrameBytes) {
+      silentTicks = 0;
+      if (partitions.stream()
+          .mapToObj(engine::getFollower)
+          .anyMatch(PartitionFollower::awaitsLog)) {
+        engine.recordProgress();
+      }
+    }
+    partialFrameBytes = byteCount;
   }
 
   void setReading(boolean reading) {

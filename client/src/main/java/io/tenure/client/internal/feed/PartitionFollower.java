@@ -1,5 +1,6 @@
 package io.tenure.client.internal.feed;
 
+import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.UnavailableException;
@@ -17,6 +18,7 @@ import io.tenure.runtime.Message;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,13 @@ final class PartitionFollower {
   private boolean needsTarget;
   private boolean reading;
   private boolean snapshotIfExpired;
+
+  /** Whether the filter passes a kind of change that no snapshot replaces. */
+  private boolean reportsGaps;
+
+  /** The position whose history has expired, until the replacing snapshot has its start. */
+  private @Nullable Position expiredPosition;
+
   private Instant startTime = Instant.EPOCH;
 
   /** Whether the next confirmed index is the one that a replica needs to search for the time. */
@@ -91,6 +100,7 @@ final class PartitionFollower {
   void prepareStart(FeedOptions options) {
     needsTarget = options.isUntilCaughtUp();
     snapshotIfExpired = options.isSnapshotIfExpired();
+    reportsGaps = !Set.of(Change.Kind.PUT, Change.Kind.LOCK_GRANT).containsAll(options.getKinds());
     if (!position.isResolved()
         && position.snapshotBound() == null
         && options.getStart() != FeedOptions.Start.LATEST) {
@@ -158,7 +168,15 @@ final class PartitionFollower {
       throw new MalformedDataException(
           "%s is not the requested continuation of index %d".formatted(range, position.index()));
     }
+    if (awaitsLog()) {
+      host.recordProgress();
+    }
     return moveTo(position.advanceTo(range.lastIndex(), range.primaryEpoch()), range.changeCount());
+  }
+
+  /** Returns whether a page or the target waits for further records. */
+  boolean awaitsLog() {
+    return pendingPage != null || (needsTarget && targetIndex != Long.MAX_VALUE);
   }
 
   /** Acts on a position whose changes have been queued. */
@@ -230,7 +248,23 @@ final class PartitionFollower {
     if (!position.isResolved()) {
       position = position.advanceTo(commitIndex, primaryEpoch);
     }
+    deliverGap();
     enterPhase(Phase.PREPARED);
+  }
+
+  /**
+   * No cursor leaves the expired position without this change. It follows the snapshot's start, so
+   * the reader gets every removal that follows its own check of the store.
+   */
+  private void deliverGap() {
+    if (expiredPosition != null && reportsGaps) {
+      host.addDelivery(
+          new Delivery(
+              List.of(new Advance(partition, expiredPosition, position, 1)),
+              DecodedChange.encodeGap(position.index()),
+              /* snapshot= */ true));
+    }
+    expiredPosition = null;
   }
 
   /**
@@ -357,13 +391,14 @@ final class PartitionFollower {
           position.index(),
           reason);
       discardPendingPage();
+      expiredPosition = position;
       position = fallbackStart;
       enterPhase(Phase.CONFIRMING);
     } else {
       host.stop(
           Errors.toException(
               ErrorCode.CURSOR_EXPIRED,
-              "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get only the rows that changed since"
+              "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get the rows that changed since, or all rows after a recovery"
                   .formatted(partition, position.index(), reason)));
     }
   }

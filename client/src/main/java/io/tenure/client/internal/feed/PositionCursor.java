@@ -107,14 +107,6 @@ public final class PositionCursor implements FeedCursor {
     return partitions().stream().mapToLong(partition -> getPosition(partition).index()).toArray();
   }
 
-  /** Returns the number of partitions that have snapshot rows after this cursor. */
-  public int countSnapshotPartitions() {
-    return (int)
-        partitions().stream()
-            .filter(partition -> getPosition(partition).snapshotBound() != null)
-            .count();
-  }
-
   PositionCursor withPositions(@Nullable Position[] newPositions) {
     return new PositionCursor(clusterId, filter, newPositions, keepsVersion1Ids);
   }

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.system.TransferWindow;
@@ -107,7 +108,6 @@ final class SnapshotLoader {
     return Objects.requireNonNull(follower.getPosition().snapshotBound());
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void fetchPage(PartitionFollower follower) {
     SnapshotBound bound = getBound(follower);
     byte[] prefix = listRemainingPrefixes(follower).get(0);
@@ -126,21 +126,28 @@ final class SnapshotLoader {
               : new Operation.ListLocks(prefix, bound.lastName(), rowLimit);
     }
     long startNanos = client.getLoop().getNanos();
-    client
-        .call(follower.partition, scan)
-        .thenAccept(
-            result ->
+    Call call =
+        new Call(
+            follower.partition,
+            scan,
+            Call.Priority.WINDOWED,
+            client.getCallTimeoutNanos(),
+            (result, firstSendNanos) ->
                 client
                     .getLoop()
                     .execute(
                         () -> {
                           // A failure may be that of one partition, which must not slow the others.
                           if (!result.isTransient()) {
+                            host.recordProgress();
                             rowWindow.recordResponse(
                                 rowLimit, client.getLoop().getNanos() - startNanos);
                           }
                           handleResult(follower, result);
                         }));
+    // A repetition would only queue a second copy of the page behind the first.
+    call.waitsBehindSlowFrames = true;
+    client.startCall(call);
   }
 
   /** Returns a scan of only {@code key}. A get omits the origin, which is part of a change's id. */

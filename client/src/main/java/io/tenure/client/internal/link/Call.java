@@ -77,6 +77,9 @@ public final class Call {
   /** If set, it reserves memory for a read's result. Without that memory, the read is retried. */
   public @Nullable Predicate<Result> resultReserver;
 
+  /** Whether the timeout restarts while a large frame arrives, behind which the response waits. */
+  public boolean waitsBehindSlowFrames;
+
   /** Whether the call has spent a retry token on a watch of its partition. */
   public boolean watchAllowed;
 

@@ -178,7 +178,7 @@ final class FeedActor extends Actor {
     return switch (choices.drawInt(0, 3)) {
       case 0 -> options.prefix(context.drawNamespace().getPrefix());
       case 1 ->
-          options.kinds(Change.Kind.DELETE, choices.drawElement(List.of(Change.Kind.values())));
+          options.kinds(Change.Kind.DELETE, choices.drawElement(List.copyOf(options.getKinds())));
       default -> options;
     };
   }

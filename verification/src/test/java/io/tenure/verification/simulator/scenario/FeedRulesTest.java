@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
@@ -10,6 +11,7 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Lock;
 import io.tenure.client.Transaction;
+import io.tenure.client.consumer.ConsumerStatus;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.invariant.MirrorEqualsScan;
 import java.time.Duration;
@@ -18,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** R15's clauses on starts, filters, snapshots and ids, and the lag of a cursor. */
 class FeedRulesTest extends FeedScenario {
+  private static final String GAP_KEY = "";
+
   private final FeedOptions snapshot = FeedOptions.fromSnapshot().prefix("order/");
 
   @Test
@@ -142,6 +146,25 @@ class FeedRulesTest extends FeedScenario {
   }
 
   @Test
+  void warnsAtHalfOfARetentionOfFiveSeconds() {
+    cluster.getSpec().nodeSettings.retention = Duration.ofSeconds(5);
+    FeedCursor cursor = resolveStart(FeedOptions.fromLatest());
+    long startNanos = cluster.getNanos();
+    FeedLag lag;
+    do {
+      putOrders(1);
+      cluster.runFor(Duration.ofMillis(50));
+      lag = measureLag(cursor);
+    } while (new ConsumerStatus("billing", "", snapshot.getKinds(), List.of(), cursor, lag)
+        .findWarning()
+        .isEmpty());
+
+    assertThat(lag.expiredPartitionCount()).isZero();
+    assertThat(Duration.ofNanos(cluster.getNanos() - startNanos))
+        .isBetween(Duration.ofMillis(2_450), Duration.ofMillis(2_700));
+  }
+
+  @Test
   void countsUnfinishedSnapshotAsLag() {
     putOrders(10);
     FeedReader reader = cluster.awaitResult(client.openFeedAsync(snapshot.untilCaughtUp()));
@@ -168,13 +191,13 @@ class FeedRulesTest extends FeedScenario {
     cluster.awaitResult(client.putAsync("order/1", "paid"));
     cluster.awaitResult(client.putAsync("order/3", "paid"));
     expireHistory();
-    options = resumeAfter(options, 1);
+    options = resumeAfter(options, 2);
     cluster.awaitResult(client.putAsync("order/0", "paid"));
     expireHistory();
 
     assertThat(readChanges(options))
         .map(Change::key)
-        .containsExactly("order/0", "order/3", "order/6", "order/7", "order/8", "order/9");
+        .containsExactly(GAP_KEY, "order/0", "order/3", "order/6", "order/7", "order/8", "order/9");
   }
 
   @Test
@@ -189,20 +212,45 @@ class FeedRulesTest extends FeedScenario {
 
     assertThat(readChanges(options))
         .map(Change::key)
-        .containsExactly("order/{1}b", "order/{1}c", "order/{1}d");
-    assertThat(readChanges(resumeAfter(options, 1)))
+        .containsExactly(GAP_KEY, "order/{1}b", "order/{1}c", "order/{1}d");
+    assertThat(readChanges(resumeAfter(options, 2)))
         .map(Change::key)
         .containsExactly("order/{1}c", "order/{1}d");
   }
 
-  /** Returns the options that continue after {@code changeCount} changes of the first batch. */
+  @Test
+  void reportsGapUntilACursorHasPassedIt() {
+    putOrders(2);
+    FeedOptions options =
+        FeedOptions.from(resolveStart(FeedOptions.fromLatest().prefix("order/")))
+            .prefix("order/")
+            .snapshotIfExpired();
+    cluster.awaitResult(client.deleteAsync("order/0"));
+    expireHistory();
+
+    assertThat(readChanges(resumeAfter(options, 0)))
+        .extracting(Change::kind, Change::partition, Change::isSnapshot)
+        .containsExactly(tuple(Change.Kind.HISTORY_GAP, 0, false));
+    assertThat(readChanges(options.kinds(Change.Kind.PUT))).isEmpty();
+    assertThat(readChanges(options.kinds(Change.Kind.DELETE))).hasSize(1);
+
+    FeedOptions afterGap = resumeAfter(options, 1);
+    cluster.awaitResult(client.deleteAsync("order/1"));
+    assertThat(readChanges(afterGap))
+        .extracting(Change::kind, Change::key)
+        .containsExactly(tuple(Change.Kind.DELETE, "order/1"));
+  }
+
+  /** Returns the options that continue after {@code changeCount} changes. */
   private FeedOptions resumeAfter(FeedOptions options, int changeCount) {
     try (FeedReader reader = cluster.awaitResult(client.openFeedAsync(options))) {
-      FeedBatch batch;
-      do {
+      FeedBatch batch = null;
+      int remainingCount = changeCount;
+      while (batch == null || batch.changes().size() < Math.max(1, remainingCount)) {
+        remainingCount -= batch == null ? 0 : batch.changes().size();
         batch = cluster.awaitResult(reader.pollAsync(POLL_TIMEOUT)).orElseThrow();
-      } while (batch.changes().isEmpty());
-      return FeedOptions.from(FeedCursor.parse(batch.cursorAfter(changeCount).toString()))
+      }
+      return FeedOptions.from(FeedCursor.parse(batch.cursorAfter(remainingCount).toString()))
           .prefix("order/")
           .snapshotIfExpired();
     }
@@ -220,10 +268,8 @@ class FeedRulesTest extends FeedScenario {
 
     assertThat(readChanges(options.snapshotIfExpired()))
         .map(Change::key)
-        .containsExactly("order/1", "order/3", "order/4");
-    FeedReader reader = cluster.awaitResult(client.openFeedAsync(options.snapshotIfExpired()));
-    FeedBatch batch = cluster.awaitResult(reader.pollAsync(POLL_TIMEOUT)).orElseThrow();
-    FeedCursor saved = FeedCursor.parse(batch.cursorAfter(1).toString());
+        .containsExactly(GAP_KEY, "order/1", "order/3", "order/4");
+    FeedCursor saved = resumeAfter(options.snapshotIfExpired(), 2).getCursor().orElseThrow();
     assertThat(readChanges(FeedOptions.from(saved).prefix("order/")))
         .map(Change::key)
         .containsExactly("order/3", "order/4");

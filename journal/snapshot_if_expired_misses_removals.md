@@ -1,0 +1,18 @@
+# `snapshotIfExpired` missed removals silently
+
+Found by a model tester of the feed. A copy kept a key whose deletion was in the expired history. Only a log line told the reader.
+
+**Cause.** No node has a trace of such a removal, and none knows which keys a reader has. So the deletion itself cannot be delivered, but nothing reported its loss either.
+
+**Fix.** The reader gets a change of kind `history_gap` for the partition. The cursor moves from the expired position to the snapshot's start only with that change, so a crash repeats it.
+It follows the confirmation of that start, so a reader that then looks up its keys misses no removal. As a change, it also reaches consumers, `--exec` and HTTP.
+
+| Option | Verdict |
+| --- | --- |
+| Fail with `CURSOR_EXPIRED` if the filter passes removals | Ends every reader with the default kinds, although most keep no copy |
+| A full snapshot after a marker | Repeats what the cursor covers, which the option exists to avoid |
+| A callback, or a field of the batch | Does not reach consumers and other languages, and a program that ignores it gets no sign |
+
+**Cost.** A reader with this option gets a kind that it has not selected, with an empty key. One that takes only puts and grants does not. Cursors and stored consumers are unchanged.
+
+**Test.** `FeedRulesTest.reportsGapUntilACursorHasPassedIt`. The script that required the deletion itself printed the gap between its two puts, and was removed.

@@ -1,0 +1,163 @@
+package io.tenure.verification.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.TenureClient;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.system.Backups;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.Connection;
+import io.tenure.runtime.ConnectionFilter;
+import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.Network;
+import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedCluster;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Readers whose connections each need twice the call timeout for one value. */
+class SlowLinkSnapshotTest {
+  private static final int VALUE_BYTES = 1_000_000;
+  private static final long NANOS_PER_BYTE = 10_000;
+  private static final Duration CALL_TIMEOUT = ofSeconds(5);
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, spec -> spec.partitionCount = 2);
+  private final SimulatedClient host = cluster.connectClient();
+  private final EventLoop loop = host.getProcess().getEventLoop();
+  private final Random random = new Random(1);
+  private long receivedBytes;
+
+  /** Delivers each frame after the transfer time of itself and the frames before it. */
+  private final class SlowConnection extends ConnectionFilter {
+    private long frameStartNanos;
+    private long queueEndNanos;
+
+    SlowConnection(Connection connection) {
+      super(connection);
+    }
+
+    @Override
+    public int getPartialFrameBytes() {
+      long nowNanos = loop.getNanos();
+      return nowNanos < queueEndNanos ? (int) ((nowNanos - frameStartNanos) / NANOS_PER_BYTE) : 0;
+    }
+
+    @Override
+    public void onFrame(int type, ByteReader body) {
+      byte[] bytes =
+          Arrays.copyOfRange(
+              body.getArray(), body.getOffset(), body.getOffset() + body.getRemaining());
+      body.skip(bytes.length);
+      long nowNanos = loop.getNanos();
+      if (nowNanos >= queueEndNanos) {
+        frameStartNanos = nowNanos;
+        queueEndNanos = nowNanos;
+      }
+      queueEndNanos += (bytes.length + 1) * NANOS_PER_BYTE;
+      receivedBytes += bytes.length;
+      loop.schedule(
+          queueEndNanos - nowNanos,
+          () -> {
+            frameStartNanos = loop.getNanos();
+            if (isOpen()) {
+              super.onFrame(type, new ByteReader(bytes));
+            }
+          });
+    }
+  }
+
+  @Test
+  void receivesEachPageOnce() {
+    putValue(0, "a");
+    putValue(1, "a");
+
+    assertThat(readWithoutStall(openSnapshot())).hasSize(2);
+    assertThat(receivedBytes).isLessThan(3 * VALUE_BYTES);
+  }
+
+  @Test
+  void countsTheLogBeforeAPageAsProgress() {
+    List.of("a", "b", "c").forEach(name -> putValue(0, name));
+    FeedReader reader = openSnapshot();
+    List.of("a", "a").forEach(name -> putValue(0, name));
+
+    assertThat(readWithoutStall(reader)).filteredOn(change -> !change.isSnapshot()).hasSize(2);
+    assertThat(receivedBytes).isLessThan(6 * VALUE_BYTES);
+  }
+
+  @Test
+  void countsNoLaterChangeAsProgress() {
+    putValue(0, "a");
+    FeedReader reader = openSnapshot();
+    cluster.runFor(ofSeconds(2));
+    assertThat(Backups.takeProgress(reader)).isTrue();
+    FeedReader live = openReader(FeedOptions.fromLatest());
+    cluster.awaitResult(host.getApi().putAsync("key", "value"));
+
+    assertThat(cluster.awaitResult(live.pollAsync(CALL_TIMEOUT))).isPresent();
+    assertThat(Backups.takeProgress(live)).isFalse();
+  }
+
+  private void putValue(int partition, String name) {
+    byte[] value = new byte[VALUE_BYTES];
+    random.nextBytes(value);
+    cluster.awaitResult(host.getApi().putAsync(cluster.findHashTag(partition) + name, value));
+  }
+
+  private List<Change> readWithoutStall(FeedReader reader) {
+    List<Change> changes = new ArrayList<>();
+    long startNanos = cluster.getNanos();
+    long progressNanos = startNanos;
+    while (!reader.isFinished()) {
+      cluster
+          .awaitResult(reader.pollAsync(ofMillis(100)))
+          .ifPresent(batch -> changes.addAll(batch.changes()));
+      progressNanos = Backups.takeProgress(reader) ? cluster.getNanos() : progressNanos;
+      assertThat(Duration.ofNanos(cluster.getNanos() - progressNanos)).isLessThan(CALL_TIMEOUT);
+      assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(120));
+    }
+    return changes;
+  }
+
+  private FeedReader openSnapshot() {
+    return openReader(FeedOptions.fromSnapshot().kinds(Change.Kind.PUT).untilCaughtUp());
+  }
+
+  private FeedReader openReader(FeedOptions options) {
+    Network network =
+        new Network() {
+          @Override
+          public Connection connect(Address address, ConnectionHandler handler) {
+            Connection slow =
+                new SlowConnection(host.getProcess().getNetwork().connect(address, handler));
+            slow.setHandler(handler);
+            return slow;
+          }
+
+          @Override
+          public Closeable listen(
+              Address address, Function<Connection, ConnectionHandler> acceptor) {
+            throw new UnsupportedOperationException("the reader accepts no connection");
+          }
+        };
+    TenureClient client =
+        cluster.awaitResult(
+            Clients.connectAsync(
+                loop, network, cluster.createClientOptions().callTimeout(CALL_TIMEOUT)));
+    return cluster.awaitResult(client.openFeedAsync(options));
+  }
+}
