@@ -9,6 +9,6 @@ The manual offers that output as input for `import`, but it had neither TTLs nor
 
 Adding fields to `KeyValue` was rejected, because it would change a public record.
 
-**Limit.** Files that an earlier release printed have no TTLs. Nor do `get --json` and a node's files of lost records, neither of which is documented as input for `import`.
+**Limit.** Files that an earlier release printed have no TTLs. [`get --json`](get_json_omits_ttl.md) and a node's files of lost records had the same gap.
 
 **Test.** `ContinuousBackupTest.makesNoKeyOfAScanPermanent`.

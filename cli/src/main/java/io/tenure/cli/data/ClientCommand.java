@@ -95,6 +95,17 @@ abstract class ClientCommand implements Callable<Integer> {
     return value;
   }
 
+  /** Adds what ends the key, so that {@code import} does not make it permanent. */
+  static ObjectNode toJson(KeyValue entry, long leaseId, long ttlMillis) {
+    ObjectNode json = toJson(entry);
+    if (leaseId != 0) {
+      json.put("lease", Long.toString(leaseId));
+    } else if (ttlMillis > 0) {
+      json.put("ttl_ms", ttlMillis);
+    }
+    return json;
+  }
+
   static ObjectNode toJson(KeyValue entry) {
     return JsonLines.putBytes(
             JsonLines.createObject().put("key", entry.key()), "value", entry.value())

@@ -6,6 +6,8 @@ import io.tenure.cli.common.OutputException;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.KeyValue;
 import io.tenure.client.TenureClient;
+import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.request.Result;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -17,9 +19,11 @@ public final class GetCommand extends ClientCommand {
 
   @Override
   int runCommand(TenureClient client) throws IOException {
-    KeyValue entry = client.get(key).orElseThrow(() -> createNotFoundException(key));
+    Result.Found found =
+        OperationClient.of(client).findValue(key).orElseThrow(() -> createNotFoundException(key));
+    KeyValue entry = new KeyValue(key, found.value(), found.version());
     if (arguments.isJson()) {
-      printLine(toJson(entry));
+      printLine(toJson(entry, found.leaseId(), found.remainingTtlMillis()));
       return ExitCodes.SUCCESS;
     }
     System.out.writeBytes(entry.value());

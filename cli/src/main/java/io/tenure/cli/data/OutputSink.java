@@ -5,6 +5,8 @@ import io.tenure.client.Change;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,19 +15,33 @@ import java.util.StringJoiner;
 /** Prints changes to standard output. */
 final class OutputSink implements ChangeSink {
   private static final int FLUSH_CHARACTERS = 8192;
+  private static final Path OUTPUT_PATH = Libc.getDescriptorPath(1);
 
   private final ClientCommand command;
-  private final boolean regularFile = Files.isRegularFile(Path.of("/proc/self/fd/1"));
+  private final boolean regularFile = Files.isRegularFile(OUTPUT_PATH);
   private boolean syncFailed;
 
   /** Refuses to save a cursor for a pipe or socket, whose reader can fail with unread changes. */
-  OutputSink(ClientCommand command, boolean savesCursor) {
+  OutputSink(ClientCommand command, boolean savesCursor) throws IOException {
     this.command = command;
     if (savesCursor && !regularFile && !Libc.isTerminal(1)) {
       throw new IllegalArgumentException(
           "--cursor-file and --consumer need a regular file or a terminal as standard output,"
               + " because a program that fails loses the changes in its pipe; pass the program as"
               + " --exec COMMAND");
+    }
+    if (savesCursor && regularFile && endsWithPartialLine()) {
+      command.printLine(""); // A failed write has left it, and this run repeats its change.
+    }
+  }
+
+  private static boolean endsWithPartialLine() throws IOException {
+    if (!Files.isReadable(OUTPUT_PATH)) {
+      return false;
+    }
+    try (FileChannel output = FileChannel.open(OUTPUT_PATH)) {
+      ByteBuffer lastByte = ByteBuffer.allocate(1);
+      return output.read(lastByte, Math.max(0, output.size() - 1)) > 0 && lastByte.get(0) != '\n';
     }
   }
 

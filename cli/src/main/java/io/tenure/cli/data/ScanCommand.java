@@ -1,12 +1,12 @@
 package io.tenure.cli.data;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.KeyValue;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.ScanRow;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -57,12 +57,6 @@ public final class ScanCommand extends ClientCommand {
     if (!arguments.isJson()) {
       return PlainText.escapeText(entry.key()) + "\t" + PlainText.escapeBytes(entry.value());
     }
-    ObjectNode json = toJson(entry);
-    if (row.leaseId() != 0) {
-      json.put("lease", row.leaseId());
-    } else if (row.remainingTtlMillis() > 0) {
-      json.put("ttl_ms", row.remainingTtlMillis());
-    }
-    return json.toString();
+    return toJson(entry, Origins.toLeaseId(row.leaseId()), row.remainingTtlMillis()).toString();
   }
 }

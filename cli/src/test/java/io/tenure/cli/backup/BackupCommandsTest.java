@@ -137,6 +137,18 @@ class BackupCommandsTest {
         assertThat(Integer.parseInt(new String(first, UTF_8)))
             .isBetween(roundBeforeBackup, round.get());
       }
+      // An import would omit a key with a lease.
+      assertThat(
+              CommandResult.executeCommand(
+                      TenureCommand.createCommandLine(),
+                      "scan",
+                      "special/",
+                      "--json",
+                      "--endpoints",
+                      target.getEndpoints())
+                  .output())
+          .contains("\"ttl_ms\"")
+          .doesNotContain("\"lease\"");
       values.put("special/ttl", VALUE);
       assertThat(restored.keySet()).isEqualTo(values.keySet());
       values.forEach((key, value) -> assertThat(restored.get(key)).isEqualTo(value));

@@ -12,7 +12,9 @@ import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.internal.keys.InternalWrites;
 import io.tenure.client.internal.keys.KeyScan;
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
+import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -21,6 +23,7 @@ import io.tenure.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -116,6 +119,18 @@ public final class OperationClient {
    */
   public Map<Address, Result> fetchTraffic() {
     return TrafficQuery.fetchTraffic(this);
+  }
+
+  /** Blocks for the value of {@code key}, with its lease and TTL. */
+  public Optional<Result.Found> findValue(String key) {
+    return Futures.await(
+        invoker.submitCall(
+            new Operation.Get(Operations.encodeKey(key)),
+            result ->
+                result instanceof Result.NotFound
+                    ? Optional.empty()
+                    : Optional.of(Errors.requireResult(result, Result.Found.class)),
+            Invoker.Caller.BLOCKING));
   }
 
   /** Returns a blocking source of a scan's pages, with leases and TTLs. The last page is empty. */

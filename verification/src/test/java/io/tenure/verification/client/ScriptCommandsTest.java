@@ -3,7 +3,9 @@ package io.tenure.verification.client;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.LeaseOptions;
 import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.verification.ClusterExtension;
 import java.io.IOException;
@@ -52,6 +54,18 @@ class ScriptCommandsTest {
     client.put("a\uFFFD", "value");
     assertThat(runWithPrintfArgument("a\\357\\277\\275")).isZero();
     assertThat(runWithPrintfArgument("a\\377")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get", "scan"})
+  void printsWhatEndsAKey(String command) throws Exception {
+    client.put("expiring", "value", PutOptions.defaults().ttl(Duration.ofHours(1)));
+    long leaseId = client.grantLease("leased", LeaseOptions.ttl(Duration.ofHours(1))).id();
+    commands.runCommand(0, "put leased value --lease " + leaseId);
+
+    assertThat(commands.runCommand(0, command + " expiring --json")).contains("\"ttl_ms\":");
+    assertThat(commands.runCommand(0, command + " leased --json"))
+        .contains("\"lease\":\"%d\"".formatted(leaseId));
   }
 
   private int runWithPrintfArgument(String format) throws Exception {
@@ -131,6 +145,30 @@ class ScriptCommandsTest {
     } finally {
       descendants.forEach(ProcessHandle::destroyForcibly);
     }
+  }
+
+  /** The paused client cannot learn of the child, so only the process group identifies it. */
+  @Test
+  void endsLateChildOfGroupLeaderWhenEverySupervisorIsKilled() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run leader --ttl 1h -- sh -c",
+            """
+            cut -d ' ' -f 4 /proc/$PPID/stat; read line
+            sh -c 'echo started; exec sleep 150'; true
+            """);
+    // The pipe to cat outlives the client, and closes when the child has exited.
+    builder.command().addAll(0, List.of("sh", "-c", "setsid \"$@\" | cat", "sh"));
+    Process run = commands.startProcess(builder);
+    long watchdogPid = Long.parseLong(run.inputReader().readLine());
+    long clientPid = ProcessHandle.of(watchdogPid).orElseThrow().parent().orElseThrow().pid();
+    sendSignal("STOP", clientPid);
+    run.outputWriter().append("\n").flush();
+    assertThat(run.inputReader().readLine()).isEqualTo("started");
+
+    sendSignal("KILL", watchdogPid);
+    sendSignal("KILL", clientPid);
+    assertThat(run.waitFor(Duration.ofSeconds(60))).isTrue();
   }
 
   /** The sidecar is a child of the process that becomes {@code tenure}. */
@@ -270,6 +308,19 @@ class ScriptCommandsTest {
     run.getOutputStream().close();
     assertThat(run.waitFor()).isEqualTo(9);
     assertThat(client.getLockInfo("cleanup")).isEmpty();
+  }
+
+  @Test
+  void forwardsSignalOfItsGroupToCommandThatHasLeftIt() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run group -- setsid sh -c", "trap 'exit 9' TERM; echo started; sleep 100 & wait");
+    builder.command().addFirst("setsid");
+    Process run = commands.startProcess(builder);
+    assertThat(run.inputReader().readLine()).isEqualTo("started");
+
+    sendSignal("TERM", -run.pid());
+    assertThat(run.waitFor()).isEqualTo(9);
   }
 
   /** The command ends at a SIGUSR1 that it sends to the client after the interrupt. */
@@ -444,6 +495,19 @@ class ScriptCommandsTest {
                 .waitFor())
         .isEqualTo(3);
     assertThat(commands.runCommand(0, feed + " --exec cat")).contains("unsynced");
+  }
+
+  @Test
+  void endsPartialLineOfEarlierRunBeforeItsFirstChange() throws Exception {
+    client.put("appended", "value");
+    Path output = Files.writeString(directory.resolve("output"), "{\"partition\":");
+    for (int run = 0; run < 2; run++) {
+      ProcessBuilder builder = commands.createCommand(createFeedArguments("appended") + " --json");
+      builder.redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()));
+      assertThat(builder.start().waitFor()).isZero();
+    }
+
+    assertThat(Files.readAllLines(output)).hasSize(2).startsWith("{\"partition\":");
   }
 
   @Test
