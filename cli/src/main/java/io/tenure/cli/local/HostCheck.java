@@ -57,8 +57,21 @@ public final class HostCheck {
   }
 
   /** Checks this machine's address, security files and JVM. Its processes may be running. */
-  @SuppressWarnings("AddressSelection") // The transport binds the first address too.
   public void checkMachine() throws IOException, InterruptedException {
+    if (host.manager) {
+      checkProcess(CertificateKind.MANAGER);
+    }
+    if (host.gateway) {
+      checkProcess(CertificateKind.GATEWAY);
+    }
+    if (file.countNodes(host) > 0) {
+      checkProcess(CertificateKind.NODE);
+    }
+  }
+
+  /** Like {@link #checkMachine}, for what one kind of process needs. */
+  @SuppressWarnings("AddressSelection") // The transport binds the first address too.
+  public void checkProcess(CertificateKind kind) throws IOException, InterruptedException {
     try {
       new ServerSocket(0, 1, InetAddress.getByName(host.getAddress())).close();
     } catch (IOException exception) {
@@ -67,21 +80,11 @@ public final class HostCheck {
               .formatted(host.getAddress(), host.name, exception.getMessage()),
           exception);
     }
-    if (host.manager) {
-      checkSecurityFiles(CertificateKind.MANAGER);
-    }
-    if (host.gateway) {
-      checkSecurityFiles(CertificateKind.GATEWAY);
-    }
-    if (file.countNodes(host) > 0) {
-      checkSecurityFiles(CertificateKind.NODE);
-      checkJavaOptions();
-    }
-  }
-
-  private void checkSecurityFiles(CertificateKind kind) throws IOException {
     if (file.securityDir != null) {
       var _ = new ServerSecurity(Path.of(file.securityDir), kind);
+    }
+    if (kind == CertificateKind.NODE) {
+      checkJavaOptions();
     }
   }
 
@@ -96,7 +99,8 @@ public final class HostCheck {
             .completeOnTimeout(java, JVM_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .thenAccept(process -> process.toHandle().destroyForcibly());
     String output = java.inputReader().lines().collect(Collectors.joining(" "));
-    if (java.waitFor() != 0) {
+    // The running node has the port of an agent, such as JMX.
+    if (java.waitFor() != 0 && !output.contains("already in use")) {
       throw new IllegalArgumentException(
           "the JVM does not start with node_java_options: " + output);
     }

@@ -4,6 +4,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterFile;
 import io.tenure.cli.local.HostCheck;
 import io.tenure.cli.local.HostControl;
+import io.tenure.server.security.CertificateKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -46,7 +47,14 @@ abstract class HostProcessCommand implements Callable<Integer> {
     ClusterFile.Host host = file.getHost(arguments.name);
     HostControl control = new HostControl(file, host, processName, timeout);
     if (starts) {
-      new HostCheck(file, host, /* local= */ true).checkSettings(); // Before anything is stopped.
+      HostCheck check = new HostCheck(file, host, /* local= */ true); // Before anything is stopped.
+      check.checkSettings();
+      check.checkProcess(
+          switch (control.getProcess().getName()) {
+            case "manager" -> CertificateKind.MANAGER;
+            case "gateway" -> CertificateKind.GATEWAY;
+            default -> CertificateKind.NODE;
+          });
     }
     if (stops) {
       control.stopProcess();

@@ -94,6 +94,8 @@ class HostCommandsTest {
 
       Files.writeString(clusterFile, content.replace("retention: 1h", "read_lease: 1h"));
       runCommand("restart node-0 --name a").requireExitCode(ExitCodes.INVALID_INPUT);
+      Files.writeString(clusterFile, content.replace("-Xms64m", "-XX:+Typo"));
+      runCommand("restart node-0 --name a --timeout 5s").requireExitCode(ExitCodes.INVALID_INPUT);
       runCommand("stop node-1 --name a").requireExitCode(ExitCodes.INVALID_INPUT);
       assertThat(node.isAlive()).isTrue();
 
