@@ -7,4 +7,4 @@ task that completes the close, and ran on a stopped client.
 
 **Fix.** Closing always sends its own release. A second one names the same grant, and has no effect.
 
-**Test.** That test, but only when its threads interleave so.
+**Test.** `HoldTest.releasesOnCloseBesideAConcurrentRelease` forces that order in simulated time.

@@ -107,7 +107,7 @@ class CallerAttributionTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE) // It leaves the cluster degraded.
+  @Order(Integer.MAX_VALUE) // The other tests expect no primary to move.
   void namesTheHolderAndWaitersAlsoAfterAFailover() throws Exception {
     Lock lock = shop.acquireLock("shop/lock", LONG_HOLD.holder("first"));
     var nextLock =
@@ -137,6 +137,18 @@ class CallerAttributionTest {
     assertThat(shop.listLocks("shop/lock"))
         .map(LockInfo::address)
         .containsExactly(before.waiters().getFirst().address());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                MAPPER
+                    .readTree(
+                        CommandRunner.executeCommand(
+                                "status --json" + formatConnectionOptions("admin"))
+                            .output())
+                    .path("health")
+                    .asText()
+                    .equals("healthy"));
   }
 
   @Test

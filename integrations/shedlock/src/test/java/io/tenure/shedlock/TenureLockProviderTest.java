@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.embedded.TenureExtension;
 import java.time.Duration;
 import net.javacrumbs.shedlock.core.ExtensibleLockProvider;
+import net.javacrumbs.shedlock.core.LockConfiguration;
 import net.javacrumbs.shedlock.core.SimpleLock;
 import net.javacrumbs.shedlock.test.support.AbstractExtensibleLockProviderIntegrationTest;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,21 @@ final class TenureLockProviderTest extends AbstractExtensibleLockProviderIntegra
   @Override
   public void shouldTimeout() throws InterruptedException {
     doTestTimeout(Duration.ofSeconds(1));
+  }
+
+  /**
+   * The kit's 50 ms, with its bound of twice the period. After slow writes the provider's allowance
+   * is up to 16 times the fastest of 6, so 3 times the measured call is added.
+   */
+  @Test
+  void endsLockOfFiftyMillisecondsWithinTwiceItsPeriod() {
+    LockConfiguration configuration = lockConfig(LOCK_NAME1, Duration.ofMillis(50), Duration.ZERO);
+    long startNanos = System.nanoTime();
+    assertThat(getLockProvider().lock(configuration)).isPresent();
+    Duration latency = Duration.ofNanos(System.nanoTime() - startNanos);
+
+    sleepFor(Duration.ofMillis(100).plus(latency.multipliedBy(3)));
+    assertUnlocked(LOCK_NAME1);
   }
 
   @Test

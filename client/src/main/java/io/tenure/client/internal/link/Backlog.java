@@ -37,6 +37,12 @@ final class Backlog {
    */
   private long serviceNanos;
 
+  /**
+   * The longest stall since the backlog was empty or overloaded. The calls of that time take no
+   * longer than it to send, unless they start faster than the node accepts them.
+   */
+  private long stallNanos;
+
   private long overloadEndNanos;
 
   Backlog(NodeLink link) {
@@ -67,6 +73,10 @@ final class Backlog {
   void addCall(Call call) {
     if (isEmpty()) {
       lastProgressNanos = call.dispatchNanos;
+      stallNanos = 0;
+    }
+    if (call.priority == Call.Priority.NORMAL) {
+      recordStall(call.dispatchNanos - call.startNanos); // The call has waited for a failover.
     }
 
     Call predecessor = call.predecessor;
@@ -88,12 +98,20 @@ final class Backlog {
 
   /** Removes the result of {@link #peekCall}. */
   void removeCall(Call call, long nowNanos) {
+    recordStall(nowNanos - lastProgressNanos);
     serviceNanos += Math.min(nowNanos - lastProgressNanos, DelayEstimator.TICK_NANOS);
     lastProgressNanos = nowNanos;
 
     (call.queuedAsLarge ? largeCalls : smallCalls).remove();
     deficitBytes =
         call.queuedAsLarge ? call.windowBytes : Math.max(0, deficitBytes - call.windowBytes);
+  }
+
+  /** A shorter stall fits in the limit for a burst. */
+  private void recordStall(long durationNanos) {
+    if (durationNanos >= MAX_BURST_NANOS) {
+      stallNanos = Math.max(stallNanos, Math.min(durationNanos, DelayEstimator.MAX_TIMEOUT_NANOS));
+    }
   }
 
   /**
@@ -104,10 +122,13 @@ final class Backlog {
   boolean tryRefuse(Call call, long nowNanos) {
     Call oldest = peekCall(call.windowBytes > MAX_SMALL_CALL_BYTES);
     long maxDelayNanos =
-        nowNanos < overloadEndNanos ? DelayEstimator.MIN_TIMEOUT_NANOS : MAX_BURST_NANOS;
+        nowNanos < overloadEndNanos
+            ? DelayEstimator.MIN_TIMEOUT_NANOS
+            : MAX_BURST_NANOS + stallNanos;
     if (oldest == null || serviceNanos - oldest.queuedServiceNanos <= maxDelayNanos) {
       return false;
     }
+    stallNanos = 0;
     overloadEndNanos = nowNanos + MAX_BURST_NANOS;
     return true;
   }

@@ -429,6 +429,10 @@ class HoldTest {
             return ofMillis(1_200).toNanos();
           }
         };
+    return connectWithLossExecutor(executor);
+  }
+
+  private TenureClient connectWithLossExecutor(LossExecutor executor) {
     SharedMemoryLimit memory = new SharedMemoryLimit(0);
     ClientRuntime runtime =
         new ClientRuntime(
@@ -479,6 +483,35 @@ class HoldTest {
     simulation.runFor(ofSeconds(20));
     assertThat(cluster.findAttempts(Mutation.Release.class)).hasSize(renewed ? 1 : 0);
     assertThat(lossTimes).hasSize(1);
+  }
+
+  /** Another thread starts its release just after closing has started the loss callback. */
+  @Test
+  void releasesOnCloseBesideAConcurrentRelease() {
+    List<Lock> unreleased = new ArrayList<>();
+    TenureClient closingClient =
+        connectWithLossExecutor(
+            new LossExecutor() {
+              @Override
+              public void execute(Runnable callback) {
+                loop.schedule(ofMillis(10).toNanos(), callback);
+              }
+
+              @Override
+              public void addReservations(int delta) {
+                if (delta < 0 && !unreleased.isEmpty()) {
+                  var unused = unreleased.remove(0).releaseAsync();
+                }
+              }
+            });
+    Lock lock = cluster.await(closingClient.acquireLockAsync(name));
+    lock.onLost(() -> lossTimes.add(loop.getNanos()));
+    unreleased.add(lock);
+
+    cluster.await(closingClient.closeAsync());
+
+    assertThat(lossTimes).hasSize(1);
+    assertThat(cluster.findAttempts(Mutation.Release.class)).isNotEmpty();
   }
 
   /** After a pause, a worker thread can see the loss and release before the loss timer runs. */

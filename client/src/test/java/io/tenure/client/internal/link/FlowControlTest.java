@@ -148,7 +148,7 @@ class FlowControlTest {
     answerAfter(ofMillis(1_500));
     List<CompletableFuture<Long>> puts = new ArrayList<>(startPuts(40, 1));
     simulation.runFor(ofMillis(10));
-    answerAfter(ofMillis(10));
+    answerAfter(ofMillis(50));
 
     for (int index = 0; index < 15; index++) {
       simulation.runFor(ofMillis(200));
@@ -156,6 +156,35 @@ class FlowControlTest {
     }
 
     assertThat(puts).allMatch(put -> cluster.await(put) == 1);
+  }
+
+  @Test
+  void refusesNoCallDuringTheCatchUpAfterAFailover() {
+    cluster.nodes.get(0).process.pause();
+    answerAfter(ofMillis(100));
+    List<CompletableFuture<Long>> puts = new ArrayList<>(startPuts(50, 1 << 20));
+    simulation.runFor(ofMillis(1_500));
+    cluster.promoteNode(0, 1);
+
+    for (int index = 0; index < 8; index++) {
+      simulation.runFor(ofMillis(200));
+      puts.addAll(startPuts(1, 1 << 20));
+    }
+
+    assertThat(puts).allMatch(put -> cluster.await(put) == 1);
+  }
+
+  @Test
+  void refusesNewCallsUnderAnOverloadThatFollowsAStall() {
+    grantWindow(1);
+    answerAfter(ofMillis(1_500));
+    startPuts(200, 1);
+    simulation.runFor(ofMillis(10));
+    answerAfter(ofMillis(50));
+    simulation.runFor(ofMillis(4_200));
+
+    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
+        .isInstanceOf(OverloadedException.class);
   }
 
   @Test
@@ -240,9 +269,9 @@ class FlowControlTest {
   }
 
   private void answerAfter(Duration delay) {
-    EventLoop loop = cluster.nodes.get(0).process.getEventLoop();
     cluster.script =
         attempt -> {
+          EventLoop loop = cluster.nodes.get(attempt.nodeId()).process.getEventLoop();
           loop.schedule(delay.toNanos(), () -> attempt.sendResult(WRITTEN));
           return null;
         };
