@@ -91,7 +91,7 @@ final class KillPipes implements AutoCloseable {
     }
     for (int target : List.copyOf(pipesByTarget.keySet())) {
       if (!targets.contains(target)) {
-        freePipes.add(pipesByTarget.remove(target));
+        freePipes.add(Objects.requireNonNull(pipesByTarget.remove(target)));
       }
     }
     for (int target : targets) {
