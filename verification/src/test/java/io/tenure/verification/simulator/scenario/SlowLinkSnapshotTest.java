@@ -128,7 +128,7 @@ class SlowLinkSnapshotTest {
           .ifPresent(batch -> changes.addAll(batch.changes()));
       progressNanos = Backups.takeProgress(reader) ? cluster.getNanos() : progressNanos;
       assertThat(Duration.ofNanos(cluster.getNanos() - progressNanos)).isLessThan(CALL_TIMEOUT);
-      assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(120));
+      assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(100));
     }
     return changes;
   }
