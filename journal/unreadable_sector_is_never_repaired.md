@@ -9,7 +9,6 @@ Found by a model tester of the storage engine. One sector of an archive file or 
 **Fix.** Such a read throws `UnreadableDataException`, with the file and offset. An archive block is replaced by a peer's records; if none arrive within 10 s, the process ends. The value log's
 garbage collector leaves an unreadable row where it is. Two further repairs were undone: [of a row](read_outage_leaves_replicas_damaged.md), and [of a block that fails twice](second_read_error_drops_last_history.md).
 
-**Limit.** An unreadable sector in the value log, the journal, a manifest, an archive file's index or a RocksDB table still ends the process at each read. The only repair there gives up history or whole stores, and
-a node cannot tell a bad sector from an outage. The message names the file, and the operator deletes `identity` to have the node rebuilt.
+Any other unreadable sector still ended the process at each read, until [a later fix](unreadable_journal_sector_prevents_start.md).
 
 **Tests.** `DamageDetectionTest.replacesUnreadableBlockFromPeer`, `ValueLogStoreTest.collectorKeepsRowsThatItCannotRead` and `FileSystemDirectoryTest.distinguishesFailedReadFromDamage`.

@@ -5,6 +5,7 @@ import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 
 /** A directory in which the reads of one range of one file fail, until that file is replaced. */
@@ -37,7 +38,8 @@ public final class UnreadableSectors implements Directory {
         if (name.equals(faultyName)
             && offset < endOffset
             && offset + target.remaining() > startOffset) {
-          throw new UnreadableDataException(name, new IOException("Input/output error"));
+          throw new UnreadableDataException(
+              Path.of(name), name, new IOException("Input/output error"));
         }
         file.read(offset, target);
       }

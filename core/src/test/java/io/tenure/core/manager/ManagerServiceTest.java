@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.link.NodeRejectedException;
+import io.tenure.core.manager.link.RedundancyClient;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleRequest;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.RecoveryCandidates;
+import io.tenure.core.manager.proto.RedundancyReply;
+import io.tenure.core.manager.proto.RedundancyRequest;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.log.LogPosition;
@@ -18,6 +21,7 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.SimulatedMachine;
+import io.tenure.simulation.SimulatedProcess;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +90,40 @@ final class ManagerServiceTest {
     simulation.runUntil(
         () -> nodes.stream().allMatch(node -> node.map.getMode().featureLevel() == 1),
         Duration.ofSeconds(1));
+  }
+
+  @Test
+  void confirmsRedundancyOnlyOfEvictedNodeWhosePeersHaveItsHistory() {
+    assertThat(checkRedundancy(Map.of()).getRefusal()).contains("still in sync");
+
+    nodeA.process.kill();
+    nodeB.reportSuspects(nodeA);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(checkRedundancy(Map.of()))
+        .isEqualTo(RedundancyReply.newBuilder().setReplicated(true).build());
+    assertThat(checkRedundancy(Map.of("retention", "7d")).getRefusal()).contains("feed history");
+
+    nodeB.process.kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(checkRedundancy(Map.of()).getReplicated()).isFalse();
+  }
+
+  /** Asks for {@link #nodeA}, from a process that has not registered. */
+  private RedundancyReply checkRedundancy(Map<String, String> settings) {
+    SimulatedProcess process = extraNode.machine.startProcess("probe");
+    RedundancyRequest request =
+        RedundancyRequest.newBuilder().setNodeName(nodeA.name).putAllSettings(settings).build();
+    List<RedundancyReply> replies = new ArrayList<>();
+    process
+        .getEventLoop()
+        .execute(
+            () ->
+                new RedundancyClient(
+                        extraNode.createContext(process), List.of(group.leader.address), request)
+                    .sendRequest(replies::add));
+    simulation.runUntil(() -> !replies.isEmpty(), TIMEOUT);
+    process.kill();
+    return replies.getFirst();
   }
 
   @Test

@@ -73,21 +73,23 @@ final class ModelNode implements ManagerLink.Listener {
                   }
                   return savedMapVersion;
                 });
-    NodeContext context =
-        new NodeContext(
-            clusterId,
-            new NodeSettings(),
-            process.getEventLoop(),
-            process.getNetwork(),
-            process,
-            new Counters());
     link =
         new NetworkManagerLink(
-            context,
+            createContext(process),
             logStore,
             managerAddresses,
             new NodeDescriptor(name, machine.getAddress(7400), machine.getHost(), "", storeId));
     process.getEventLoop().execute(() -> link.start(this));
+  }
+
+  NodeContext createContext(SimulatedProcess owner) {
+    return new NodeContext(
+        clusterId,
+        new NodeSettings(),
+        owner.getEventLoop(),
+        owner.getNetwork(),
+        owner,
+        new Counters());
   }
 
   void reportSuspects(ModelNode... suspects) {

@@ -2,14 +2,22 @@ package io.tenure.server.process;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.manager.link.RedundancyClient;
+import io.tenure.core.manager.proto.RedundancyReply;
+import io.tenure.core.manager.proto.RedundancyRequest;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.node.Replicas;
+import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.map.ClusterMap;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.Network;
+import io.tenure.server.process.ReadFailureRecovery.Action;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
+import io.tenure.storage.disk.ReadFault;
 import io.tenure.storage.log.DiskFullException;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
@@ -33,12 +41,19 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess extends ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration READ_RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(2);
+  private static final RedundancyReply NO_MANAGER_REPLY =
+      RedundancyReply.newBuilder().setRefusal("no manager leader answers").build();
 
   private final NodeConfig config;
   private final NodeDirectory directory;
   private final Consumer<Parts> startListener;
   private volatile @Nullable Parts parts;
   private volatile ServerReport report = ServerReport.getDefaultInstance();
+
+  /** Is set from a failed read until the stores have opened again. */
+  private @Nullable ReadFailureRecovery readRecovery;
 
   /** What monitoring may read, on {@code loop} only. */
   public record Parts(NettyEventLoop loop, NodeContext context, NodeAssembly assembly) {}
@@ -117,6 +132,12 @@ public final class NodeProcess extends ServerProcess {
     NodeContext context =
         new NodeContext(
             clusterId.join(), config.settings(), loop, network, runtime, new Counters());
+    if (readRecovery != null) {
+      resolveReadFailure(readRecovery, runtime, context, startConfig.managers());
+      if (stopRequest.isDone()) {
+        return;
+      }
+    }
     CompletableFuture<NodeAssembly> assembly =
         loop.submit(
             () -> {
@@ -134,6 +155,7 @@ public final class NodeProcess extends ServerProcess {
     Parts started = new Parts(loop, context, assembly.join());
     loop.execute(() -> startListener.accept(started));
     parts = started;
+    readRecovery = null;
     LOG.info(
         "{} of cluster {} is listening on {} with data in {}",
         config.name(),
@@ -173,6 +195,58 @@ public final class NodeProcess extends ServerProcess {
     }
   }
 
+  /** Returns once the stores are to be opened again, or have been recorded as damaged. */
+  private void resolveReadFailure(
+      ReadFailureRecovery recovery,
+      ServerRuntime runtime,
+      NodeContext context,
+      List<Address> managers)
+      throws IOException {
+    RedundancyRequest request =
+        RedundancyRequest.newBuilder()
+            .setNodeName(config.name())
+            .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
+            .build();
+    NettyEventLoop loop = runtime.getLoop();
+    CompletableFuture<RedundancyClient> client =
+        loop.submit(() -> new RedundancyClient(context, managers, request));
+    runtime.awaitAny(client);
+    Action action = Action.WAIT;
+    while (action == Action.WAIT && !isStopping()) {
+      runtime.awaitAny(
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, READ_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+      ReadFault fault = ReadFault.probeFile(recovery.getFile());
+      long nowNanos = BootClock.getNanos();
+      CompletableFuture<RedundancyReply> reply = new CompletableFuture<>();
+      loop.execute(() -> client.join().sendRequest(reply::complete));
+      runtime.awaitAny(
+          reply.completeOnTimeout(
+              NO_MANAGER_REPLY, MANAGER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+      action = recovery.selectAction(fault, reply.join(), nowNanos);
+    }
+    loop.execute(() -> client.join().close());
+    if (action == Action.REPLACE_STORES) {
+      UnreadableDataException failure = recovery.getFailure();
+      directory.recordDamage(
+          new DataDamagedException(String.valueOf(failure.getMessage()), failure));
+      readRecovery = null;
+    }
+  }
+
+  /** Returns true if a failed read of existing stores caused {@code failure}. */
+  private boolean recordReadFailure(Throwable failure) {
+    UnreadableDataException readFailure = ReadFailureRecovery.findReadFailure(failure);
+    if (readFailure == null || directory.getStoreId() == null) {
+      return false;
+    }
+    if (readRecovery == null || !readRecovery.getFile().equals(readFailure.getFile())) {
+      LOG.error("The node stops serving, and repeats a failed read: {}", readFailure.getMessage());
+      readRecovery = new ReadFailureRecovery(readFailure, BootClock.getNanos());
+    }
+    return true;
+  }
+
   private void updateReport() throws IOException {
     ServerSecurity security = findSecurity();
     report =
@@ -202,6 +276,7 @@ public final class NodeProcess extends ServerProcess {
     boolean wasStarting = parts == null;
     parts = null;
     return NodeAssembly.recordDamage(directory, failure)
+        || recordReadFailure(failure)
         || ((wasStarting || needsReopening(failure)) && awaitDiskSpace(failure));
   }
 

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.runtime.Address;
 import io.tenure.server.raft.GroupClient;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -79,6 +81,69 @@ class NodeProcessTest {
     }
     runUntilStoreIdDiffers(firstStoreId);
     assertThat(nodePath.resolve("damaged/1").resolve(storeName)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void reopensStoresThatNoOtherNodeHasAfterFailedRead(@TempDir Path directory) throws Exception {
+    try (NodeProcess node = NodeProcess.start(config)) {
+      awaitRegistration(node);
+      UUID storeId = readStoreId();
+
+      injectReadFailure(node, directory);
+
+      assertThat(readStoreId()).isEqualTo(storeId);
+    }
+  }
+
+  @Test
+  void replacesStoresThatPeersHaveAfterLastingFailedRead(@TempDir Path directory) throws Exception {
+    try (NodeProcess node = NodeProcess.start(config);
+        NodeProcess _ = startPeer(directory.resolve("node-1"));
+        NodeProcess _ = startPeer(directory.resolve("node-2"))) {
+      awaitRegistration(node);
+      UUID storeId = readStoreId();
+
+      // The stores are reopened until the peers have joined.
+      while (storeId.equals(readStoreId())) {
+        injectReadFailure(node, directory);
+      }
+
+      assertThat(nodePath.resolve("damaged/1/journal")).isNotEmptyDirectory();
+    }
+  }
+
+  /**
+   * Fails a read, and returns once the node has started again. The first page of a process is not
+   * mapped, so reading it always fails with EIO.
+   */
+  private static void injectReadFailure(NodeProcess node, Path directory) throws Exception {
+    Path file = directory.resolve("unreadable");
+    Files.deleteIfExists(file);
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+    NodeProcess.Parts parts = node.findParts();
+    parts
+        .loop()
+        .execute(
+            () -> {
+              throw new UncheckedIOException(
+                  new UnreadableDataException(file, file.toString(), new IOException()));
+            });
+    while (parts.equals(node.findParts()) && !node.isTerminated()) {
+      Thread.sleep(20);
+    }
+    awaitRegistration(node);
+  }
+
+  private NodeProcess startPeer(Path path) throws IOException {
+    String name = path.getFileName().toString();
+    Address address = findFreeAddress();
+    return NodeProcess.start(
+        new NodeConfig(
+            name, path, address, address, name, "", config.managers(), new NodeSettings()));
+  }
+
+  private UUID readStoreId() throws IOException {
+    return NodeIdentity.readFile(nodePath.resolve("identity")).storeId();
   }
 
   @Test

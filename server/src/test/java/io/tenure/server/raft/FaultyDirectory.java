@@ -6,6 +6,7 @@ import io.tenure.runtime.DiskFile;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Makes the reads or the writes of a directory's files fail. Thread-safe. */
@@ -38,7 +39,8 @@ public final class FaultyDirectory {
   private void injectFault(String methodName) throws IOException {
     if (unreadable && methodName.equals("read")) {
       failureCount.incrementAndGet();
-      throw new UnreadableDataException("unreadable", new IOException("Input/output error"));
+      throw new UnreadableDataException(
+          Path.of(""), "unreadable", new IOException("Input/output error"));
     }
     if (full && methodName.equals("write")) {
       failureCount.incrementAndGet();

@@ -34,14 +34,15 @@ public final class DescriptorPath implements AutoCloseable {
   public static String resolveNames(String message) {
     return NAME_PATTERN
         .matcher(message)
-        .replaceAll(name -> Matcher.quoteReplacement(resolveName(name.group())));
+        .replaceAll(name -> Matcher.quoteReplacement(resolveName(name.group()).toString()));
   }
 
-  private static String resolveName(String name) {
+  /** Returns the real path of the directory {@code name}, if that is still open. */
+  public static Path resolveName(String name) {
     try {
-      return Files.readSymbolicLink(Path.of(name)).toString();
+      return Files.readSymbolicLink(Path.of(name));
     } catch (IOException _) {
-      return name;
+      return Path.of(name);
     }
   }
 

@@ -62,6 +62,7 @@ final class FileSystemFile implements DiskFile {
         }
         if (!firstAttempt) {
           throw new UnreadableDataException(
+              path,
               "file %s is unreadable between offsets %d and %d: %s"
                   .formatted(path, offset, offset + target.remaining(), failure.getMessage()),
               failure);

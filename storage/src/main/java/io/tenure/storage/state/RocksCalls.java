@@ -1,12 +1,16 @@
 package io.tenure.storage.state;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.storage.DiskErrors;
 import io.tenure.storage.disk.DescriptorPath;
 import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -16,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class RocksCalls {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksCalls.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final Pattern FAILED_READ_PATTERN =
+      Pattern.compile("While (?:pread offset|reading file sequentially)[^:]*: (/[^:]+)/([^/:]+):");
 
   /** A call that writes to the database. */
   interface Write {
@@ -66,6 +72,12 @@ final class RocksCalls {
         failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
     if (corrupt || message.contains("No such file or directory")) {
       return new DataDamagedException(message, failure);
+    }
+    // A failed compaction is reported by a write, whose caller must not treat it like its own read.
+    Matcher read = FAILED_READ_PATTERN.matcher(String.valueOf(failure.getMessage()));
+    if (read.find() && DiskErrors.reportsUnreadableData(failure)) {
+      Path file = DescriptorPath.resolveName(read.group(1)).resolve(read.group(2));
+      return new IOException(message, new UnreadableDataException(file, message, failure));
     }
     IOException translated = new IOException(message, failure);
     return DiskErrors.reportsFullDisk(failure) ? new DiskFullException(translated) : translated;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.runtime.StateStore;
+import io.tenure.storage.disk.DescriptorPath;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.storage.log.DiskFullException;
 import io.tenure.testing.JavaProcesses;
@@ -459,6 +461,18 @@ final class RocksStateStoreTest {
         .isExactlyInstanceOf(IOException.class);
     assertThat(translateError("While fdatasync: 17.sst: Input/output error"))
         .isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void namesTableThatCannotBeRead() throws IOException {
+    try (DescriptorPath directory = DescriptorPath.open(path)) {
+      IOException failure =
+          translateError(
+              "While pread offset 0 len 53: %s/17.sst: Input/output error"
+                  .formatted(directory.getName()));
+      assertThat(((UnreadableDataException) failure.getCause()).getFile())
+          .isEqualTo(path.toRealPath().resolve("17.sst"));
+    }
   }
 
   private static IOException translateError(String message) {

@@ -181,6 +181,11 @@ public final class Leader {
     Member member = session.member;
     if (message.hasAttach()) {
       registrar.handleRequest(session, message.getAttach());
+    } else if (message.hasRedundancyRequest()) {
+      session.sendMessage(
+          LinkMessage.newBuilder()
+              .setRedundancyReply(
+                  new RedundancyCheck(state, links).checkNode(message.getRedundancyRequest())));
     } else if (member != null && message.hasHeartbeat()) {
       handleHeartbeat(session, member, message.getHeartbeat());
     } else if (member != null && message.hasPositionReports()) {

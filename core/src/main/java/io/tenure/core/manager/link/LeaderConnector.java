@@ -94,6 +94,15 @@ final class LeaderConnector {
     retryTask = loop.schedule(Math.max(0, nextSearchNanos - nowNanos), this::connectCandidates);
   }
 
+  /** Closes all connections, and ends the search. */
+  void closeConnections() {
+    if (leader != null) {
+      leader.connection.close();
+      leader = null;
+    }
+    endSearch();
+  }
+
   /** Returns the members that a leader last announced, or none. Thread-safe. */
   List<Address> getConfirmedAddresses() {
     return confirmedAddresses;
@@ -139,10 +148,14 @@ final class LeaderConnector {
   private void adoptLeader(ManagerConnection manager) {
     leader = manager;
     candidates.remove(manager.address);
+    endSearch();
+    listener.onLeaderConnected();
+  }
+
+  private void endSearch() {
     candidates.values().forEach(candidate -> candidate.connection.close());
     candidates.clear();
     cancelRetry();
-    listener.onLeaderConnected();
   }
 
   /** Only a leader has applied its log. Another manager may list the members of long ago. */

@@ -1,0 +1,69 @@
+package io.tenure.core.manager.leader;
+
+import io.tenure.core.manager.cluster.ClusterState;
+import io.tenure.core.manager.proto.RedundancyReply;
+import io.tenure.core.manager.proto.RedundancyRequest;
+import io.tenure.core.replication.HistoryState;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Decides whether other nodes have all the records and feed history that a node has (R16). */
+final class RedundancyCheck {
+  private static final List<String> RETENTION_SETTINGS = List.of("retention", "retention_bytes");
+
+  private final ClusterState state;
+  private final NodeLinks links;
+
+  RedundancyCheck(ClusterState state, NodeLinks links) {
+    this.state = state;
+    this.links = links;
+  }
+
+  /** It covers every partition, because a forced recovery can use an unassigned replica. */
+  RedundancyReply checkNode(RedundancyRequest request) {
+    int nodeId = state.findNodeId(request.getNodeName());
+    RedundancyReply.Builder reply = RedundancyReply.newBuilder().setReplicated(true);
+    for (int partition = 0; partition < state.getPartitionCount(); partition++) {
+      PartitionConfig config = state.findConfig(partition);
+      List<Member> copies = config == null ? List.of() : listIntactCopies(config, nodeId);
+      if (config == null || state.getMap().countHosts(copies) < PartitionConfig.MIN_IN_SYNC) {
+        return reply
+            .setReplicated(false)
+            .setRefusal(
+                "partition %d lacks two intact replicas on other nodes".formatted(partition))
+            .build();
+      }
+      if (config.findInSync(nodeId) != null) {
+        reply.setRefusal("the node is still in sync for partition " + partition);
+      } else if (config.assigned().contains(nodeId)
+          && copies.stream().noneMatch(copy -> hasWholeHistory(copy, config, request))) {
+        reply.setRefusal(
+            "the other replicas of partition %d may retain less feed history".formatted(partition));
+      }
+    }
+    return reply.build();
+  }
+
+  private List<Member> listIntactCopies(PartitionConfig config, int excludedNodeId) {
+    return config.inSync().stream()
+        .filter(member -> member.nodeId() != excludedNodeId && state.getMap().isRunning(member))
+        .filter(
+            member -> {
+              NodeSession session = links.findLinkedSession(member.nodeId());
+              return session != null && !session.damagedPartitions.contains(config.partition());
+            })
+        .toList();
+  }
+
+  private boolean hasWholeHistory(
+      Member member, PartitionConfig config, RedundancyRequest request) {
+    Map<String, String> settings =
+        Objects.requireNonNull(links.findSession(member.nodeId())).report.getSettingsMap();
+    return links.getHistoryState(member.nodeId(), config.partition()) == HistoryState.COMPLETE
+        && RETENTION_SETTINGS.stream()
+            .allMatch(key -> Objects.equals(settings.get(key), request.getSettingsMap().get(key)));
+  }
+}
