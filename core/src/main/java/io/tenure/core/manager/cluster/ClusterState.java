@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated nodes and configurations. Only the rule classes of this package change them. */
@@ -320,13 +321,29 @@ public final class ClusterState {
     }
   }
 
-  /** Returns the highest feature level that every node supports, the down ones included. */
+  /**
+   * Returns the highest feature level that every node supports which the cluster may still need.
+   * Any other is refused at its next registration until it is upgraded.
+   */
   public int getCommonNodeFeatureLevel() {
-    return nodes.stream()
-        .filter(node -> node.getLifecycle() != NodeLifecycle.REMOVED)
-        .mapToInt(node -> node.getProcess().getMaxFeatureLevel())
+    return getCommonNodeFeatureLevel(/* skipsDepartedNodes= */ true);
+  }
+
+  private int getCommonNodeFeatureLevel(boolean skipsDepartedNodes) {
+    return IntStream.range(0, nodes.size())
+        .filter(nodeId -> nodes.get(nodeId).getLifecycle() != NodeLifecycle.REMOVED)
+        .filter(nodeId -> !(skipsDepartedNodes && hasDeparted(nodeId)))
+        .map(nodeId -> nodes.get(nodeId).getProcess().getMaxFeatureLevel())
         .min()
         .orElse(0);
+  }
+
+  /** Returns whether the node is down, and is drained or declared lost. */
+  private boolean hasDeparted(int nodeId) {
+    return isFailed(getMember(nodeId))
+        && (isLostForGood(nodeId)
+            || (nodes.get(nodeId).getLifecycle() == NodeLifecycle.DRAINING
+                && getPartitions(nodeId).isEmpty()));
   }
 
   public int getFeatureLevel() {
@@ -334,8 +351,8 @@ public final class ClusterState {
   }
 
   /** A manager that has returned to an older release since it reported the level stops here. */
-  void raiseFeatureLevel(int level) {
-    if (level > mode.featureLevel() && level <= getCommonNodeFeatureLevel()) {
+  void raiseFeatureLevel(int level, boolean skipsDepartedNodes) {
+    if (level > mode.featureLevel() && level <= getCommonNodeFeatureLevel(skipsDepartedNodes)) {
       mode = mode.withFeatureLevel(level);
       mode.checkSupported();
     }

@@ -44,7 +44,8 @@ public final class ClusterStateMachine {
         case REGISTRATION -> nodeRules.applyRegistration(change.getRegistration());
         case LIVENESS -> nodeRules.applyLiveness(change.getLiveness());
         case SUPPRESSION -> nodeRules.applySuppression(change.getSuppression());
-        case FEATURE_LEVEL -> state.raiseFeatureLevel(change.getFeatureLevel());
+        case FEATURE_LEVEL ->
+            state.raiseFeatureLevel(change.getFeatureLevel(), command.getLevelSkipsDepartedNodes());
         case LIFECYCLE -> nodeRules.applyLifecycle(change.getLifecycle());
         case LOSS_DECLARATION -> {
           Member member = ManagerMessages.toMember(change.getLossDeclaration());

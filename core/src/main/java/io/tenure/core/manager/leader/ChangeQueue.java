@@ -67,6 +67,7 @@ final class ChangeQueue {
         nextCommand
             .setLeaderId(leaderId)
             .setFloorCountsHosts(true)
+            .setLevelSkipsDepartedNodes(true)
             .addAllCounters(counters.takeCountersForEntry(loop.getNanos()))
             .addAllUnlinkedNodeIds(links.getUnlinkedNodeIds())
             .build();
