@@ -80,7 +80,7 @@ Rejected options:
 
 - **Listing every running node as a candidate for a forced recovery.** An empty node would be offered while the replicas are only down.
 - **An unbounded hold.** Archive files are shared by all partitions, so a stalled learner would fill the disk. A hold yields once the history exceeds the
-  available space. A snapshot that outlasts that much history still repeats, and needs a higher `rebuild_bytes_per_second`.
+  available space. A snapshot that outlasts that much history is [repeated unthrottled](rebuild_repeats_after_history_is_deleted.md).
 - **Skipping held files, as pinned ones are skipped.** The byte limit would then delete the newest history of other partitions.
 - **A silence timeout that follows the call timeout.** On a slow link it would close connections whose handshake is about to complete.
 

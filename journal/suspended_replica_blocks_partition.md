@@ -14,6 +14,6 @@ then evict the member that lacks its record. If the stall ends first, the learne
 | Let the learner see the stall in the appends' commit index | One that has discarded its replica gets no appends |
 | Resume when the map shows the member as suppressed | Covers a hung disk only |
 
-**Cost.** On real processes the longest stall was 2.5 s. During any stall of 2 s, learners copy without the rate limit, and a download that began or continued then stays unthrottled. The flag is an optional last field, which older nodes ignore.
+**Cost.** On real processes the longest stall was 2.5 s. During any stall of 2 s, learners copy without the rate limit. The flag is an optional last field, which older nodes ignore.
 
 **Tests.** `DiskReserveTest.suspendedNodeJoinsWhenSyncsOfAnotherMemberHang` and `nodeIsSuspendedAgainIfStallEndsBeforeItJoins`.

@@ -19,3 +19,18 @@ mark. Without an independent majority nothing is deleted, and the alert fires at
 **Cost.** Until the first scrub after a rebuild, a fault of the third replica is reported but not repaired either. One row per copied replica, which earlier releases ignore.
 
 **Tests.** `LatentDamageTest.keepsIntactReplicaThatWrongReplicaAndItsCopyOutvote` and `countsVoteOfCopyOnceScrubHasConfirmedIt`.
+
+## Moves still deleted the intact replicas
+
+Checking the claim that the right data is kept showed it false. Every new replica is a copy of the primary. In a scenario, draining both secondaries between two scrubs replaced them by copies of the wrong row, and a get returned the old value.
+A drain during a reported tie deleted the last intact replica too.
+
+**Fix.** The managers delete a moved replica once its successor is in sync. So a primary admits a fourth member only after a scrub, begun since the move, has found the three equal. An outvoted primary is repaired first, and a tie stops the move.
+The scrub runs beside the copy. It is repeated after 10 s, then 20 s and so on, if a digest was lost.
+
+**Cost.** Each move reads the partition's state once on all three replicas, and waits for the slowest.
+
+**What remains.** A tie needs an operator, because two originals that differ hold no evidence of which is right. A copy that was taken before its source was outvoted stays until the next scrub.
+A failed or evicted replica is replaced without a scrub, since two members cannot outvote each other. So the right row is lost only if both intact replicas fail or are evicted before a scrub, or one does and the other during the tie.
+
+**Tests.** `WrongRowMoveTest`.

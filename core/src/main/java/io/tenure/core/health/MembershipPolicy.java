@@ -3,6 +3,7 @@ package io.tenure.core.health;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.peer.PeerLink;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.Membership;
@@ -101,6 +102,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     for (FollowerStream stream : membership.getStreams()) {
       Need learnerNeed = membership.isOnOtherHost(stream) ? need : Need.NONE;
       if (!membership.isInSync(stream)
+          && (secondaries.size() + 1 < ClusterSettings.REPLICA_COUNT || mayJoinAsSurplus(stream))
           && prepareJoin(
               stream,
               learnerNeed == Need.NONE && isNeededForSpace(stream) ? Need.URGENT : learnerNeed)) {
@@ -125,6 +127,14 @@ final class MembershipPolicy implements MembershipAdvisor {
       node.counters().add(Counters.Event.EVICTIONS_PROPOSED, evictionCount);
       awaitedLearner = null;
     }
+  }
+
+  /** Returns whether {@code learner} may be a fourth member, which completes a move. */
+  private boolean mayJoinAsSurplus(FollowerStream learner) {
+    return learner.isDivergent()
+        || isNeededForSpace(learner)
+        || membership.needsReplacement()
+        || (learner.getLastAcknowledgement() != null && membership.confirmMembersAgree(learner));
   }
 
   /** A successor would refuse puts until it had heard from the learner. */

@@ -96,6 +96,8 @@ public final class ReplicaLogs {
 
   void trackSync(ReplicaLog log, LogRecord record, long sequence) {
     if (unsyncedRecords.isEmpty()) {
+      // An expired average must not return: one sync that hung would dominate it for many more.
+      averageSyncNanos = getSyncLatencyNanos(node.loop().getNanos());
       syncStartNanos = node.loop().getNanos();
     }
     unsyncedRecords.add(
@@ -112,7 +114,8 @@ public final class ReplicaLogs {
     }
     long nowNanos = node.loop().getNanos();
     node.counters().recordLatency(Counters.Latency.JOURNAL_SYNC, nowNanos - syncStartNanos);
-    averageSyncNanos += (nowNanos - syncStartNanos - averageSyncNanos) / 4;
+    averageSyncNanos +=
+        (nowNanos - syncStartNanos - averageSyncNanos) / (averageSyncNanos == 0 ? 1 : 4);
     syncStartNanos = nowNanos;
     while (hasSyncedRecord(syncedSequence)) {
       UnsyncedRecord entry = unsyncedRecords.remove();

@@ -40,14 +40,20 @@ final class CatchUpQueue {
   }
 
   void startReads() {
-    while (!waitingStreams.isEmpty()
-        && activeStreams.size() < MAX_ACTIVE_STREAMS
-        && (waitingStreams.getFirst().isUrgent()
-            || rebuildLimiter.getDelayNanos(loop.getNanos()) == 0)) {
+    while (!waitingStreams.isEmpty() && canStartRead(waitingStreams.getFirst())) {
       int streamCount = Math.min(MAX_ACTIVE_STREAMS, activeStreams.size() + waitingStreams.size());
       FollowerStream stream = waitingStreams.removeFirst();
       activeStreams.add(stream);
       stream.readStoredRecords(WINDOW_BYTES / streamCount);
     }
+  }
+
+  /** Urgent streams have their own slots, because a suspended learner never frees its slot. */
+  private boolean canStartRead(FollowerStream stream) {
+    if (stream.isUrgent()) {
+      return activeStreams.stream().filter(FollowerStream::isUrgent).count() < MAX_ACTIVE_STREAMS;
+    }
+    return activeStreams.size() < MAX_ACTIVE_STREAMS
+        && rebuildLimiter.getDelayNanos(loop.getNanos()) == 0;
   }
 }

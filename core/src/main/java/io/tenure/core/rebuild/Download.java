@@ -40,6 +40,7 @@ abstract class Download implements ConnectionHandler {
   private int windowChunks = 1;
   private int unansweredCount;
   private boolean urgent;
+  private boolean throttled = true;
   private boolean ended;
 
   Download(EventLoop loop, Transfers transfers, int sourceNodeId) {
@@ -59,8 +60,17 @@ abstract class Download implements ConnectionHandler {
     return urgent;
   }
 
-  final void markUrgent() {
-    urgent = true;
+  final void setUrgent(boolean newUrgent) {
+    urgent = newUrgent;
+  }
+
+  /** Returns whether {@code rebuild_bytes_per_second} limits this download at both ends. */
+  final boolean isThrottled() {
+    return throttled && !urgent;
+  }
+
+  final void removeThrottle() {
+    throttled = false;
   }
 
   final boolean isEnded() {
@@ -104,7 +114,7 @@ abstract class Download implements ConnectionHandler {
   private void scheduleWrite(TransferChunk chunk) {
     transfers.scheduleWrite(
         chunk.getPayloadBytes(),
-        urgent,
+        !isThrottled(),
         () -> {
           if (!ended) {
             handleChunk(chunk);

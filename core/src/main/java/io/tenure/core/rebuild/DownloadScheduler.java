@@ -33,11 +33,9 @@ final class DownloadScheduler {
     return nextWriteNanos;
   }
 
-  /** Queues {@code download}, or raises its priority if it is known already. */
+  /** Queues {@code download}, or changes its priority if it is known already. */
   void addDownload(Download download, boolean urgent) {
-    if (urgent) {
-      download.markUrgent();
-    }
+    download.setUrgent(urgent);
     if (activeDownloads.contains(download)) {
       return;
     }

@@ -34,6 +34,9 @@ final class ReplicaRebuild implements ReplicaTransfer {
   private @Nullable SnapshotDownload snapshotDownload;
   private boolean replacing;
 
+  /** The index of the last snapshot that this process has installed, or 0. */
+  private long installedIndex;
+
   ReplicaRebuild(
       NodeContext node,
       Member self,
@@ -85,6 +88,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
     if (snapshotDownload == null) {
       snapshotDownload =
           new SnapshotDownload(node.loop(), transfers, this, log, sourceNodeId, primaryEpoch);
+      if (installedIndex > 0 && installedIndex == log.getLastIndex()) {
+        // The records after that snapshot left the primary's disk before it had arrived. At the
+        // same rate, that would repeat for ever.
+        snapshotDownload.removeThrottle();
+      }
     }
     transfers.getDownloads().addDownload(snapshotDownload, urgent);
   }
@@ -130,6 +138,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
       return;
     }
     beginReplacement();
+    installedIndex = position.index();
     log.getState().setSourceNodeId(sourceNodeId);
     // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
     store.requestSync(() -> commitSnapshot(sink));

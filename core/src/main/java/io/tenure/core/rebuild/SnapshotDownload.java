@@ -72,7 +72,7 @@ final class SnapshotDownload extends Download {
   @Override
   TransferRequest createRequest() {
     return new TransferRequest(
-        TransferRequest.Content.SNAPSHOT, log.getPartition(), primaryEpoch, 0, isUrgent());
+        TransferRequest.Content.SNAPSHOT, log.getPartition(), primaryEpoch, 0, !isThrottled());
   }
 
   @Override

@@ -53,6 +53,7 @@ public final class FollowerStream {
   private final LogStore store;
   private final DiskBucket rebuildLimiter;
   private final FollowerClock clock = new FollowerClock();
+  private final long creationIndex;
   private Mode mode = Mode.WAITING;
   private long round;
   private LogPosition sentPosition = LogPosition.ORIGIN;
@@ -84,12 +85,18 @@ public final class FollowerStream {
     this.primary = primary;
     this.log = primary.getLog();
     this.link = link;
+    this.creationIndex = log.getLastIndex();
     this.store = store;
     this.rebuildLimiter = rebuildLimiter;
   }
 
   FollowerLink getLink() {
     return link;
+  }
+
+  /** Returns the primary's last index when it created this stream. */
+  long getCreationIndex() {
+    return creationIndex;
   }
 
   public Member getMember() {
@@ -191,10 +198,10 @@ public final class FollowerStream {
     }
     while (hasUnsentRecords() && link.isWritable()) {
       List<LogRecord> records =
-          new ArrayList<>((int) Math.min(log.getLastIndex() - sentPosition.index(), 64));
+          new ArrayList<>((int) Math.min(getSendLimit() - sentPosition.index(), 64));
       int byteCount = 0;
       long index = sentPosition.index();
-      while (index < log.getLastIndex() && byteCount < MAX_APPEND_BYTES) {
+      while (index < getSendLimit() && byteCount < MAX_APPEND_BYTES) {
         LogRecord record = log.getRecord(index + 1);
         records.add(record);
         byteCount += record.getSize();
@@ -207,8 +214,23 @@ public final class FollowerStream {
     }
   }
 
+  /** Sends the records that {@link #getSendLimit} has held back. */
+  void sendSyncedRecords() {
+    if (sentPosition.index() < log.getSyncedIndex()) {
+      sendRecords();
+    }
+  }
+
   private boolean hasUnsentRecords() {
-    return mode == Mode.STREAMING && sentPosition.index() < log.getLastIndex();
+    return mode == Mode.STREAMING && sentPosition.index() < getSendLimit();
+  }
+
+  /**
+   * R7 hears only from members. After a power loss, a learner with a record that none of them had
+   * synced would report it as lost.
+   */
+  private long getSendLimit() {
+    return isListed() || !primary.isEpochStarted() ? log.getLastIndex() : log.getSyncedIndex();
   }
 
   void handleAcknowledgement(Acknowledgement acknowledgement) {

@@ -264,6 +264,15 @@ public final class Membership {
         : JoinObstacle.NONE;
   }
 
+  /**
+   * Returns whether the members were found equal since the move to {@code learner} began, and
+   * otherwise asks for that scrub. The join lets the managers delete a member, which must not be
+   * the one that is right while the others, and their copies, are wrong.
+   */
+  public boolean confirmMembersAgree(FollowerStream learner) {
+    return primary.getScrub().requestAgreement(learner.getCreationIndex());
+  }
+
   /** A successor skips the wait of R4, so this primary's own wait must be over. */
   public boolean canTakeOver(FollowerStream successor) {
     return isInSync(successor) && successor.getSyncedIndex() >= primary.getEpochStartIndex();

@@ -259,6 +259,13 @@ public final class Primary implements PrimaryLog {
         });
   }
 
+  void handleSync() {
+    advanceCommitIndex();
+    for (FollowerStream stream : membership.getStreams()) {
+      stream.sendSyncedRecords();
+    }
+  }
+
   void sendRecords() {
     sendDeferred = false;
     for (FollowerStream stream : membership.getStreams()) {

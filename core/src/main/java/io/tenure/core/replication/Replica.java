@@ -298,7 +298,7 @@ public final class Replica implements ReplicaLog.Listener {
   @Override
   public void onSynced() {
     if (primary != null) {
-      primary.advanceCommitIndex();
+      primary.handleSync();
     } else if (secondary != null) {
       secondary.acknowledgeRecords();
     }
@@ -310,7 +310,8 @@ public final class Replica implements ReplicaLog.Listener {
       primary.handleApplied(record);
     }
     listener.onCommitted(partition, record);
-    if (record.getKind() == LogRecord.Kind.SCRUB && isInSync()) {
+    if (record.getKind() == LogRecord.Kind.SCRUB
+        && (isInSync() || (secondary != null && secondary.isListed()))) {
       int sourceNodeId = log.getState().getSourceNodeId();
       digestIndex = record.getIndex();
       log.getState()

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class Scrub {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrub.class);
 
+  /** A digest is lost with its connection. This timeout doubles, so a large replica completes. */
+  private static final long MIN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NodeContext node;
   private final Membership membership;
   private final Replica replica;
@@ -27,6 +32,11 @@ final class Scrub {
   private List<Member> members = List.of();
   private long index;
   private long dueNanos;
+  private long startNanos;
+  private long retryNanos = MIN_RETRY_NANOS;
+
+  /** The last scrub record at which the digests of {@link #members} were equal, or 0. */
+  private long agreedIndex;
 
   Scrub(NodeContext node, Membership membership, Replica replica) {
     this.node = node;
@@ -42,8 +52,32 @@ final class Scrub {
         && membership.getConfig().inSync().size() > PartitionConfig.MIN_IN_SYNC;
   }
 
+  /**
+   * Returns whether a scrub after {@code afterIndex} has found the present members equal. If none
+   * is under way or has found a mismatch, it makes one due.
+   */
+  boolean requestAgreement(long afterIndex) {
+    long nowNanos = node.loop().getNanos();
+    List<Member> inSync = membership.getConfig().inSync();
+    if (index <= afterIndex || !Set.copyOf(members).equals(Set.copyOf(inSync))) {
+      dueNanos = nowNanos;
+      return false;
+    }
+    if (digests.size() < members.size()
+        && nowNanos - startNanos >= retryNanos
+        && nowNanos < dueNanos) {
+      retryNanos *= 2;
+      dueNanos = nowNanos;
+    }
+    return agreedIndex > afterIndex;
+  }
+
   void start(long scrubIndex, long nowNanos) {
+    if (!members.equals(membership.getConfig().inSync())) {
+      agreedIndex = 0;
+    }
     index = scrubIndex;
+    startNanos = nowNanos;
     dueNanos = nowNanos + node.settings().scrubInterval.toNanos();
     members = membership.getConfig().inSync();
     digests.clear();
@@ -65,6 +99,7 @@ final class Scrub {
       }
       if (digests.size() == members.size()) {
         node.counters().increment(Counters.Event.SCRUBS_COMPLETED);
+        retryNanos = MIN_RETRY_NANOS;
         compareDigests();
       }
     }
@@ -78,6 +113,7 @@ final class Scrub {
                     2 * Collections.frequency(digests.values(), digests.get(member))
                         <= members.size())
             .toList();
+    agreedIndex = outvoted.isEmpty() ? index : 0;
     if (outvoted.isEmpty()) {
       copyReports.forEach(this::confirmCopy);
       return;

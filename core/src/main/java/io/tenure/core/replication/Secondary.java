@@ -120,6 +120,11 @@ public final class Secondary {
     return index <= listedCommitIndex;
   }
 
+  /** Returns whether the primary waits for this replica, which the map may not show yet. */
+  boolean isListed() {
+    return listed;
+  }
+
   /** Returns when the primary last showed that no record commits without this replica. */
   public long getListedNanos() {
     return listedNanos;

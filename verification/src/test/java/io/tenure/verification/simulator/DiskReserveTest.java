@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,41 @@ class DiskReserveTest {
 
     assertThat(fullNode.getLog(0).getLastIndex()).isLessThanOrEqualTo(lastIndex);
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
+  }
+
+  /** The catch-up of a suspended replica is never acknowledged, and each link has few slots. */
+  @Test
+  void suspendedReplicasOfOtherPartitionsDelayNoJoin() {
+    int partitionCount = 512;
+    SimulatedCluster large =
+        SimulatedCluster.startCluster(
+            1,
+            spec -> {
+              spec.nodeCount = 4;
+              spec.partitionCount = partitionCount;
+              spec.nodeSettings.diskReserveBytes = RESERVE_BYTES;
+              spec.nodeSettings.journalSegmentBytes = 1 << 20;
+            });
+    TenureClient writer = large.connectClient().getApi();
+    List<String> keys = IntStream.range(0, partitionCount).mapToObj(large::findHashTag).toList();
+    keys.forEach(key -> large.awaitResult(writer.putAsync(key, "old")));
+    large.getNodes().getLast().setFreeBytes(RESERVE_BYTES / 3);
+    large.runFor(SETTLE_TIME);
+    keys.forEach(key -> large.awaitResult(writer.putAsync(key, "new")));
+    large.runFor(Duration.ofSeconds(40));
+
+    SimulatedNode full = large.getNodes().getLast();
+    for (SimulatedNode node : large.getNodes()) {
+      // Meanwhile the partitions that are not blocked take every slot that becomes free.
+      large.getNetwork().setExtraDelay(full.getMachine(), node.getMachine(), Duration.ofMillis(30));
+    }
+    large.getNodes().getFirst().kill();
+
+    CompletableFuture<?> deletions =
+        CompletableFuture.allOf(
+            keys.stream().map(writer::deleteAsync).toArray(CompletableFuture[]::new));
+    large.runUntil(deletions::isDone, Duration.ofSeconds(3));
+    assertThat(deletions).isCompleted();
   }
 
   @Test

@@ -59,6 +59,31 @@ class BaseIndexRulesTest extends ScriptedPartition {
     assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isZero();
   }
 
+  @Test
+  void raisesNoAlarmOnLearnerWhoseDiskIsFasterThanThoseOfTheMembers() {
+    Duration probation = cluster.getSpec().nodeSettings.joinProbation;
+    cluster.getSpec().nodeSettings.joinProbation = Duration.ofMinutes(1);
+    restartNode(nodeC);
+    awaitSync(nodeC, commitWrite());
+    assertThat(getConfig().findInSync(nodeC.getNodeId())).isNull();
+    long lastIndex = nodeA.getLog(0).getLastIndex();
+    holdAppends(nodeA, nodeB);
+    nodeA.getDisk().setSyncStuck(true);
+    // The first record occupies the journal's writer, so the second one reaches no disk of A.
+    for (int count = 0; count < 2; count++) {
+      var _ = client.putAsync("unanswered", "value");
+      deliverMessages();
+    }
+    assertThat(nodeA.getLog(0).getLastIndex()).isEqualTo(lastIndex + 2);
+
+    stopNodes(nodeA, nodeB, nodeC);
+    nodeA.getDisk().setSyncStuck(false);
+    cluster.getSpec().nodeSettings.joinProbation = probation;
+
+    assertRecovery();
+    assertThat(cluster.getCount(Counters.Event.LOST_RECORD_ALARMS)).isZero();
+  }
+
   /** C stays listed, so a snapshot would take acknowledged records from an intact member. */
   @Test
   void raisesNoAlarmOnMemberThatMissesManyPromotionsInARow() {

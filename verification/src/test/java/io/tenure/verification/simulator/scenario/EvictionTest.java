@@ -119,6 +119,26 @@ class EvictionTest {
   }
 
   @Test
+  void keepsLightlyLoadedSecondaryThatHasRecoveredFromStuckSync() {
+    SimulatedCluster idleCluster = SimulatedCluster.startCluster(1);
+    TenureClient writer = idleCluster.connectClient().getApi();
+    SimulatedNode secondary = idleCluster.getSecondaries(0).getFirst();
+    secondary.getDisk().setSyncStuck(true);
+    idleCluster.awaitResult(writer.putAsync("key", "value"));
+    idleCluster.runFor(Duration.ofMinutes(2));
+    secondary.getDisk().setSyncStuck(false);
+    idleCluster.awaitHealthy();
+    long epoch = idleCluster.getConfig(0).epoch();
+
+    for (int count = 0; count < 10; count++) {
+      idleCluster.awaitResult(writer.putAsync("key", "value"));
+      idleCluster.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(idleCluster.getConfig(0).epoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void rebuildsReplicasOfRunningNodeThatCannotRejoin() {
     SimulatedCluster largerCluster =
         SimulatedCluster.startCluster(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
@@ -15,6 +17,7 @@ class SlowRebuildTest {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
   private static final int STATE_VALUE_COUNT = 25;
   private static final int STATE_VALUE_BYTES = 100_000;
+  private static final long RESERVE_BYTES = 16 << 20;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedCluster cluster =
@@ -22,6 +25,7 @@ class SlowRebuildTest {
           1,
           spec -> {
             spec.nodeSettings.retention = Duration.ofSeconds(2);
+            spec.nodeSettings.diskReserveBytes = RESERVE_BYTES;
             spec.nodeSettings.checkpointInterval = Duration.ofMillis(500);
             spec.nodeSettings.rebuildBytesPerSecond = 128 << 10;
             spec.managerSettings.primaryBalanceDelay = Duration.ofDays(1);
@@ -37,6 +41,40 @@ class SlowRebuildTest {
     assertThat(cluster.getConfig(0).inSync()).contains(learner.getMember());
     assertThat(cluster.getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
     assertHistoryExpires();
+  }
+
+  @Test
+  void joinsAlthoughThrottledSnapshotOutlastsHistoryThatFitsOnDisk() {
+    startRebuild();
+    primary.setFreeBytes(2 * RESERVE_BYTES + (1 << 20));
+
+    // Rewriting one key fills the history, but not the state.
+    for (int count = 0; count < 900; count++) {
+      putValue("key", 20_000);
+      cluster.runFor(WRITE_INTERVAL);
+    }
+
+    assertThat(cluster.getConfig(0).inSync()).contains(learner.getMember());
+    assertThat(cluster.getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isEqualTo(2);
+  }
+
+  @Test
+  void throttlesSnapshotAgainOnceStallHasEnded() {
+    startRebuild();
+    writeFor(Duration.ofSeconds(1));
+    FrameRules.Rule chunks =
+        cluster.getFrameRules().holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_CHUNK);
+    primary.getDisk().setSyncStuck(true);
+    cluster.getSecondaries(0).getFirst().getDisk().setSyncStuck(true);
+    var _ = client.putAsync("key", "value");
+    cluster.runFor(Duration.ofMillis(2_500));
+    cluster.getNodes().forEach(node -> node.getDisk().setSyncStuck(false));
+    writeFor(Duration.ofSeconds(1));
+
+    chunks.remove();
+    writeFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
   }
 
   @Test
