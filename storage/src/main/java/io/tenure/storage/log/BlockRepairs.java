@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * no replica has the block does {@link ArchiveDamage} drop them.
  *
  * <p>A block whose read has failed may be intact, so it is never hidden or dropped. If no peer
- * replaces it, the process ends.
+ * replaces it, the store fails.
  */
 final class BlockRepairs {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockRepairs.class);
