@@ -56,4 +56,9 @@ public final class MemoryAccount {
   public Result.Failure createRefusal(String subject) {
     return pool.createRefusal(this, subject);
   }
+
+  /** Returns the refusal of a caller that exceeds a {@link MemoryPool#computePeerShareBytes}. */
+  public Result.Failure createPeerRefusal(String subject, long shareBytes) {
+    return pool.createRefusal(this, subject, shareBytes + " on another replica of the partition");
+  }
 }

@@ -22,6 +22,15 @@ public final class MemoryPool {
   /** The shares are computed again after this fraction of the capacity was charged. */
   private static final int SHARE_UPDATE_DIVISOR = 64;
 
+  /**
+   * Under pressure, a caller of another process may hold this fraction of the free bytes. A larger
+   * share would leave too little after a few primaries, and a smaller one would refuse modest use.
+   */
+  private static final int PEER_SHARE_DIVISOR = 8;
+
+  /** The result of {@link #computePeerShareBytes} without pressure. */
+  public static final long UNLIMITED_SHARE = Long.MAX_VALUE;
+
   private final String limitName;
   private final long capacityBytes;
   private final long pressureBytes;
@@ -68,6 +77,16 @@ public final class MemoryPool {
     double freeFraction =
         Math.clamp((double) (limitBytes - usedBytes) / (limitBytes - pressureBytes), 0, 1);
     return freeFraction * freeFraction;
+  }
+
+  /**
+   * Returns what a caller may hold on a primary that replicates to this process, which cannot
+   * refuse records. It falls with the free bytes, however many callers and primaries take it.
+   */
+  public long computePeerShareBytes() {
+    return isUnderPressure()
+        ? Math.max(0, limitBytes - usedBytes) / PEER_SHARE_DIVISOR
+        : UNLIMITED_SHARE;
   }
 
   boolean hasReserve() {
@@ -124,6 +143,11 @@ public final class MemoryPool {
   }
 
   Result.Failure createRefusal(MemoryAccount account, String subject) {
+    return createRefusal(
+        account, subject, computeShareBytes(account.principal) + " of " + capacityBytes);
+  }
+
+  Result.Failure createRefusal(MemoryAccount account, String subject, String share) {
     return new Result.Failure(
         ErrorCode.OVERLOADED,
         "no memory for "
@@ -133,9 +157,7 @@ public final class MemoryPool {
             + " bytes of "
             + limitName
             + " and its share is "
-            + computeShareBytes(account.principal)
-            + " of "
-            + capacityBytes
+            + share
             + ", which grows with caller_memory_bytes",
         limitName,
         Admission.RETRY_DELAY_MILLIS);

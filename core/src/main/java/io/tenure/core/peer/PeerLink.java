@@ -3,6 +3,7 @@ package io.tenure.core.peer;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.admission.DiskBucket;
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.message.Acknowledgement;
@@ -79,6 +80,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   private boolean diskNearlyFull;
   private boolean reserveLow;
+  private long retainedShareBytes = MemoryPool.UNLIMITED_SHARE;
 
   /** The next sample of {@link #delay} is the first ping above this sequence. */
   private long sampledPingSequence;
@@ -162,6 +164,11 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   @Override
   public boolean isDiskNearlyFull() {
     return diskNearlyFull;
+  }
+
+  @Override
+  public long getRetainedShareBytes() {
+    return established ? retainedShareBytes : MemoryPool.UNLIMITED_SHARE;
   }
 
   /** Returns whether the peer has spent half of its disk's reserve. */
@@ -393,6 +400,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     leaseStartNanos = pong.ping().sentNanos();
     diskNearlyFull = pong.diskNearlyFull();
     reserveLow = pong.reserveLow();
+    retainedShareBytes = pong.retainedShareBytes();
     long nowNanos = node.loop().getNanos();
     long roundTripNanos = nowNanos - pong.ping().sentNanos();
     sampleDelay(pong, nowNanos);

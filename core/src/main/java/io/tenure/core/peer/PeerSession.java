@@ -131,7 +131,8 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
             diskLoad.getSyncLatencyNanos(nowNanos),
             diskLoad.isNearlyFull(),
             nowNanos,
-            diskLoad.isReserveLow()));
+            diskLoad.isReserveLow(),
+            node.admission().memory().getRetained().computePeerShareBytes()));
   }
 
   private void recordActivity() {

@@ -30,6 +30,9 @@ public interface FollowerLink {
 
   boolean isDiskNearlyFull();
 
+  /** Returns how much retained memory the follower allows each caller of this node. */
+  long getRetainedShareBytes();
+
   long getFailureTimeoutNanos();
 
   /** Has {@code stream} restarted whenever the connection ends or is established. */

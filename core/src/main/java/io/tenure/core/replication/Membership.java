@@ -1,5 +1,6 @@
 package io.tenure.core.replication;
 
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.manager.Proposal;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.protocol.map.Member;
@@ -90,6 +91,15 @@ public final class Membership {
       }
     }
     return missingCount > 0;
+  }
+
+  /** Returns the least {@link FollowerLink#getRetainedShareBytes} of the followers. */
+  long getFollowerShareBytes() {
+    long shareBytes = MemoryPool.UNLIMITED_SHARE;
+    for (FollowerStream stream : streams) {
+      shareBytes = Math.min(shareBytes, stream.getLink().getRetainedShareBytes());
+    }
+    return shareBytes;
   }
 
   /** Returns whether {@code learner} answers, has its history and receives the newest records. */

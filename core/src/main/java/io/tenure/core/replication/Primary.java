@@ -228,6 +228,11 @@ public final class Primary implements PrimaryLog {
     return primaries.checkAdmission(this);
   }
 
+  @Override
+  public long getFollowerShareBytes() {
+    return getMembership().getFollowerShareBytes();
+  }
+
   boolean isCommitQueueOverflowing() {
     return windowShare.isOverflowing();
   }

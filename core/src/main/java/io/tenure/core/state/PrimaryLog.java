@@ -46,6 +46,9 @@ public interface PrimaryLog {
    */
   @Nullable ErrorCode checkAdmission();
 
+  /** Returns the retained bytes above which a caller may add no more, for the followers' sake. */
+  long getFollowerShareBytes();
+
   /**
    * Returns whether a reply that observed the log up to {@code observedIndex} may be sent now (R8,
    * R9), which takes read leases that cover the caller's {@code clockRange} (R21).

@@ -1,5 +1,6 @@
 package io.tenure.core.replication.message;
 
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -11,7 +12,9 @@ import io.tenure.runtime.Message;
  *
  * @param syncLatencyNanos the recent duration of a sync, or 0 if the journal is idle
  * @param clockNanos the sender's node clock
- * @param reserveLow whether half of the disk's reserve is spent; it is encoded only if true
+ * @param reserveLow whether half of the disk's reserve is spent; it may be omitted if false
+ * @param retainedShareBytes the sender's {@link MemoryPool#computePeerShareBytes} of retained
+ *     memory; it is omitted if unlimited
  */
 public record Pong(
     Ping ping,
@@ -19,7 +22,8 @@ public record Pong(
     long syncLatencyNanos,
     boolean diskNearlyFull,
     long clockNanos,
-    boolean reserveLow)
+    boolean reserveLow,
+    long retainedShareBytes)
     implements Message {
   @Override
   public int getType() {
@@ -33,7 +37,10 @@ public record Pong(
     writer.writeVarLong(syncLatencyNanos);
     writer.writeBoolean(diskNearlyFull);
     writer.writeLong(clockNanos);
-    if (reserveLow) {
+    if (retainedShareBytes != MemoryPool.UNLIMITED_SHARE) {
+      writer.writeBoolean(reserveLow);
+      writer.writeVarLong(retainedShareBytes);
+    } else if (reserveLow) {
       writer.writeBoolean(true);
     }
   }
@@ -45,6 +52,7 @@ public record Pong(
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readLong(),
-        reader.getRemaining() > 0 && reader.readBoolean());
+        reader.getRemaining() > 0 && reader.readBoolean(),
+        reader.getRemaining() > 0 ? reader.readVarLong() : MemoryPool.UNLIMITED_SHARE);
   }
 }

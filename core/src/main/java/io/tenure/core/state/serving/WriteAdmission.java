@@ -180,7 +180,7 @@ final class WriteAdmission {
     if (Refusals.isTransient(result)
         || (!request.hasIdempotencyKey() && request.order() != WriteOrder.AFTER_UNKNOWN_OUTCOME)) {
       sendResultWithoutRecord(call, result);
-    } else if (request.hasIdempotencyKey() && !call.getCaller().retained().canCharge(WRITE_BYTES)) {
+    } else if (request.hasIdempotencyKey() && !canRetainWrite(call)) {
       // A failed release keeps no hold, so it may not take the reserve.
       call.sendResult(createMemoryRefusal(call, "the result of an idempotency key"));
     } else {
@@ -222,7 +222,7 @@ final class WriteAdmission {
     if (code == ErrorCode.OVERLOADED) {
       return new Result.Failure(code, "node has too many uncommitted or unwritten changes");
     }
-    if (account.canCharge(WRITE_BYTES)) {
+    if (canRetainWrite(call)) {
       return null;
     }
     if (operation.hasPart(WriteAdmission::growsLeaseTable)) {
@@ -231,6 +231,14 @@ final class WriteAdmission {
     return growsRequestTable(call.getRequest(), session)
         ? createMemoryRefusal(call, "a request id")
         : null;
+  }
+
+  private boolean canRetainWrite(ClientCall call) {
+    return call.getCaller().retained().canCharge(WRITE_BYTES) && !exceedsFollowerShare(call);
+  }
+
+  private boolean exceedsFollowerShare(ClientCall call) {
+    return call.getCaller().retained().getUsedBytes() + WRITE_BYTES > log.getFollowerShareBytes();
   }
 
   /** Only a record expires sessions, so a write that may do so does not count. */
@@ -291,7 +299,10 @@ final class WriteAdmission {
 
   private Result createMemoryRefusal(ClientCall call, String subject) {
     resources.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
-    return call.getCaller().retained().createRefusal(subject);
+    MemoryAccount account = call.getCaller().retained();
+    return exceedsFollowerShare(call)
+        ? account.createPeerRefusal(subject, log.getFollowerShareBytes())
+        : account.createRefusal(subject);
   }
 
   private void sendOriginalResult(ClientCall call, long observedIndex, Result result) {

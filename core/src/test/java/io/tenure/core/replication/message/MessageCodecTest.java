@@ -78,7 +78,7 @@ class MessageCodecTest {
         new Example(
             new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98),
             Acknowledgement::decode),
-        new Example(new Pong(new Ping(4, 5), 6, 7, true, 9, false), Pong::decode),
+        new Example(new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE), Pong::decode),
         new Example(new DigestReport(1, 2, -3), DigestReport::decode),
         new Example(
             new TransferRequest(TransferRequest.Content.HISTORY, 1, 2, 3, true),

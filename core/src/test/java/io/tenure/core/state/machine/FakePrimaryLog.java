@@ -96,6 +96,11 @@ final class FakePrimaryLog implements PrimaryLog {
   }
 
   @Override
+  public long getFollowerShareBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean canReply(long observedIndex, ClockRange clockRange) {
     return readLeaseValid && observedIndex <= state.getAppliedPosition().index();
   }
