@@ -24,11 +24,20 @@ final class HistoryChecks {
    * Returns {@code SUBSCRIBED}, or the notice that refuses the records after {@code afterIndex}.
    */
   FeedNotice answerRequest(int partition, long afterIndex) {
+    return answerRequest(partition, afterIndex, store.getFirstIndex(partition));
+  }
+
+  /** Like {@link #answerRequest}, for a reader that searches for the earliest record. */
+  FeedNotice answerEarliestSearch(int partition, long afterIndex) {
+    return answerRequest(partition, afterIndex, store.reserveEarliestIndex(partition));
+  }
+
+  private FeedNotice answerRequest(int partition, long afterIndex, long firstIndex) {
     PartitionConfig config = logs.getMap().findConfig(partition);
     if (config != null && afterIndex < config.generationIndex()) {
       return createNotice(partition, FeedNotice.Kind.HISTORY_REPLACED, config.generationIndex());
-    } else if (afterIndex < store.getFirstIndex(partition) - 1) {
-      return createMissingNotice(partition);
+    } else if (afterIndex < firstIndex - 1) {
+      return createMissingNotice(partition, firstIndex);
     } else if (!isCurrent(partition)) {
       return createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
     }
@@ -75,10 +84,14 @@ final class HistoryChecks {
   }
 
   FeedNotice createMissingNotice(int partition) {
+    return createMissingNotice(partition, store.getFirstIndex(partition));
+  }
+
+  private FeedNotice createMissingNotice(int partition, long firstIndex) {
     return new FeedNotice(
         partition,
         FeedNotice.Kind.HISTORY_MISSING,
-        store.getFirstIndex(partition) - 1,
+        firstIndex - 1,
         0,
         logs.getMap().findConfig(partition));
   }

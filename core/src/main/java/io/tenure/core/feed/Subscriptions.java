@@ -38,7 +38,11 @@ final class Subscriptions {
   /** Answers {@code request}, and returns the subscription unless it is refused. */
   @Nullable Subscription addSubscription(FeedStream stream, FeedSubscribe request, long nowNanos) {
     int partition = request.partition();
-    FeedNotice answer = history.answerRequest(partition, request.afterIndex());
+    // Only the search for the earliest record subscribes to an empty range.
+    FeedNotice answer =
+        request.lastIndex() == request.afterIndex()
+            ? history.answerEarliestSearch(partition, request.afterIndex())
+            : history.answerRequest(partition, request.afterIndex());
     stream.addNotice(answer);
     if (answer.kind() != FeedNotice.Kind.SUBSCRIBED) {
       return null;

@@ -63,6 +63,13 @@ public interface LogStore {
   /** Returns the first index that a retained record covers, or else that the next record will. */
   long getFirstIndex(int partition);
 
+  /**
+   * Returns the first index for a new reader of the earliest record, and defers the deletion of the
+   * records from there. It is {@link #getFirstIndex}, unless that record is past the retention and
+   * kept only for an earlier reader.
+   */
+  long reserveEarliestIndex(int partition);
+
   /** Returns how many records of the retained range {@code (afterIndex, toIndex]} exist. */
   long countRecords(int partition, long afterIndex, long toIndex);
 

@@ -215,6 +215,11 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public long reserveEarliestIndex(int partition) {
+    return Math.max(getFirstIndex(partition), retention.deferDeletions(partition) + 1);
+  }
+
+  @Override
   public long countRecords(int partition, long afterIndex, long toIndex) {
     return table.getLog(partition).countRecords(afterIndex, toIndex);
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The archive's files, and which of them to delete. Used on the event loop. */
 final class Retention {
+  private static final Duration MAX_DEFERRAL = Duration.ofHours(1);
+
   private final NodeContext context;
   private final LogTable table;
   private final DiskSpace space;
@@ -31,6 +33,17 @@ final class Retention {
   private final Map<Integer, Pin> pinsByFileId = new TreeMap<>();
   private @Nullable HeldFile heldFile;
   private long totalBytes;
+
+  /** Until then, a reader that has started at the earliest record may need a file that is due. */
+  private long deferralEndNanos = Long.MIN_VALUE;
+
+  /** The files that are due, and kept only for such readers. */
+  private final Map<Integer, Long> deletionNanosByFileId = new TreeMap<>();
+
+  /** The highest index of each partition in those files. */
+  private final Map<Integer, Long> deferredIndexesByPartition = new TreeMap<>();
+
+  private long deferredBytes;
 
   /** The size limit when it last caused an early deletion or a refusal of copied history. */
   private long reachedLimitBytes;
@@ -83,7 +96,27 @@ final class Retention {
     long remainingBytes = space.getAvailableBytes() - byteCount;
     long configuredBytes = context.settings().retentionBytes;
     return remainingBytes >= 0
-        && totalBytes + byteCount <= (configuredBytes > 0 ? configuredBytes : remainingBytes);
+        && totalBytes - deferredBytes + byteCount
+            <= (configuredBytes > 0 ? configuredBytes : remainingBytes + deferredBytes);
+  }
+
+  /**
+   * Keeps the files that become due from now on, for half of the retention or at most an hour.
+   * Returns the partition's last index in the files that an earlier call keeps, or 0. A later
+   * reader starts after it, so repeated calls extend no file's life.
+   */
+  long deferDeletions(int partition) {
+    deferralEndNanos =
+        context.loop().getNanos()
+            + Math.min(context.settings().retention.toNanos() / 2, MAX_DEFERRAL.toNanos());
+    return deferredIndexesByPartition.getOrDefault(partition, 0L);
+  }
+
+  /** A deferral yields to a shortage of space, and at one and a half times the size limit. */
+  private boolean canDeferUntil(long deletionNanos) {
+    return context.loop().getNanos() < deletionNanos
+        && space.getAvailableBytes() >= 0
+        && totalBytes - totalBytes / 3 <= computeLimitBytes();
   }
 
   /**
@@ -155,7 +188,13 @@ final class Retention {
    */
   @Nullable ArchiveFile findExpiredFile() {
     for (ArchiveFile file : filesByAge) {
-      if (hasCapacityFor(0) && getAgeNanos(file) < context.settings().retention.toNanos()) {
+      Long deletionNanos = deletionNanosByFileId.get(file.id());
+      if (deletionNanos != null && canDeferUntil(deletionNanos)) {
+        continue;
+      }
+      if (deletionNanos == null
+          && hasCapacityFor(0)
+          && getAgeNanos(file) < context.settings().retention.toNanos()) {
         return null;
       }
       if (heldFile != null
@@ -178,7 +217,7 @@ final class Retention {
 
   /**
    * Moves the base of every log past its {@code blocks} in {@code file} and forgets the file, or
-   * returns false if a log pins or holds it.
+   * returns false if a log pins or holds it, or its deletion is deferred.
    */
   boolean tryRemoveFile(ArchiveFile file, List<ArchiveBlock> blocks) {
     boolean early = getAgeNanos(file) < context.settings().retention.toNanos();
@@ -210,6 +249,14 @@ final class Retention {
         return false;
       }
     }
+    if (!deletionNanosByFileId.containsKey(file.id()) && canDeferUntil(deferralEndNanos)) {
+      deletionNanosByFileId.put(file.id(), deferralEndNanos);
+      deferredBytes += file.fileBytes();
+      basesByPartition.forEach(
+          (partition, base) ->
+              deferredIndexesByPartition.merge(partition, base.index(), Math::max));
+      return false;
+    }
     basesByPartition.forEach(
         (partition, base) -> table.getLog(partition).advanceBase(base, file.newestRecordNanos()));
     if (early) {
@@ -226,5 +273,11 @@ final class Retention {
     filesById.remove(file.id());
     filesByAge.remove(file);
     totalBytes -= file.fileBytes();
+    if (deletionNanosByFileId.remove(file.id()) != null) {
+      deferredBytes -= file.fileBytes();
+    }
+    if (deletionNanosByFileId.isEmpty()) {
+      deferredIndexesByPartition.clear();
+    }
   }
 }

@@ -28,6 +28,7 @@ public final class CommittedLog {
   private final Set<LogRecord> lostRecords = new HashSet<>();
   private @Nullable LogRecord lastRecord;
   private long highestDiscardedIndex;
+  private long highestExpiredIndex;
 
   CommittedLog() {}
 
@@ -56,6 +57,11 @@ public final class CommittedLog {
   /** Returns the highest index that some replica has reported as no longer retained. */
   public long getHighestDiscardedIndex() {
     return highestDiscardedIndex;
+  }
+
+  /** Like {@link #getHighestDiscardedIndex}, with the records whose deletion is only deferred. */
+  public long getHighestExpiredIndex() {
+    return Math.max(highestDiscardedIndex, highestExpiredIndex);
   }
 
   /** Decodes the effects of a record of any kind. */
@@ -87,6 +93,10 @@ public final class CommittedLog {
 
   void recordFirstRetainedIndex(long firstIndex) {
     highestDiscardedIndex = Math.max(highestDiscardedIndex, firstIndex - 1);
+  }
+
+  void recordEarliestIndex(long earliestIndex) {
+    highestExpiredIndex = Math.max(highestExpiredIndex, earliestIndex - 1);
   }
 
   void appendRecord(LogRecord record) {

@@ -119,6 +119,13 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public long reserveEarliestIndex(int partition) {
+    long earliestIndex = Math.max(getFirstIndex(partition), store.reserveEarliestIndex(partition));
+    monitor.getCommittedLog(partition).recordEarliestIndex(earliestIndex);
+    return earliestIndex;
+  }
+
+  @Override
   public long getFirstIndex(int partition) {
     long firstIndex = store.getFirstIndex(partition);
     monitor.getCommittedLog(partition).recordFirstRetainedIndex(firstIndex);

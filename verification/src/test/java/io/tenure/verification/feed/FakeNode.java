@@ -218,7 +218,8 @@ final class FakeNode implements CommittedLogs {
             new Class<?>[] {LogStore.class},
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "getFirstIndex" -> retainedAfterIndexes[(int) arguments[0]] + 1;
+                  case "getFirstIndex", "reserveEarliestIndex" ->
+                      retainedAfterIndexes[(int) arguments[0]] + 1;
                   case "countRecords" ->
                       cluster.countRecords(
                           (int) arguments[0], (long) arguments[1], (long) arguments[2]);

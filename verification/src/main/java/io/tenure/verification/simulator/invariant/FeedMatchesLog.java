@@ -142,7 +142,7 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
     long maxStartIndex =
         options.getStart() == FeedOptions.Start.LATEST
             ? maxStartIndexes[partition]
-            : log.getHighestDiscardedIndex();
+            : log.getHighestExpiredIndex();
     for (LogRecord record :
         log.getRecordsFrom(position.changeCount > 0 ? position.index : maxStartIndex + 1)) {
       if (filterEffects(record).size()
