@@ -485,7 +485,10 @@ class HoldTest {
     assertThat(lossTimes).hasSize(1);
   }
 
-  /** Another thread starts its release just after closing has started the loss callback. */
+  /**
+   * Just after closing has started the loss callback, another thread marks the hold as released,
+   * and is paused before it can pass its release to the event loop.
+   */
   @Test
   void releasesOnCloseBesideAConcurrentRelease() {
     List<Lock> unreleased = new ArrayList<>();
@@ -500,7 +503,7 @@ class HoldTest {
               @Override
               public void addReservations(int delta) {
                 if (delta < 0 && !unreleased.isEmpty()) {
-                  var unused = unreleased.remove(0).releaseAsync();
+                  ((LocalHold) unreleased.remove(0)).markReleased();
                 }
               }
             });
