@@ -40,6 +40,16 @@ def drill_all_nodes_down(cluster: Cluster) -> None:
     cluster.control_processes("start", "abc")
     cluster.check_recovery("TenurePartitionsUnavailable", "TenureConsumerLagUnknown", "TenureHealthUnknown")
 
+    # Nodes that fail together leave no witness, so the map still lists them as up.
+    pids = [cluster.get_pid(host) for host in "abc"]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    cluster.wait_for_alert("TenurePartitionsUnknown")
+    cluster.wait_for_alert("TenurePartitionsUnavailable")
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    cluster.check_recovery("TenurePartitionsUnknown", "TenurePartitionsUnavailable")
+
 
 def drill_managers_down(cluster: Cluster) -> None:
     cluster.start()
