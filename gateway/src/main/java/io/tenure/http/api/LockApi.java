@@ -8,6 +8,7 @@ import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -101,8 +102,11 @@ public final class LockApi {
           secret.addToResponse(
               waitId != null ? request.continueWait(waitId) : request.acquireLock()));
     } catch (ApiException failure) {
-      // Without the secret, the caller could only revoke the lease that the error names.
-      if (failure.getBody().has("lease")) {
+      if (acquire.leaseId() != LeaseIds.NONE) {
+        // The caller's own lease may hold other locks, so the error must not offer it for deletion.
+        failure.getBody().remove("lease");
+      } else if (failure.getBody().has("lease")) {
+        // Without the secret, the caller could only revoke the lease.
         secret.addToResponse(failure.getBody());
       }
       throw failure;
