@@ -36,6 +36,9 @@ public final class ScanQueue {
 
   private static final int LARGE_PAGE_BYTES = 64 << 10;
 
+  /** All bulk reads wait for a charge. Only a page that skips due keys can read more than this. */
+  private static final int MAX_CHARGED_BYTES = 2 << 20;
+
   /** It exists while a caller has tasks, and is in {@link #readyQueues} unless it has a turn. */
   private static final class CallerQueue {
     final Caller caller;
@@ -79,7 +82,7 @@ public final class ScanQueue {
     }
 
     void finishPage(long byteCount) {
-      disk.chargeBytes(byteCount, loop.getNanos());
+      disk.chargeBytes(Math.min(byteCount, MAX_CHARGED_BYTES), loop.getNanos());
       hasLargePage |= byteCount >= LARGE_PAGE_BYTES;
       if (--unreadPageCount > 0) {
         if (unreadPageCount == MAX_PAGES_PER_TURN - MAX_BATCH_TASKS

@@ -130,6 +130,20 @@ final class MassExpiryTest {
         .isInstanceOf(Result.NotFound.class);
   }
 
+  @Test
+  void skippedKeysDelayOtherReadsNoMoreThanAPage() {
+    for (int i = 0; i < 1000; i++) {
+      node.runOperation(new Mutation.Put(createKey(i), new byte[50_000], 1000, 0));
+    }
+    node.pauseProcess(ofSeconds(2));
+
+    node.runOperation(
+        new Operation.Scan(EMPTY, EMPTY, 1, EMPTY, false, List.of(), /* skipsDueKeys= */ true));
+
+    assertThat(node.context.admission().disk().getDelayNanos(node.context.loop().getNanos()))
+        .isLessThan(ofMillis(50).toNanos());
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void scanReturnsTheLiveKeysAmongManyExpiredOnes(boolean reverse, boolean skipsDueKeys) {
