@@ -127,8 +127,9 @@ final class ArchiveReader implements Closeable {
         BlockHeader header = reader.readHeader(ArchiveBlock.toLocation(file.id(), offset));
         List<LogRecord> records =
             reader.decodeRecords(header, reader.readPayload(header), 0, Long.MAX_VALUE);
-        if (records.isEmpty()) {
-          throw new DataDamagedException(header.describe() + " has no record");
+        offset += BlockHeader.BYTES + header.storedBytes();
+        if (records.isEmpty() || offset > file.indexOffset()) {
+          throw new DataDamagedException(header.describe() + " is empty or overlaps the index");
         }
         blocks.add(
             new ArchiveBlock(
@@ -141,7 +142,6 @@ final class ArchiveReader implements Closeable {
                 header.rawBytes(),
                 header.location(),
                 header.previousLocation()));
-        offset += BlockHeader.BYTES + header.storedBytes();
       }
     }
     return blocks;
