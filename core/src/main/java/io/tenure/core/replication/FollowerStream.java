@@ -70,6 +70,9 @@ public final class FollowerStream {
   private long nextSampleRequestNanos = Long.MIN_VALUE;
   private @Nullable Acknowledgement lastAcknowledgement;
 
+  /** The last answer on any connection. */
+  private @Nullable Acknowledgement clockSample;
+
   /** Whether the follower has acknowledged a matching log in this round. */
   private boolean matched;
 
@@ -243,6 +246,10 @@ public final class FollowerStream {
     } else if (acknowledgement.timeMicros() > primary.getTimeMicros()) {
       clock.requestReplacement();
     }
+    if (clockSample != null) {
+      primary.detectMissedTime(clockSample, acknowledgement);
+    }
+    clockSample = acknowledgement;
     if (acknowledgement.status() == Acknowledgement.Status.RESEND) {
       startRound();
       mode = Mode.STREAMING;

@@ -8,6 +8,7 @@ import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordMetadata;
 import io.tenure.protocol.map.Member;
@@ -33,6 +34,9 @@ public final class Primary implements PrimaryLog {
   /** Timers are rescheduled once the time has jumped by this much in total. */
   private static final long MIN_REPORTED_JUMP_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
 
+  /** Less is within P3's bound. */
+  private static final long MIN_MISSED_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+
   private final NodeContext node;
   private final Primaries primaries;
   private final RunningClock runningClock;
@@ -47,6 +51,7 @@ public final class Primary implements PrimaryLog {
   private final ProgressTimer commitProgressTimer = new ProgressTimer();
   private final List<LongConsumer> commitIndexCallbacks = new ArrayList<>();
   private final List<Runnable> timeJumpListeners = new ArrayList<>();
+  private @Nullable MissedTimeListener missedTimeListener;
   private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
   private long startNanos;
@@ -182,6 +187,24 @@ public final class Primary implements PrimaryLog {
   @Override
   public void addTimeJumpListener(Runnable listener) {
     timeJumpListeners.add(listener);
+  }
+
+  @Override
+  public void setMissedTimeListener(MissedTimeListener listener) {
+    missedTimeListener = listener;
+  }
+
+  /**
+   * Compares the clock with the time that has passed between two answers of one follower. That
+   * follower read its node clock after the sample in {@code earlier} was sent (R11).
+   */
+  void detectMissedTime(Acknowledgement earlier, Acknowledgement later) {
+    long provenMicros =
+        earlier.appendTimeMicros()
+            + Limits.discountDrift((later.clockNanos() - earlier.clockNanos()) / 1000);
+    if (missedTimeListener != null && provenMicros - getTimeMicros() >= MIN_MISSED_MICROS) {
+      missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), provenMicros);
+    }
   }
 
   /** Adopts a member's partition time if it is later (R11). */
@@ -349,6 +372,7 @@ public final class Primary implements PrimaryLog {
       serving = false;
       replies.clear();
       timeJumpListeners.clear();
+      missedTimeListener = null;
       List<LongConsumer> callbacks = List.copyOf(commitIndexCallbacks);
       commitIndexCallbacks.clear();
       callbacks.forEach(callback -> callback.accept(-1));

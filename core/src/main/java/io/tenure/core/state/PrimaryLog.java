@@ -25,6 +25,19 @@ public interface PrimaryLog {
   /** Runs {@code listener} after each notable jump of the clock, until serving stops. */
   void addTimeJumpListener(Runnable listener);
 
+  /** Sets the receiver of proofs that the clock has missed time, until serving stops. */
+  void setMissedTimeListener(MissedTimeListener listener);
+
+  /** Receives the time that a learner's node clock proves to have passed (R11). */
+  interface MissedTimeListener {
+    /**
+     * Reports that the clock would show at least {@code provenMicros} now, had it kept running
+     * since it showed {@code sampleMicros}. That says nothing about a deadline set or stated since
+     * then.
+     */
+    void onTimeMissed(long sampleMicros, long provenMicros);
+  }
+
   /**
    * Returns the index of the last record, committed or not. The next record gets the following
    * index.

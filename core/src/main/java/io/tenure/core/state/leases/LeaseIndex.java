@@ -202,6 +202,10 @@ public sealed class LeaseIndex permits LeaseTable {
     return rows;
   }
 
+  public List<Lease> listLeases() {
+    return leases.listEntries();
+  }
+
   public List<Claim> listProvisionalGrants() {
     return List.copyOf(provisionalGrants);
   }

@@ -38,30 +38,40 @@ final class HoldAnnouncer {
 
   /** Like {@link #completeResult}, when the call's own record has just committed. */
   Result completeRecordedResult(ClientCall call, Result result) {
+    long arrivalMicros = state.committed.header.appliedTimeMicros;
     return result instanceof Result.LockGranted grant
             && call.getRequest().operation() instanceof Mutation.Acquire
-        ? addTimeLeft(grant)
-        : completeResult(call, result);
+        ? addTimeLeft(grant, arrivalMicros)
+        : completeResult(call, result, arrivalMicros);
   }
 
   Result completeResult(ClientCall call, Result result) {
+    return completeResult(call, result, log.getTimeMicros());
+  }
+
+  /** {@code arrivalMicros} is a partition time by which {@code call} had arrived. */
+  private Result completeResult(ClientCall call, Result result, long arrivalMicros) {
     if (result instanceof Result.Written written) {
       return call.getRequest().operation() instanceof Operation.Transaction transaction
-          ? announceGrants(transaction, written)
+          ? announceGrants(transaction, written, arrivalMicros)
           : written;
     }
     if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant)) {
       return new Result.Claimed(
           row,
           new Result.LockGranted(
-              grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())));
+              grant.token(),
+              grant.leaseId(),
+              getGrantMillis(row.key(), grant.token(), arrivalMicros)));
     }
     if (result instanceof Result.LeaseGranted lease) {
       return new Result.LeaseGranted(
-          lease.leaseId(), lease.periodMillis(), getRemainingMillis(lease.leaseId()));
+          lease.leaseId(),
+          lease.periodMillis(),
+          getRemainingMillis(lease.leaseId(), arrivalMicros));
     }
     if (result instanceof Result.LockGranted grant && isForHolder(call)) {
-      return announceGrant(call, grant);
+      return announceGrant(call, grant, arrivalMicros);
     }
     if (result instanceof Result.Queued queued) {
       // Release 0.1.0 stored no claim id, so a poll could get another request's grant.
@@ -79,7 +89,7 @@ final class HoldAnnouncer {
         unclaimedGrants.recordContact(claim);
       }
       return new Result.Queued(
-          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId()));
+          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId(), arrivalMicros));
     }
     return result;
   }
@@ -161,7 +171,7 @@ final class HoldAnnouncer {
     return new Result.Conflict(ErrorCode.OUTCOME_UNKNOWN, message, -1, 0, lock);
   }
 
-  private Result announceGrant(ClientCall call, Result.LockGranted grant) {
+  private Result announceGrant(ClientCall call, Result.LockGranted grant, long arrivalMicros) {
     Claim claim = state.leases.findGrant(getLockName(call), grant.token());
     if (claim == null) {
       return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
@@ -170,19 +180,21 @@ final class HoldAnnouncer {
       claim.unannouncedPeriod = 0;
     }
     if (unclaimedGrants.mayBeAnnounced(claim)) {
-      return addTimeLeft(grant);
+      return addTimeLeft(grant, arrivalMicros);
     }
     unclaimedGrants.recordContact(claim);
     unclaimedGrants.watchGrant(claim.name, claim.index);
     return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
   }
 
-  private Result announceGrants(Operation.Transaction transaction, Result.Written written) {
+  private Result announceGrants(
+      Operation.Transaction transaction, Result.Written written, long arrivalMicros) {
     long remainingMillis = Long.MAX_VALUE;
     for (int i = 0; i < transaction.mutations().size(); i++) {
       if (transaction.mutations().get(i) instanceof Mutation.Acquire acquire) {
         remainingMillis =
-            Math.min(remainingMillis, getGrantMillis(acquire.name(), written.index()));
+            Math.min(
+                remainingMillis, getGrantMillis(acquire.name(), written.index(), arrivalMicros));
       }
     }
     return remainingMillis == Long.MAX_VALUE
@@ -196,22 +208,26 @@ final class HoldAnnouncer {
   }
 
   /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */
-  private long getGrantMillis(byte[] name, long token) {
+  private long getGrantMillis(byte[] name, long token, long arrivalMicros) {
     Claim claim = state.leases.findGrant(name, token);
-    return claim == null || token <= log.getBaseIndex() ? 0 : getRemainingMillis(claim.lease.id);
+    return claim == null || token <= log.getBaseIndex()
+        ? 0
+        : getRemainingMillis(claim.lease.id, arrivalMicros);
   }
 
-  private Result addTimeLeft(Result.LockGranted grant) {
+  private Result addTimeLeft(Result.LockGranted grant, long arrivalMicros) {
     return new Result.LockGranted(
-        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId()));
+        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId(), arrivalMicros));
   }
 
   /** Reads the clock anew, because an acknowledgement may have raised it since the evaluation. */
-  private long getRemainingMillis(long leaseId) {
+  private long getRemainingMillis(long leaseId, long arrivalMicros) {
     Lease lease = state.leases.findLease(leaseId);
-    return lease == null
-        ? 0
-        : Math.max(0, (lease.committedDeadlineMicros - log.getTimeMicros()) / 1000);
+    if (lease == null) {
+      return 0;
+    }
+    lease.statedMicros = Math.max(lease.statedMicros, arrivalMicros);
+    return Math.max(0, (lease.committedDeadlineMicros - log.getTimeMicros()) / 1000);
   }
 
   private static boolean isForHolder(ClientCall call) {

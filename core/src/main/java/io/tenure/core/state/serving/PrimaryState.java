@@ -41,6 +41,7 @@ public final class PrimaryState {
   private final UnclaimedGrants unclaimedGrants;
   private final HoldAnnouncer announcer;
   private final LeaseSweeper leaseSweeper;
+  private final MissedTimeSweeper missedTimeSweeper;
   private final SessionSweeper sessionSweeper;
   private final KeyScanner scanner;
   private final ClaimQueues claimQueues;
@@ -61,6 +62,8 @@ public final class PrimaryState {
     evaluator = new WriteEvaluator(state, lifecycle, resources.sha256);
     sweeper = new KeySweeper(resources, state, log);
     leaseSweeper = new LeaseSweeper(resources, state, lifecycle, log);
+    missedTimeSweeper = new MissedTimeSweeper(resources, state, lifecycle);
+    log.setMissedTimeListener(missedTimeSweeper);
     sessionSweeper = new SessionSweeper(resources.loop, state, log);
     keyReader = new KeyReader(state, responder, lifecycle, sweeper);
     scanner = new KeyScanner(resources, state, responder, sweeper, leaseSweeper);
@@ -129,6 +132,7 @@ public final class PrimaryState {
 
   public List<ClientCall> stopServing() {
     leaseSweeper.stopSweeping();
+    missedTimeSweeper.stopSweeping();
     sessionSweeper.stopSweeping();
     sweeper.stopSweeping();
     unclaimedGrants.stopWatching();

@@ -70,6 +70,9 @@ final class FakePrimaryLog implements PrimaryLog {
   public void addTimeJumpListener(Runnable listener) {}
 
   @Override
+  public void setMissedTimeListener(MissedTimeListener listener) {}
+
+  @Override
   public long getLastIndex() {
     return state.getAppliedPosition().index() + uncommittedRecords.size();
   }

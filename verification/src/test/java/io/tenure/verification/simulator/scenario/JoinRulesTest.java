@@ -106,7 +106,7 @@ class JoinRulesTest extends ScriptedPartition {
     assignNodes(nodeA, nodeB, nodeC);
     cluster.runUntil(() -> learner.getLog(0).getLastIndex() == 0 && mapsToA.hasMatched());
     assignNodes(nodeA, nodeB, learner, nodeC);
-    deliverMessages();
+    evictNodeC(); // A fourth member would also wait for a scrub.
     mapsToA.remove();
     awaitEpoch(nodeA, getConfig().epoch());
 

@@ -22,6 +22,20 @@ final class ServerClockVariants {
                 "PartitionClockRulesTest.adoptsMembersTimeBeforeCommittingLeaseAfterFreeze")
             .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", ""),
         new BrokenVariant(
+                "Missed time raises the clock",
+                "MissedTimeTest.endsOlderLeaseOnTimeAndNewerOneNotEarly")
+            .replaceSource(
+                "core.replication.Primary",
+                "missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), provenMicros);",
+                "raiseTime(provenMicros);"),
+        new BrokenVariant(
+                "Missed time ends a lease whose time left was stated since",
+                "MissedTimeTest.keepsLeaseForTheTimeThatAReplyStatedAfterTheFreeze")
+            .replaceSource(
+                "core.state.serving.MissedTimeSweeper",
+                "Math.max(renewalMicros, lease.statedMicros)",
+                "renewalMicros"),
+        new BrokenVariant(
                 "A TTL counts from a frozen primary's time",
                 "PartitionClockRulesTest.keepsKeyForWholeTtlAfterPrimaryWasFrozen")
             .replaceSource("core.state.serving.FenceQueue", "put.ttlMillis() > 0", "false"),
