@@ -15,3 +15,10 @@ An index of all leases by secret would serve any prefix, but costs memory for ev
 **Cost.** One more write after an acquisition with an unknown outcome.
 
 **Test.** `LongOutageTest.releasesOnlyTheGrantsThatCommitAfterTheirCallsHaveEnded`.
+
+## The cancelled acquisition that kept its lock
+
+A model tester's audit of an earlier commit found one of 3,839 cancelled or timed-out acquisitions whose lock stayed held. That run's history is gone, so its cause cannot be proven.
+
+The audit's step was added to a copy of the simulator, with a period of an hour and the requirement that a running client's lock is free at the end. In 400 seeds with 226,364 such acquisitions, no lock stayed held.
+With only the cancellation by secret disabled, 2 of the same 400 seeds left one held. So this bug produces that symptom under random faults, and no other cause appeared.
