@@ -5,4 +5,6 @@ A caller that deleted it freed lock A while it still relied on it.
 
 **Cause.** The primary took any lease that an acquisition had created for one that this request had created.
 
-**Fix.** The HTTP API omits the field if the request named a lease.
+**Fix.** The primary names the lease only if the claim's own record created it, which the lease's id shows. For any other lease the message no longer advises ending it. The HTTP API also omits the field if the request named a lease.
+
+**Test.** `HoldStateTest.namesNoLeaseThatTheAcquisitionOfAnotherLockCreated`.

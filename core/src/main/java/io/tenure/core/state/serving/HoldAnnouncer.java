@@ -149,17 +149,21 @@ final class HoldAnnouncer {
    * token, so a replacement could end a hold whose holder is never told (R20).
    */
   private @Nullable Result findReplacementRefusal(ClientCall call, @Nullable Claim claim) {
-    return call.getRequest().hasIdempotencyKey()
-            && claim != null
-            && claim.granted
-            && claim.index <= log.getBaseIndex()
+    if (!(call.getRequest().hasIdempotencyKey()
+        && claim != null
+        && claim.granted
+        && claim.index <= log.getBaseIndex())) {
+      return null;
+    }
+    String message =
+        "lock %s was granted to lease %d before its partition restarted, so its token is not repeated; "
+            .formatted(Keys.formatKey(claim.name), claim.lease.id);
+    // Any other lease may hold locks on which the caller relies.
+    return claim.lease.id == LeaseIds.createLeaseId(state.committed.keyspace.partition(), claim.id)
         ? createUnknownOutcome(
-            "lock %s was granted to lease %d before its partition restarted, so its token is not repeated; end that lease unless an earlier attempt returned the grant"
-                .formatted(Keys.formatKey(claim.name), claim.lease.id),
-            claim.lease.endsWithLocks
-                ? new LockStatus(claim.name, claim.holder, /* token= */ 0, claim.lease.id, 0, 0)
-                : null)
-        : null;
+            message + "end that lease unless an earlier attempt returned the grant",
+            new LockStatus(claim.name, claim.holder, /* token= */ 0, claim.lease.id, 0, 0))
+        : createUnknownOutcome(message + "the grant lasts as long as that lease", null);
   }
 
   /**

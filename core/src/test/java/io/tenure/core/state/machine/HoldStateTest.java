@@ -388,6 +388,19 @@ final class HoldStateTest {
         .containsExactly(grant.leaseId(), 0L);
   }
 
+  @Test
+  void namesNoLeaseThatTheAcquisitionOfAnotherLockCreated() {
+    long leaseId = acquireLock().leaseId();
+    Operation acquire = new Mutation.Acquire(toBytes("other"), leaseId, 0, "worker", false, SECRET);
+    restartNode(((Result.LockGranted) node.runCall(createKeyedCall(acquire))).token());
+
+    Result.Conflict conflict = (Result.Conflict) node.runCall(createKeyedCall(acquire));
+
+    assertFinalUnknownOutcome(conflict);
+    assertThat(conflict.lock()).isNull();
+    assertThat(conflict.message()).doesNotContain("end that lease");
+  }
+
   /** A client retries a {@link Result.Failure} with this code, but never a conflict. */
   private static void assertFinalUnknownOutcome(Result result) {
     assertThat(result)
