@@ -35,10 +35,6 @@ record RunPlan(
     boolean freezesServers = !freezesClients || cluster.nodeSettings.readLease.isZero();
     Set<Activity> activities = EnumSet.allOf(Activity.class);
     activities.removeIf(_ -> choices.drawBoolean(0.65));
-    if (freezesClients) {
-      // A gateway whose clock is frozen cannot date a request.
-      activities.remove(Activity.IDEMPOTENT_WRITES);
-    }
     WorkloadSpec workload =
         new WorkloadSpec(
             /* clientCount= */ choices.drawInt(2, 4),

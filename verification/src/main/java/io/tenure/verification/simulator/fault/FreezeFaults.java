@@ -30,32 +30,48 @@ final class FreezeFaults {
     List<Fault> faults = new ArrayList<>();
     if (context.spec.freezesServers()) {
       faults.add(Fault.createTolerable("freeze", this::freezeHost));
-      faults.add(new Fault("freeze_under_read_lease", _ -> freezeUnderReadLease()));
+      faults.add(
+          new Fault(
+              "freeze_under_read_lease", _ -> freezeIsolatedPrimary(/* freezesCallers= */ false)));
     }
     if (context.spec.freezesClients()) {
       faults.add(new Fault("client_freeze", _ -> freezeHost(context.drawClient())));
       faults.add(new Fault("client_freeze_before_retry", _ -> freezeBeforeRetry()));
     }
+    if (context.spec.freezesServers() && context.spec.freezesClients()) {
+      faults.add(new Fault("joint_freeze", _ -> freezeIsolatedPrimary(/* freezesCallers= */ true)));
+    }
     return faults;
   }
 
   private void freezeHost(SimulatedHost host) {
-    host.freeze();
-    context.scheduleRepair(host::unfreeze);
+    freezeHosts(List.of(host));
   }
 
-  /** Freezes a primary while reads flow, and cuts it and one client off from the other servers. */
-  private void freezeUnderReadLease() {
+  private void freezeHosts(List<SimulatedHost> hosts) {
+    hosts.forEach(SimulatedHost::freeze);
+    context.scheduleRepair(() -> hosts.forEach(SimulatedHost::unfreeze));
+  }
+
+  /**
+   * Freezes a primary while reads flow, and cuts it and one client off from the other servers. With
+   * {@code freezesCallers}, that client and the gateways freeze and resume together with it.
+   */
+  private void freezeIsolatedPrimary(boolean freezesCallers) {
     int partition = choices.drawInt(0, cluster.getSpec().partitionCount - 1);
     context.workload.pollPartition(partition);
     context.scheduleSecondStep(
         () -> {
           SimulatedNode primary = cluster.getPrimary(partition);
+          List<SimulatedHost> hosts = new ArrayList<>(List.of(primary, context.drawClient()));
+          if (freezesCallers) {
+            hosts.addAll(cluster.getGateways());
+          }
           networkFaults.blockLinks(
-              List.of(primary, context.drawClient()),
+              hosts,
               cluster.getServers().stream().filter(server -> !server.equals(primary)).toList(),
               /* bothDirections= */ true);
-          freezeHost(primary);
+          freezeHosts(freezesCallers ? hosts : List.of(primary));
         });
   }
 

@@ -48,14 +48,14 @@ final class HttpLockActor extends Actor {
         .thenCompose(
             lease -> {
               for (int i = 0; i < CALLER_COUNT; i++) {
-                byte[] hash = gateways.createRequestHash();
+                Gateways.HttpRequest request = gateways.createRequest(host);
                 String caller = "caller %d of lease %d".formatted(i, lease.id());
                 for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
                   scheduleTask(
                       choices.drawMillis(10, 1_000),
                       () ->
                           gateways.sendRequest(
-                              hash,
+                              request,
                               (gateway, key) ->
                                   handleRequest(gateway, key, lease.id())
                                       .thenAccept(result -> handleResult(caller, result))));

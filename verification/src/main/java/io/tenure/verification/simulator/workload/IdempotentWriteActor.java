@@ -17,7 +17,8 @@ final class IdempotentWriteActor extends Actor {
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Write(Operation operation, byte[] value, byte[] hash, long retryEndNanos) {}
+  private record Write(
+      Operation operation, byte[] value, Gateways.HttpRequest request, long retryEndNanos) {}
 
   private final Gateways gateways;
   private final KeyNamespace namespace;
@@ -50,7 +51,7 @@ final class IdempotentWriteActor extends Actor {
             ? put
             : new Operation.Transaction(List.of(condition), List.of(put)),
         value,
-        gateways.createRequestHash(),
+        gateways.createRequest(host),
         host.getNanos() + Gateways.RETRY_PERIOD.toNanos());
   }
 
@@ -60,7 +61,7 @@ final class IdempotentWriteActor extends Actor {
     }
     context.cluster.getCoverage().increment("client.idempotent_attempts");
     gateways.sendRequest(
-        write.hash,
+        write.request,
         (gateway, key) ->
             gateway
                 .submitOperation(write.operation, key)
