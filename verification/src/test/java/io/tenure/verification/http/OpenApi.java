@@ -18,8 +18,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Checks messages against the OpenAPI file. */
-final class OpenApi {
-  static final JsonNode DOCUMENT = loadDocument();
+public final class OpenApi {
+  public static final JsonNode DOCUMENT = loadDocument();
 
   private static final SchemaRegistry REGISTRY =
       SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
@@ -38,7 +38,7 @@ final class OpenApi {
         .orElseThrow();
   }
 
-  static JsonNode resolveReference(JsonNode node) {
+  public static JsonNode resolveReference(JsonNode node) {
     return node.has("$ref") ? DOCUMENT.requiredAt(node.get("$ref").asText().substring(1)) : node;
   }
 
