@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -245,13 +246,18 @@ public final class Consumers {
         IntStream.range(0, stored.shardCursors().size()).mapToObj(stored::computeCursor).toList();
     List<FeedLag> lags = client.measureLag(cursors);
     Map<String, LockInfo> locks = Futures.await(store.listLocks());
+    // Only an instance's own lock has its label. Its shards' locks share that lock's lease.
+    Map<Long, String> labelsByLeaseId =
+        store.selectInstances(locks).stream()
+            .collect(Collectors.toMap(LockInfo::leaseId, LockInfo::holder));
     return IntStream.range(0, cursors.size())
         .mapToObj(
             shard ->
                 new ShardStatus(
                     shard,
                     cursors.get(shard).partitions(),
-                    Optional.ofNullable(locks.get(store.getShardKey(shard))).map(LockInfo::holder),
+                    Optional.ofNullable(locks.get(store.getShardKey(shard)))
+                        .map(lock -> labelsByLeaseId.getOrDefault(lock.leaseId(), lock.holder())),
                     lags.get(shard)))
         .toList();
   }

@@ -63,6 +63,17 @@ final class ConsumersTest {
   }
 
   @Test
+  void namesTheOwnerOfEachShard() {
+    try (FeedConsumer instance =
+        consumers.openInstance(name, ConsumerOptions.of(feed).label("billing-1"))) {
+      writeUntilBalanced(instance);
+      assertThat(consumers.listShards(name))
+          .isNotEmpty()
+          .allSatisfy(shard -> assertThat(shard.owner()).contains("billing-1"));
+    }
+  }
+
+  @Test
   void stalledInstanceLosesItsPartitionsAndCannotMoveTheCursorBack() {
     ConsumerOptions options =
         ConsumerOptions.of(feed)
