@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from email.message import Message
 
@@ -111,6 +112,34 @@ def test_forked_child_resumes_stream_on_own_connection(server, client):
     run_in_forked_child(lambda: list(batches))
     assert [json.loads(request.body).get("cursor") for request in server.requests] == [None, "start"]
     assert [batch.cursor for batch in batches] == ["start"]
+
+
+def test_closed_stream_ends_its_connection_beside_forked_child():
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        client = tenure.Client(f"http://127.0.0.1:{listener.getsockname()[1]}")
+        opening = executor.submit(client.consume_feed, "billing")
+        with listener.accept()[0] as connection:
+            connection.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n:\n\n\r\n")
+            batches = opening.result()
+            with multiprocessing.get_context("fork").Pool(1):
+                batches.close()
+                connection.settimeout(60)
+                while connection.recv(4096):
+                    pass
+
+
+def test_wait_whose_own_lease_ends_reports_lock_held(server, client):
+    server.responses.append(create_error(404, "lease_not_found"))
+    with expect_error("lock_held"):
+        client.acquire_lock("name", wait=0.001)
+
+
+def test_grant_that_arrives_after_close_is_not_returned(server, client, monkeypatch):
+    server.responses.append((200, GRANT))
+    read_json = tenure._transport.read_json
+    monkeypatch.setattr(tenure._transport, "read_json", lambda response: client.close() or read_json(response))
+    with expect_error("outcome_unknown"):
+        client.acquire_lock("name", ttl=3600)
 
 
 @pytest.mark.parametrize("open_stream", [tenure.Client.read_feed, lambda client: client.watch(key="key")])

@@ -189,3 +189,9 @@ func TestCallIsDatedAnewOnlyWhileNoAttemptCanTakeEffect(t *testing.T) {
 		t.Fatalf("the attempts have the dates %v; expected now, three times 1000, and about 5000000", dates)
 	}
 }
+
+func TestWaitWhoseOwnLeaseEndsReportsLockHeld(t *testing.T) {
+	client, _ := connectToScript(t, createError(404, "lease_not_found"))
+	_, err := client.AcquireLock(t.Context(), "name", LockOptions{Wait: time.Millisecond})
+	expectCode(t, err, "lock_held")
+}

@@ -122,6 +122,8 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 		if !retryable || ctx.Err() != nil || readClock() >= waitDeadline {
 			if possiblyGranted && !HasCode(err, "outcome_unknown") {
 				err = wrapError("outcome_unknown", err)
+			} else if HasCode(err, "lease_not_found") {
+				err = wrapError("lock_held", err) // Only the wait's own lease has ended.
 			}
 			return nil, err
 		}

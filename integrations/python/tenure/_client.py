@@ -307,10 +307,14 @@ class Client:
                 # After the deadline, a request with wait_id leaves the queue.
                 wait_id = error.wait_id
                 if not wait_id and (error.code not in REPEATED_WAIT_CODES or read_clock() >= wait_deadline):
+                    if error.code == "lease_not_found" and not possibly_granted:
+                        error = TenureError("lock_held", f"the lock was not granted in time: {error.message}")
                     raise (create_unknown_outcome(error) if possibly_granted else error) from None
             else:
                 try:
                     self._locks.get().add_lock(lock)
+                    if self._transport.is_closed():
+                        raise create_unknown_outcome(TenureError("closed", "the client was closed before the grant"))
                     lock._start_threads()
                     return create_result(lock, grant)
                 except BaseException:

@@ -8,7 +8,7 @@ import socket
 import ssl
 import threading
 from collections.abc import Generator, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
@@ -101,6 +101,29 @@ def open_socket(host_and_port: tuple[str, int], address_offset: int, timeout: fl
         with suppress(OSError):
             return socket.create_connection((host, host_and_port[1]), timeout)
     return socket.create_connection((last_host, host_and_port[1]), timeout)
+
+
+def shut_down_socket(connected_socket: socket.socket | None) -> None:
+    """Ends the connection, which a close does not while a forked child has a copy of its descriptor."""
+    if connected_socket:
+        with suppress(OSError):
+            connected_socket.shutdown(socket.SHUT_RDWR)
+
+
+def abort_connection(connection: HTTPConnection) -> None:
+    shut_down_socket(connection.sock)
+    connection.close()
+
+
+@contextmanager
+def shut_down_at_exit(connected_socket: socket.socket) -> Iterator[None]:
+    """A forked child leaves the block without ending its parent's connection."""
+    process_id = os.getpid()
+    try:
+        yield
+    finally:
+        if os.getpid() == process_id:
+            shut_down_socket(connected_socket)
 
 
 class Session:
@@ -203,7 +226,7 @@ class Transport:
                     if not ambiguous:
                         headers[FIRST_ATTEMPT_HEADER] = str(error.server_time_ms)
             except BaseException:
-                connection.close()
+                abort_connection(connection)
                 raise
             else:
                 self._return_connection(index, connection)
@@ -211,7 +234,7 @@ class Transport:
             if error.code in RECORDED_CODES or error.lease:
                 self._return_connection(index, connection)
                 raise error
-            connection.close()
+            abort_connection(connection)
             if error.code not in RETRYABLE_CODES or (ambiguous and send_once):
                 break
             failure_count += 1
@@ -232,7 +255,10 @@ class Transport:
                 with closing(connection):
                     self._connect(index, connection, ATTEMPT_TIMEOUT)
                     connection.sock.settimeout(STREAM_IDLE_TIMEOUT)
-                    with self._send_request(connection, method, target, body, self._headers) as response:
+                    with (
+                        shut_down_at_exit(connection.sock),
+                        self._send_request(connection, method, target, body, self._headers) as response,
+                    ):
                         if response.status != 200:
                             read_json(response)
                         for event in read_events(response):
@@ -264,6 +290,9 @@ class Transport:
                 raise error
             failure_count += 1
             self._fail_over(index, failure_count)
+
+    def is_closed(self) -> bool:
+        return self._closed
 
     def _check_open(self) -> None:
         if self._closed:
