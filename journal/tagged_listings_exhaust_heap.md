@@ -6,4 +6,4 @@
 
 **Fix.** They share 16 permits. Charging a page before it is built would be the better mechanism, and is left to do. The cost is that listings of four unavailable partitions can delay the others.
 
-**Test.** `ListingPermitsTest` checks that the limit holds, but not its value. Only the tester's script shows the heap.
+**Test.** `ListingPermitsTest.limitsTheTaggedListingsOfAllPartitionsTogether` checks that exactly 16 run, and that one more starts when one ends. Only the tester's script shows the heap.

@@ -7,6 +7,7 @@ import io.tenure.client.LockInfo;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.system.Conversions;
 import io.tenure.client.system.LimitedDeletion;
+import io.tenure.client.system.LimitedScan;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
@@ -15,6 +16,7 @@ import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -119,18 +121,32 @@ public final class ListingApi {
         clients.getClient(exchange).getPartitionCount(),
         () -> {
           if (exchange.getDisconnection().isDone()) {
-            throw new ApiException(ApiError.UNAVAILABLE, "the caller disconnected");
+            throw createDisconnected();
           }
           exchange.sendJson(listing.get());
         });
+  }
+
+  private static ApiException createDisconnected() {
+    return new ApiException(ApiError.UNAVAILABLE, "the caller disconnected");
   }
 
   private ObjectNode listKeys(PageRequest request) {
     ObjectNode page = Json.createObject();
     ArrayNode rows = page.putArray("keys");
     long pageBytes = 0;
-    for (KeyValue entry :
-        clients.getClient(request.exchange).scan(request.prefix, request.toOptions())) {
+    CompletableFuture<List<KeyValue>> entries =
+        LimitedScan.readEntries(
+            clients.getClient(request.exchange),
+            request.prefix,
+            request.toOptions(),
+            MAX_PAGE_BYTES);
+    var _ =
+        request
+            .exchange
+            .getDisconnection()
+            .thenRun(() -> entries.completeExceptionally(createDisconnected()));
+    for (KeyValue entry : entries.join()) {
       if (rows.size() == request.limit || pageBytes >= MAX_PAGE_BYTES) {
         return page.set("next_start_after", rows.get(rows.size() - 1).get("key"));
       }

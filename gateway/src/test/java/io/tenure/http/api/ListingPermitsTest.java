@@ -47,17 +47,28 @@ class ListingPermitsTest {
 
   @Test
   void limitsTheTaggedListingsOfAllPartitionsTogether() {
+    CompletableFuture<Boolean> firstResponse = new CompletableFuture<>();
+    startListing("{first}/", firstResponse);
+    assertThat(countStartedListings()).isOne();
     for (int index = 0; index < PARTITION_COUNT; index++) {
       startListing("{tenant-%d}/".formatted(index));
     }
-    assertThat(countStartedListings()).isEqualTo(ListingPermits.MAX_TAGGED);
+    assertThat(countStartedListings()).isEqualTo(16);
+
+    firstResponse.complete(true);
+    waitUntil(() -> startedCount.get() > 16);
+    assertThat(countStartedListings()).isEqualTo(17);
   }
 
   private void startListing(String prefix) {
+    startListing(prefix, response);
+  }
+
+  private void startListing(String prefix, CompletableFuture<Boolean> ownResponse) {
     Runnable listing =
         () -> {
           startedCount.incrementAndGet();
-          response.join();
+          CompletableFuture.anyOf(ownResponse, response).join();
         };
     callers.add(
         Thread.ofVirtual()
@@ -66,7 +77,11 @@ class ListingPermitsTest {
 
   /** Waits until every caller blocks, on a permit or on its response. */
   private int countStartedListings() {
-    waitUntil(() -> callers.stream().allMatch(caller -> caller.getState() == Thread.State.WAITING));
+    waitUntil(
+        () ->
+            callers.stream()
+                .allMatch(
+                    caller -> !caller.isAlive() || caller.getState() == Thread.State.WAITING));
     return startedCount.get();
   }
 }

@@ -140,6 +140,8 @@ public sealed interface Operation
    *     startAfter}. The result can then be {@link Result.KeyPages}
    * @param skipsDueKeys whether the page may omit a key whose TTL has ended for good, but whose
    *     expiry follows the page's index in the log. Otherwise the scan waits for that expiry
+   * @param maxValueBytes unless it is 0, each page ends before its values would exceed this, and
+   *     names the next key. That can be its first
    */
   record Scan(
       byte[] prefix,
@@ -148,7 +150,8 @@ public sealed interface Operation
       byte[] endBefore,
       boolean reverse,
       List<PartitionStart> otherPartitions,
-      boolean skipsDueKeys)
+      boolean skipsDueKeys,
+      int maxValueBytes)
       implements Operation {
     static final int TYPE = 5;
 
@@ -179,9 +182,39 @@ public sealed interface Operation
           /* skipsDueKeys= */ false);
     }
 
+    public Scan(
+        byte[] prefix,
+        byte[] startAfter,
+        int limit,
+        byte[] endBefore,
+        boolean reverse,
+        List<PartitionStart> otherPartitions,
+        boolean skipsDueKeys) {
+      this(prefix, startAfter, limit, endBefore, reverse, otherPartitions, skipsDueKeys, 0);
+    }
+
+    public Scan withLimits(int newLimit, int newMaxValueBytes) {
+      return new Scan(
+          prefix,
+          startAfter,
+          newLimit,
+          endBefore,
+          reverse,
+          otherPartitions,
+          skipsDueKeys,
+          newMaxValueBytes);
+    }
+
     public Scan withStarts(byte[] newStartAfter, List<PartitionStart> newOtherPartitions) {
       return new Scan(
-          prefix, newStartAfter, limit, endBefore, reverse, newOtherPartitions, skipsDueKeys);
+          prefix,
+          newStartAfter,
+          limit,
+          endBefore,
+          reverse,
+          newOtherPartitions,
+          skipsDueKeys,
+          maxValueBytes);
     }
 
     @Override
@@ -191,7 +224,7 @@ public sealed interface Operation
       writer.writeBytes(prefix);
       writer.writeBytes(startAfter);
       writer.writeVarInt(limit);
-      if (hasRange || !otherPartitions.isEmpty() || skipsDueKeys) {
+      if (hasRange || !otherPartitions.isEmpty() || skipsDueKeys || maxValueBytes > 0) {
         writer.writeBytes(endBefore);
         writer.writeBoolean(reverse);
         writer.writeList(
@@ -201,8 +234,11 @@ public sealed interface Operation
               target.writeBytes(start.startAfter());
             });
       }
-      if (skipsDueKeys) {
-        writer.writeBoolean(true);
+      if (skipsDueKeys || maxValueBytes > 0) {
+        writer.writeBoolean(skipsDueKeys);
+      }
+      if (maxValueBytes > 0) {
+        writer.writeVarInt(maxValueBytes);
       }
     }
 
@@ -219,7 +255,8 @@ public sealed interface Operation
               reader.readList(
                   Limits.MAX_PARTITIONS,
                   source -> new PartitionStart(source.readVarInt(), source.readBytes())),
-              reader.getRemaining() > 0 && reader.readBoolean());
+              reader.getRemaining() > 0 && reader.readBoolean(),
+              reader.getRemaining() > 0 ? reader.readVarInt() : 0);
     }
   }
 

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The merge stops while it reads. So when one partition has no buffered row left, all that have
  * few are read together. Keys take one call per node.
+ *
+ * <p>A scan with a limit on its values discards most of what all partitions could return. So each
+ * round of its fetches shares twice that limit, and nodes return only the key of a value beyond it.
  */
 public final class MergedScan<T> {
   private static final int MAX_CONCURRENT_FETCHES = 32;
@@ -46,6 +49,9 @@ public final class MergedScan<T> {
   private static final int MAX_BUFFERED_ROWS = 65_536;
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final long MAX_PAGE_BYTES = 4 << 20;
+
+  /** The deferred values that a scan with a limit on its values fetches together. */
+  private static final int LOOKAHEAD_COUNT = 16;
 
   /** A scan may always hold this much, and does not report it to the {@link SharedMemoryLimit}. */
   private static final long FREE_BYTES = 64 << 10;
@@ -77,6 +83,9 @@ public final class MergedScan<T> {
     byte @Nullable [] droppedKey;
     boolean hasMore;
 
+    /** Whether the value of {@link #droppedKey} was deferred twice, so needs a fetch of its own. */
+    boolean awaitsLargeValue;
+
     Cursor(int partition) {
       this.partition = partition;
     }
@@ -103,6 +112,14 @@ public final class MergedScan<T> {
   private final Comparator<byte[]> keyOrder;
   private byte[] lastKey;
   private long remainingCount;
+  private long remainingValueBytes = Long.MAX_VALUE;
+
+  /** What the values of one round of fetches may take, or 0 without a limit. */
+  private int roundValueBytes;
+
+  /** Each partition's share of {@link #roundValueBytes} in the current round. */
+  private int fetchValueBytes;
+
   private long bufferedBytes;
   private long reportedBytes;
   private int idleCheckCount;
@@ -168,6 +185,15 @@ public final class MergedScan<T> {
     computeFetchLimits();
   }
 
+  /**
+   * Ends a scan of keys one row after its values have reached {@code maxValueBytes}. Call it before
+   * the first read.
+   */
+  public void limitValueBytes(int maxValueBytes) {
+    remainingValueBytes = maxValueBytes;
+    roundValueBytes = cursorCount == 1 ? 0 : 2 * maxValueBytes;
+  }
+
   /** Returns the partitions of the scan. Call it before the first read. */
   public BitSet listPartitions() {
     BitSet partitions = new BitSet();
@@ -185,6 +211,7 @@ public final class MergedScan<T> {
   /** Adds all remaining rows to {@code rows}, and completes {@code future} with it. */
   public void readAll(List<T> rows, CompletableFuture<List<T>> future) {
     CompletableFuture<List<T>> nextPage = new CompletableFuture<>();
+    Futures.addCallbacks(future, unused -> {}, failure -> nextPage.cancel(false));
     Futures.addCallbacks(
         nextPage,
         newRows -> {
@@ -220,6 +247,13 @@ public final class MergedScan<T> {
     if (fetchCount == 0 && remainingCount > cursorCount) {
       selectCursorsWithFewRows();
     }
+    if (fetchCount == 0 && roundValueBytes > 0) {
+      if (unreadCursors.element().droppedKey != null) {
+        selectCursorsWithDeferredValues();
+      }
+      int shareCount = Math.max(unreadCursors.size(), Math.min(cursorCount, 2 * LOOKAHEAD_COUNT));
+      fetchValueBytes = Math.max(1, roundValueBytes / shareCount);
+    }
     while (fetchCount < MAX_CONCURRENT_FETCHES && !unreadCursors.isEmpty()) {
       List<Cursor> cursors = new ArrayList<>(List.of(unreadCursors.remove()));
       fetchCount++;
@@ -230,13 +264,33 @@ public final class MergedScan<T> {
               (int) Math.min(computeFetchSize(), remainingCount));
       engine.startCall(
           cursors.get(0).partition,
-          // Only a scan of one partition returns large values.
-          operation instanceof Operation.Scan scan && cursors.get(0).droppedKey == null
-              ? addCursorsOfSameNode(scan, cursors)
-              : operation,
+          operation instanceof Operation.Scan scan ? completeFetch(scan, cursors) : operation,
           Call.Priority.WINDOWED,
           result -> handleResult(cursors, result));
     }
+  }
+
+  /** Only a scan of one partition without a limit on its values returns every large value. */
+  private Operation completeFetch(Operation.Scan scan, List<Cursor> cursors) {
+    Cursor first = cursors.get(0);
+    if (roundValueBytes == 0) {
+      return first.droppedKey == null ? addCursorsOfSameNode(scan, cursors) : scan;
+    }
+    return first.awaitsLargeValue
+        ? scan.withLimits(1, 0)
+        : addCursorsOfSameNode(scan.withLimits(scan.limit(), fetchValueBytes), cursors);
+  }
+
+  /** Moves the cursors of the next deferred values to {@link #unreadCursors}. */
+  private void selectCursorsWithDeferredValues() {
+    List<Cursor> skipped = new ArrayList<>();
+    for (long count = 1;
+        count < remainingCount && unreadCursors.size() < LOOKAHEAD_COUNT && !readyCursors.isEmpty();
+        count++) {
+      Cursor cursor = readyCursors.remove();
+      (cursor.rows.isEmpty() && !cursor.awaitsLargeValue ? unreadCursors : skipped).add(cursor);
+    }
+    readyCursors.addAll(skipped);
   }
 
   /** Moves unread cursors with the first one's primary to {@code cursors}, and into the scan. */
@@ -260,6 +314,9 @@ public final class MergedScan<T> {
 
   /** Returns the row count at which a fetch from every partition fills half of the buffer. */
   private int computeFetchSize() {
+    if (roundValueBytes > 0) {
+      return maxFetchSize; // The nodes limit the bytes.
+    }
     long meanRowBytes = 1 + fetchedBytes / Math.max(1, fetchedRowCount);
     return (int) Math.min(maxFetchSize, 1 + getBufferLimitBytes() / 2 / cursorCount / meanRowBytes);
   }
@@ -335,7 +392,8 @@ public final class MergedScan<T> {
     pageBytes += row.getByteCount();
     bufferedBytes -= row.getByteCount();
     lastKey = row.key();
-    remainingCount--;
+    remainingValueBytes -= row.valueBytes();
+    remainingCount = Math.min(remainingCount - 1, remainingValueBytes > 0 ? Long.MAX_VALUE : 1);
     enqueueCursor(cursor);
   }
 
@@ -359,6 +417,8 @@ public final class MergedScan<T> {
     byte[] awaitedKey = cursor.droppedKey;
     cursor.droppedKey = fetched.deferredKey().length == 0 ? null : fetched.deferredKey();
     cursor.hasMore = fetched.hasMore();
+    cursor.awaitsLargeValue =
+        awaitedKey != null && cursor.droppedKey != null && fetched.rows().isEmpty();
     long limitBytes = getBufferLimitBytes();
     for (Row<T> row : fetched.rows()) {
       fetchedRowCount++;

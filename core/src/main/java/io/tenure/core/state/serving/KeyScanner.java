@@ -41,6 +41,7 @@ final class KeyScanner {
     final List<ScanRow> rows = new ArrayList<>();
     final List<Key> dueKeys = new ArrayList<>();
     int byteCount;
+    int valueBytes;
     long skippedBytes;
     boolean hasMore;
     byte[] largeRowKey = new byte[0];
@@ -214,10 +215,18 @@ final class KeyScanner {
       if (row.isTtlExpired(scanCall.arrivalMicros)) {
         page.dueKeys.add(new Key(key));
       } else {
+        byte[] rowValue = row.copyValue();
+        page.valueBytes += rowValue.length;
+        if (exceedsValueLimit(page.valueBytes)) {
+          page.byteCount += value.length;
+          page.hasMore = true;
+          page.largeRowKey = key;
+          return false;
+        }
         page.rows.add(
             new ScanRow(
                 key,
-                row.copyValue(),
+                rowValue,
                 row.getVersion(),
                 row.leaseId(),
                 row.getRemainingTtlMillis(timeMicros)));
@@ -237,11 +246,17 @@ final class KeyScanner {
           page.rows.size() >= page.rowLimit
               || page.byteCount >= MAX_PAGE_BYTES
               || page.dueKeys.size() == ExpiryPacer.TURN_EFFECTS
-              || (isLarge && scanCall.call.defersLargeRows());
+              || (isLarge
+                  && (scanCall.call.defersLargeRows()
+                      || exceedsValueLimit(page.valueBytes + LARGE_VALUE_BYTES + 1)));
       if (page.hasMore && isLarge) {
         page.largeRowKey = key;
       }
       return !page.hasMore;
+    }
+
+    private boolean exceedsValueLimit(int valueBytes) {
+      return scanCall.scan.maxValueBytes() > 0 && valueBytes > scanCall.scan.maxValueBytes();
     }
 
     private boolean isHidden(byte[] key) {
