@@ -58,7 +58,7 @@ final class FrameSessions {
         frames.add(generator.createDecodableFrame(values.drawElement(FEED_TYPES)));
       }
     } else if (role == Role.CLIENT) {
-      for (int count = values.drawInt(150); count > 0; count--) {
+      for (int count = values.drawInt(400); count > 0; count--) {
         frames.add(
             generator.createDecodableFrame(
                 values.drawBoolean(0.95)
