@@ -7,8 +7,7 @@ HTTP call. Every call then got 503, while `/readyz` passed.
 
 **Fix.** It takes the nodes that the gateway's current map shows as up, followed by that list.
 
-**Not fixed.** That client refreshes its map only through its own calls. By reading, it is stuck if every node that it knows is
-replaced while it is idle.
+That client was still stuck if [every node was replaced while it was idle](idle_gateway_http_misses_replaced_nodes.md).
 
 **Cost.** None.
 

@@ -64,13 +64,10 @@ public final class GatewayProcess extends ServerProcess {
     return clusterId.copy();
   }
 
-  /** Blocks for the addresses of the nodes that the map shows as up, followed by the endpoints. */
+  /** Returns the addresses of the nodes that the map shows as up, followed by the endpoints. */
   public List<Address> listNodeAddresses() {
     Parts started = parts;
-    List<Address> addresses =
-        started == null
-            ? List.of()
-            : started.loop().submit(started.gateway()::listNodeAddresses).join();
+    List<Address> addresses = started == null ? List.of() : started.gateway().listNodeAddresses();
     return Stream.concat(addresses.stream(), endpoints.stream()).distinct().toList();
   }
 

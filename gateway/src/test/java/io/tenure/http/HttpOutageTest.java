@@ -1,5 +1,6 @@
 package io.tenure.http;
 
+import static io.tenure.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +40,7 @@ class HttpOutageTest {
 
   @BeforeEach
   void startGateway() throws Exception {
-    ports = PortReservation.reservePorts(0, 1, 2, 3);
+    ports = PortReservation.reservePorts(0, 1, 2, 3, 4);
     node = new ScriptedNode(ports.getAddress(0));
     closeEndpoint = node.listen(ports.getAddress(1));
     gateway =
@@ -66,6 +67,23 @@ class HttpOutageTest {
   @Test
   void servesTheFirstCallWithoutItsConfiguredEndpoint() throws Exception {
     closeEndpoint.run();
+    Socket caller = sendListing("a");
+    node.sendResult(node.takeAttempt(), EMPTY_PAGE);
+    assertThat(readStatusLine(caller)).contains("200");
+  }
+
+  @Test
+  void servesACallAfterAllNodesWereReplacedSinceTheLast() throws Exception {
+    Socket earlierCaller = sendListing("a");
+    node.sendResult(node.takeAttempt(), EMPTY_PAGE);
+    assertThat(readStatusLine(earlierCaller)).contains("200");
+
+    node.close();
+    node = new ScriptedNode(ports.getAddress(4), 1);
+    closeEndpoint = node.listen(ports.getAddress(1));
+    waitUntil(() -> gateway.listNodeAddresses().contains(ports.getAddress(4)));
+    closeEndpoint.run();
+
     Socket caller = sendListing("a");
     node.sendResult(node.takeAttempt(), EMPTY_PAGE);
     assertThat(readStatusLine(caller)).contains("200");

@@ -41,8 +41,13 @@ final class ScriptedNode implements AutoCloseable {
 
   /** The map shows the node at {@code address}. */
   ScriptedNode(Address address) {
+    this(address, 0);
+  }
+
+  /** The map's version and epochs follow those of each node with a lower {@code nodeId}. */
+  ScriptedNode(Address address, int nodeId) {
     NodeInfo node =
-        new NodeInfo(0, "node", address, "host", "", 1, true, NodeInfo.Lifecycle.ACTIVE);
+        new NodeInfo(nodeId, "node", address, "host", "", 1, true, NodeInfo.Lifecycle.ACTIVE);
     Member member = node.toMember();
     List<PartitionConfig> configs =
         IntStream.range(0, PARTITION_COUNT)
@@ -50,17 +55,17 @@ final class ScriptedNode implements AutoCloseable {
                 partition ->
                     new PartitionConfig(
                         partition,
-                        1,
-                        1,
+                        1 + nodeId,
+                        1 + nodeId,
                         member,
                         List.of(member),
-                        List.of(0),
+                        List.of(nodeId),
                         PartitionConfig.NO_NODE,
                         false,
                         0,
                         false))
             .toList();
-    map.applyUpdate(new MapUpdate(0, 1, PARTITION_COUNT, List.of(node), configs));
+    map.applyUpdate(new MapUpdate(0, 1 + nodeId, PARTITION_COUNT, List.of(node), configs));
     acceptor.setIdentity(member);
     acceptor.addService(Role.CLIENT, (connection, _) -> new Session(connection));
     acceptor.addService(Role.GATEWAY, new ChannelService(loop, acceptor));

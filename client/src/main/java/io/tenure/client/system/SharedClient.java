@@ -8,12 +8,15 @@ import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.SharedRuntimes;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.handshake.Authenticate;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ChannelProvider;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;
 import io.tenure.transport.TlsContexts;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server's client, whose routes and retries serve many callers, each with its own credential. */
@@ -52,6 +55,14 @@ public final class SharedClient {
   /** Returns the network that presents the server's own identity. */
   public Network getNetwork() {
     return runtime.network();
+  }
+
+  /**
+   * Replaces the endpoints that the client asks for a map when the nodes that it knows fail. {@code
+   * supplier} runs on the client's loop, and must not block.
+   */
+  public void setEndpointSupplier(Supplier<List<Address>> supplier) {
+    getLoop().execute(() -> Clients.getEngine(client).getLinks().setEndpointSupplier(supplier));
   }
 
   /** Makes primaries confirm every read, because this process may freeze with one of them (R21). */

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,6 +113,13 @@ public final class Node {
     return services == null ? null : services.replicas;
   }
 
+  /** Returns whether the node has registered, and reaches a manager leader or a primary. */
+  public boolean isConnected() {
+    return services != null
+        && (manager.isAttached()
+            || IntStream.range(0, partitionCount).anyMatch(services.replicas::isCurrent));
+  }
+
   /** Returns 0 until the node has registered. Thread-safe. */
   public int getPartitionCount() {
     return partitionCount;
@@ -185,6 +193,7 @@ public final class Node {
       services = started;
       partitionCount = map.getPartitionCount();
       acceptor.setIdentity(self);
+      acceptor.setIsolationCheck(() -> !isConnected());
       started.replicas.start(acceptor);
       acceptor.addService(Role.CLIENT, started.gateway);
       acceptor.addService(Role.GATEWAY, new ChannelService(context.loop(), acceptor));

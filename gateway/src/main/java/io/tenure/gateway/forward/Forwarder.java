@@ -258,7 +258,9 @@ public final class Forwarder {
       }
       // A node has no poll that would end the state.
       return nodes.isCutOff() && !insideNode
-          ? new Refusal(ErrorCode.UNAVAILABLE, "this gateway reaches no node")
+          ? new Refusal(
+              ErrorCode.UNAVAILABLE,
+              "this gateway reaches no node that is connected to the cluster")
           : null;
     }
   }

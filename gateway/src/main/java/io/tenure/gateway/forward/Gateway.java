@@ -32,6 +32,7 @@ public final class Gateway {
   private final MemoryBudget memory;
   private final CompletableFuture<UUID> clusterId = new CompletableFuture<>();
   private @Nullable Forwarder forwarder;
+  private volatile List<Address> nodeAddresses = List.of();
 
   /**
    * Creates a gateway.
@@ -105,14 +106,9 @@ public final class Gateway {
     return forwarder == null ? new Forwarder.Usage(0, 0, 0, 0, 0, 0, 0) : forwarder.measureUsage();
   }
 
-  /** Returns those of the nodes that are up. */
+  /** Returns those of the nodes that are up. Thread-safe. */
   public List<Address> listNodeAddresses() {
-    return forwarder == null
-        ? List.of()
-        : forwarder.getMaps().getMap().getNodes().stream()
-            .filter(NodeInfo::up)
-            .map(NodeInfo::address)
-            .toList();
+    return nodeAddresses;
   }
 
   /** Returns 0 until the first map has arrived. */
@@ -121,6 +117,7 @@ public final class Gateway {
   }
 
   private void handleMapChange(UUID mapClusterId, ClusterMap map) {
+    nodeAddresses = map.getNodes().stream().filter(NodeInfo::up).map(NodeInfo::address).toList();
     if (forwarder == null) {
       forwarder = new Forwarder(loop, nodes, map, memory, /* insideNode= */ false);
       Forwarder created = forwarder;

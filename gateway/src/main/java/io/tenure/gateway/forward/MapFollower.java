@@ -15,6 +15,7 @@ import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a standalone gateway's map current with one long poll. The poll moves to another node every
- * second, because its node may be cut off from the managers or from this gateway.
+ * second, because its node may be cut off from the managers or from this gateway. After the answer
+ * of an isolated node, it goes to all nodes until another answers.
  */
 final class MapFollower {
   private static final Logger LOG = LoggerFactory.getLogger(MapFollower.class);
@@ -58,6 +60,7 @@ final class MapFollower {
   private int revocationsHash;
   private int endpointIndex;
   private int unacceptedPollCount;
+  private boolean heardIsolatedNode;
   private String lastFailure = "no response";
 
   /** {@code listener} gets the cluster id and the map after each change. */
@@ -77,7 +80,9 @@ final class MapFollower {
   @Nullable String findError() {
     return map != null && unacceptedPollCount <= MAX_FAILED_POLLS && !nodes.isCutOff()
         ? null
-        : "the gateway reaches no node: " + lastFailure;
+        : heardIsolatedNode
+            ? "the gateway reaches only nodes that reach neither a manager leader nor a primary"
+            : "the gateway reaches no node: " + lastFailure;
   }
 
   /** Sends a report to the manager leader with each later poll. */
@@ -91,17 +96,14 @@ final class MapFollower {
   }
 
   void startPoll() {
-    Poll poll = new Poll();
-    NodeConnection node = selectNode();
+    Connection connection = openPoll(selectNode());
     unacceptedPollCount++;
-
-    Connection connection =
-        node != null
-            ? node.openChannel(CallerCredential.OWN, "", poll)
-            : nodes.getNetwork().connect(endpoints.get(endpointIndex++ % endpoints.size()), poll);
-    poll.connection = connection;
-    connection.send(nodes.createHello(Role.CLIENT));
-    connection.send(new MapRequest(map == null ? 0 : map.getVersion()));
+    if (heardIsolatedNode && map != null) {
+      nodes.setIsolated(unacceptedPollCount > MAX_FAILED_POLLS);
+      map.getNodes().stream()
+          .filter(NodeInfo::up)
+          .forEach(node -> openPoll(nodes.getConnection(node, /* urgent= */ false)));
+    }
     if (reportSupplier != null && map != null) {
       AdminRequest request =
           AdminRequest.newBuilder()
@@ -110,8 +112,21 @@ final class MapFollower {
               .build();
       connection.send(new AdminMessage(0, request.toByteArray()));
     }
-    loop.schedule(map == null ? ENDPOINT_TIMEOUT_NANOS : POLL_NANOS, connection::close);
     loop.schedule(map == null ? RETRY_NANOS : POLL_NANOS, this::startPoll);
+  }
+
+  /** Asks {@code node} for a newer map, or the next endpoint if it is null. */
+  private Connection openPoll(@Nullable NodeConnection node) {
+    Poll poll = new Poll();
+    Connection connection =
+        node != null
+            ? node.openChannel(CallerCredential.OWN, "", poll)
+            : nodes.getNetwork().connect(endpoints.get(endpointIndex++ % endpoints.size()), poll);
+    poll.connection = connection;
+    connection.send(nodes.createHello(Role.CLIENT));
+    connection.send(new MapRequest(map == null ? 0 : map.getVersion()));
+    loop.schedule(map == null ? ENDPOINT_TIMEOUT_NANOS : POLL_NANOS, connection::close);
+    return connection;
   }
 
   /** Alternates with the endpoints while polls fail: they may be the only right addresses. */
@@ -148,11 +163,17 @@ final class MapFollower {
       if (welcome.endpointKind() == EndpointKind.GATEWAY) {
         recordFailure("an endpoint is a gateway; expected a node");
         Objects.requireNonNull(connection).close();
+        return;
+      }
+      nodes.recordFrame();
+      clusterId = welcome.clusterId();
+      if (welcome.isolated() && map != null) {
+        heardIsolatedNode |= unacceptedPollCount > 0;
       } else {
-        nodes.recordFrame();
+        heardIsolatedNode = false;
         unacceptedPollCount = 0;
         lastFailure = "no response";
-        clusterId = welcome.clusterId();
+        nodes.setIsolated(false);
       }
     }
 

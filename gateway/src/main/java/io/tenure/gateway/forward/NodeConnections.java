@@ -37,6 +37,7 @@ final class NodeConnections {
   private UUID clusterId = Hello.ANY_CLUSTER;
   private Runnable cutOffListener = () -> {};
   private int silentTicks;
+  private boolean isolated;
   private boolean tickScheduled;
 
   NodeConnections(EventLoop loop, Network network, GatewayCounters counters) {
@@ -118,9 +119,18 @@ final class NodeConnections {
     cutOffListener = listener;
   }
 
-  /** Returns whether no node has answered its probe. */
+  /** Returns whether no node has answered its probe, or only isolated ones answer. */
   boolean isCutOff() {
-    return silentTicks >= CUT_OFF_TICKS;
+    return isolated || silentTicks >= CUT_OFF_TICKS;
+  }
+
+  /** Notes whether all nodes that answer are cut off from the cluster themselves. */
+  void setIsolated(boolean newIsolated) {
+    boolean wasCutOff = isCutOff();
+    isolated = newIsolated;
+    if (isolated && !wasCutOff) {
+      cutOffListener.run();
+    }
   }
 
   /** Notes a frame from any node. */

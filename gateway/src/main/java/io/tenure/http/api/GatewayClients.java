@@ -85,6 +85,7 @@ public final class GatewayClients {
   }
 
   private Engine createEngine(SharedClient client) {
+    client.setEndpointSupplier(endpoints);
     if (insideNode) {
       client.requireConfirmedReads();
     }

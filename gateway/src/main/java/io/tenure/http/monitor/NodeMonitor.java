@@ -9,7 +9,6 @@ import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.StatusRequest;
-import io.tenure.core.node.Replicas;
 import io.tenure.core.state.machine.StateMachines;
 import io.tenure.http.api.GatewayClients;
 import io.tenure.http.server.ApiError;
@@ -22,7 +21,6 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.StateStore.RowUsage;
-import io.tenure.server.process.NodeAssembly;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.transport.NettyEventLoop;
@@ -35,7 +33,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Monitors a node. */
@@ -80,7 +77,7 @@ public final class NodeMonitor extends ProcessMonitor {
     if (parts == null || process.isStopping()) {
       return "the node is starting or stopping";
     }
-    return callOnLoop(parts.loop(), () -> isConnected(parts.assembly()))
+    return callOnLoop(parts.loop(), parts.assembly().node()::isConnected)
         ? null
         : "the node has not registered, or reaches neither a manager leader nor a primary";
   }
@@ -252,14 +249,6 @@ public final class NodeMonitor extends ProcessMonitor {
    * Partitions serve without managers, so a node is also ready if one of its replicas has a
    * primary.
    */
-  private static boolean isConnected(NodeAssembly assembly) {
-    Replicas replicas = assembly.node().getReplicas();
-    return replicas != null
-        && (assembly.managerLink().isAttached()
-            || IntStream.range(0, replicas.getMap().getPartitionCount())
-                .anyMatch(replicas::isCurrent));
-  }
-
   private NodeProcess.Parts getParts() {
     NodeProcess.Parts parts = process.findParts();
     if (parts == null) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ public final class Acceptor {
   private final ConnectionTable channels;
   private UUID clusterId;
   private Member identity = Member.NONE;
+  private BooleanSupplier isolationCheck = () -> false;
 
   /** Creates an acceptor. A process that has no cluster yet passes {@link Hello#ANY_CLUSTER}. */
   public Acceptor(EventLoop loop, UUID clusterId) {
@@ -95,6 +97,11 @@ public final class Acceptor {
 
   public void setIdentity(Member identity) {
     this.identity = identity;
+  }
+
+  /** Sets the source of {@link Welcome#isolated} for clients. */
+  public void setIsolationCheck(BooleanSupplier isolationCheck) {
+    this.isolationCheck = isolationCheck;
   }
 
   /** Starts to accept {@code role}, which is refused as unavailable until then. */
@@ -184,7 +191,8 @@ public final class Acceptor {
               loop.getNanos(),
               agreed.maxVersion(),
               agreed.features(),
-              service.getEndpointKind()));
+              service.getEndpointKind(),
+              hello.role() == Role.CLIENT && isolationCheck.getAsBoolean()));
     }
     ConnectionHandler handler =
         new RefusingHandler(connection, service.acceptConnection(connection, hello));

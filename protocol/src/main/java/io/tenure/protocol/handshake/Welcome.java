@@ -13,6 +13,7 @@ import java.util.UUID;
  * @param sender the accepting node, or {@link Member#NONE} from a manager or a gateway
  * @param clockNanos the sender's monotonic clock
  * @param wireVersion with {@code features}, what both ends use on this connection
+ * @param isolated whether the sender is a node that reaches neither a manager leader nor a primary
  */
 public record Welcome(
     UUID clusterId,
@@ -20,10 +21,18 @@ public record Welcome(
     long clockNanos,
     int wireVersion,
     long features,
-    EndpointKind endpointKind)
+    EndpointKind endpointKind,
+    boolean isolated)
     implements Message {
   public Welcome(UUID clusterId, Member sender, long clockNanos, int wireVersion, long features) {
-    this(clusterId, sender, clockNanos, wireVersion, features, EndpointKind.SERVER);
+    this(
+        clusterId,
+        sender,
+        clockNanos,
+        wireVersion,
+        features,
+        EndpointKind.SERVER,
+        /* isolated= */ false);
   }
 
   @Override
@@ -39,6 +48,9 @@ public record Welcome(
     writer.writeVarInt(wireVersion);
     writer.writeVarLong(features);
     writer.writeEnum(endpointKind);
+    if (isolated) {
+      writer.writeBoolean(true);
+    }
   }
 
   public static Welcome decode(ByteReader reader) {
@@ -48,6 +60,7 @@ public record Welcome(
         reader.readLong(),
         reader.readVarInt(),
         reader.readVarLong(),
-        reader.readEnum(EndpointKind.values()));
+        reader.readEnum(EndpointKind.values()),
+        reader.getRemaining() > 0 && reader.readBoolean());
   }
 }

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class NodeLinks {
   private @Nullable GatewayConnector forwarder;
 
   private @Nullable PushListener pushListener;
+  private @Nullable Supplier<List<Address>> endpointSupplier;
   private volatile UUID clusterId = Hello.ANY_CLUSTER;
   private @Nullable ScheduledTask idleTimer;
   private long bytesInFlight;
@@ -95,7 +97,11 @@ public final class NodeLinks {
   }
 
   public List<Address> getEndpoints() {
-    return endpoints;
+    return endpointSupplier == null ? endpoints : endpointSupplier.get();
+  }
+
+  public void setEndpointSupplier(Supplier<List<Address>> endpointSupplier) {
+    this.endpointSupplier = endpointSupplier;
   }
 
   public DelayEstimator getDelayEstimator() {
