@@ -122,7 +122,8 @@ final class FrameSessions {
 
   private List<Message> corruptRarely(List<Message> frames) {
     if (values.drawBoolean(0.25)) {
-      int index = Math.max(values.drawInt(frames.size()), values.drawInt(frames.size()));
+      // Late indexes are likelier, because the connection usually ends there.
+      int index = frames.size() - 1 - values.drawInt(1 + values.drawInt(frames.size()));
       frames.set(index, generator.corruptFrame(Frame.encodeMessage(frames.get(index))));
     }
     return frames;
