@@ -28,6 +28,8 @@ A drain during a reported tie deleted the last intact replica too.
 **Fix.** The managers delete a moved replica once its successor is in sync. So a primary admits a fourth member only after a scrub, begun since the move, has found the three equal. An outvoted primary is repaired first, and a tie stops the move.
 The scrub runs beside the copy. It is repeated after 10 s, then 20 s and so on, if a digest was lost.
 
+My first version stopped every move on real processes, and `AdminCommandsTest` failed. Each review set the scrub's due time to the present, just after the reading that the tick compared it with. In the simulator the two are equal.
+
 **Cost.** Each move reads the partition's state once on all three replicas, and waits for the slowest.
 
 **What remains.** A tie needs an operator, because two originals that differ hold no evidence of which is right. A copy that was taken before its source was outvoted stays until the next scrub.

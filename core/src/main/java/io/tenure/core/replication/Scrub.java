@@ -60,14 +60,15 @@ final class Scrub {
     long nowNanos = node.loop().getNanos();
     List<Member> inSync = membership.getConfig().inSync();
     if (index <= afterIndex || !Set.copyOf(members).equals(Set.copyOf(inSync))) {
-      dueNanos = nowNanos;
+      // Not the present time: isDue gets the earlier reading at which the node's tick began.
+      dueNanos = Long.MIN_VALUE;
       return false;
     }
     if (digests.size() < members.size()
         && nowNanos - startNanos >= retryNanos
         && nowNanos < dueNanos) {
       retryNanos *= 2;
-      dueNanos = nowNanos;
+      dueNanos = Long.MIN_VALUE;
     }
     return agreedIndex > afterIndex;
   }
