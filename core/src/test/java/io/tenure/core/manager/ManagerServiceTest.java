@@ -581,6 +581,24 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void sendsNoStoredRevocationsAgainToNodeThatAttachesToNewLeader() {
+    Revocations revocations = Revocations.newBuilder().addTokenHashes("01").build();
+    ServerReport report = ServerReport.newBuilder().setRevocations(revocations).build();
+    List<Revocations> received = new ArrayList<>();
+    nodeB.link.setRevocationListener(received::add);
+    nodes.forEach(node -> node.link.setReportSupplier(() -> report));
+    simulation.runFor(Duration.ofSeconds(1));
+    group.leader.process.kill();
+    group.electLeader(1);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(received).containsExactly(revocations);
+
+    nodes.forEach(node -> node.link.setReportSupplier(ServerReport::getDefaultInstance));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(received).containsExactly(revocations, Revocations.getDefaultInstance());
+  }
+
+  @Test
   void withdrawsNoRevocationThatTheFileOfAnAbsentNodeLists() {
     Revocations revocations = Revocations.newBuilder().addCertificateSerialNumbers("1").build();
     ServerReport report = ServerReport.newBuilder().setRevocations(revocations).build();

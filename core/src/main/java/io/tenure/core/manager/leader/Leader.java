@@ -87,7 +87,7 @@ public final class Leader {
     counters = new CounterRecorder(state, links, loop.getNanos());
     queue = new ChangeQueue(loop, consensus, links, counters);
     publisher = new MapPublisher(loop, state);
-    revocations = new RevocationRelay(state, queue);
+    revocations = new RevocationRelay(state, links, queue);
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     suppressor = new Suppressor(state, links, history, queue);
@@ -212,7 +212,7 @@ public final class Leader {
     }
     if (heartbeat.hasReport()) {
       session.report = heartbeat.getReport().toBuilder().clearRevocations().build();
-      revocations.recordReport(member, heartbeat.getReport().getRevocations());
+      revocations.recordReport(session, heartbeat);
     }
     if (heartbeat.hasReplicas()) {
       session.replicas = heartbeat.getReplicas();
@@ -236,7 +236,7 @@ public final class Leader {
     }
     planner.recordLoad(member, heartbeat.getLoad());
     session.sendMessage(
-        LinkMessage.newBuilder().setHeartbeatReply(revocations.createReply(session)));
+        LinkMessage.newBuilder().setHeartbeatReply(revocations.createReply(session, member)));
     publisher.sendMap(session);
   }
 

@@ -134,13 +134,12 @@ final class MapPublisher {
     }
     if (session.attachPending && session.member != null) {
       session.attachPending = false;
-      session.sentRevocations = state.getRevocations();
-      session.sendMessage(
-          LinkMessage.newBuilder()
-              .setAttachReply(
-                  AttachReply.newBuilder()
-                      .setMember(ManagerMessages.toMemberId(session.member))
-                      .setRevocations(state.getRevocations())));
+      AttachReply.Builder reply =
+          AttachReply.newBuilder()
+              .setMember(ManagerMessages.toMemberId(session.member))
+              .setAcceptsRevocationsHash(true);
+      session.offerRevocations(state.getRevocations(), reply::setRevocations);
+      session.sendMessage(LinkMessage.newBuilder().setAttachReply(reply));
     }
     return byteCount;
   }

@@ -32,6 +32,10 @@ public final class NodeSession {
   ServerReport report = ServerReport.getDefaultInstance();
   ReplicaReport replicas = ReplicaReport.getDefaultInstance();
   @Nullable Revocations sentRevocations;
+
+  /** The hash of what the node's access file revokes, once it has reported. */
+  @Nullable Integer revocationsHash;
+
   List<MemberId> suspects = List.of();
   List<MemberId> laggingPeers = List.of();
   List<MemberId> slowPeers = List.of();
@@ -70,6 +74,14 @@ public final class NodeSession {
       connection.close();
       closeListener.accept(this);
     }
+  }
+
+  /** Passes {@code revocations} to {@code sender}, unless the node has them. */
+  void offerRevocations(Revocations revocations, Consumer<Revocations> sender) {
+    if (!revocations.equals(sentRevocations)) {
+      sender.accept(revocations);
+    }
+    sentRevocations = revocations;
   }
 
   boolean isClosed() {

@@ -159,6 +159,10 @@ final class Registrar {
 
   private void attachSession(NodeSession session, AttachRequest request, Member member) {
     session.sentMapVersion = request.getMapVersion();
+    if (request.hasRevocationsHash()
+        && request.getRevocationsHash() == state.getRevocationsHash()) {
+      session.sentRevocations = state.getRevocations();
+    }
     links.attachSession(session, member);
     session.attachPending = true;
     publisher.sendMap(session);

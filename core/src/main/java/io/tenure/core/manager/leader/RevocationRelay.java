@@ -6,6 +6,7 @@ import static io.tenure.core.manager.cluster.RevocationSets.limitAdditions;
 
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.RevocationSets;
+import io.tenure.core.manager.proto.Heartbeat;
 import io.tenure.core.manager.proto.HeartbeatReply;
 import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.core.manager.proto.Revocations;
@@ -34,8 +35,15 @@ final class RevocationRelay {
   private record Report(Member sender, Revocations revocations) {}
 
   private final ClusterState state;
+  private final NodeLinks links;
   private final ChangeQueue queue;
   private final Map<Integer, Report> reportsByNodeId = new HashMap<>();
+
+  /** Most nodes have the same file, so each list is transferred and kept once. */
+  private final Map<Integer, Revocations> listsByHash = new HashMap<>();
+
+  /** The sessions that were asked for a list. */
+  private final Map<Integer, NodeSession> sendersByHash = new HashMap<>();
 
   /** What has left the file of a running node, and has entered none since. */
   private Revocations removedFromFiles = NONE;
@@ -43,12 +51,25 @@ final class RevocationRelay {
   private boolean outdated;
   private boolean changePending;
 
-  RevocationRelay(ClusterState state, ChangeQueue queue) {
+  RevocationRelay(ClusterState state, NodeLinks links, ChangeQueue queue) {
+    this.links = links;
     this.state = state;
     this.queue = queue;
   }
 
-  void recordReport(Member sender, Revocations reported) {
+  /** Reads a heartbeat that has a report. {@link #createReply} must follow. */
+  void recordReport(NodeSession session, Heartbeat heartbeat) {
+    sendersByHash.values().removeIf(session::equals);
+    if (heartbeat.hasRevocationsHash()) {
+      session.revocationsHash = heartbeat.getRevocationsHash();
+    } else {
+      Revocations list = heartbeat.getReport().getRevocations();
+      session.revocationsHash = RevocationSets.computeHash(list);
+      listsByHash.putIfAbsent(session.revocationsHash, list);
+    }
+  }
+
+  private void recordList(Member sender, Revocations reported) {
     Report report = new Report(sender, reported);
     Report previous = reportsByNodeId.put(sender.nodeId(), report);
     if (report.equals(previous)) {
@@ -56,10 +77,12 @@ final class RevocationRelay {
     }
     Revocations earlier =
         previous != null && previous.sender.equals(sender) ? previous.revocations : NONE;
-    removedFromFiles =
-        computeDifference(
-            computeUnion(removedFromFiles, computeDifference(earlier, reported)),
-            computeDifference(reported, earlier));
+    if (!earlier.equals(NONE) || !removedFromFiles.equals(NONE)) {
+      removedFromFiles =
+          computeDifference(
+              computeUnion(removedFromFiles, computeDifference(earlier, reported)),
+              computeDifference(reported, earlier));
+    }
     outdated = true;
   }
 
@@ -74,6 +97,9 @@ final class RevocationRelay {
       return;
     }
     outdated = false;
+    listsByHash
+        .values()
+        .retainAll(reportsByNodeId.values().stream().map(Report::revocations).toList());
     Set<Revocations> distinctReports = new LinkedHashSet<>();
     boolean reportMissing = false;
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
@@ -109,11 +135,28 @@ final class RevocationRelay {
     }
   }
 
-  HeartbeatReply createReply(NodeSession session) {
-    if (state.getRevocations().equals(session.sentRevocations)) {
-      return HeartbeatReply.getDefaultInstance();
+  /** Also records the node's list once that is known, and otherwise has one node send it. */
+  HeartbeatReply createReply(NodeSession session, Member member) {
+    HeartbeatReply.Builder reply = HeartbeatReply.newBuilder();
+    session.offerRevocations(state.getRevocations(), reply::setRevocations);
+    Integer hash = session.revocationsHash;
+    if (hash != null) {
+      Revocations list = hash == 0 ? NONE : listsByHash.get(hash);
+      if (list != null) {
+        recordList(member, list);
+      } else if (!isRequested(hash)) {
+        sendersByHash.put(hash, session);
+        reply.setRequestsRevocations(true);
+      }
     }
-    session.sentRevocations = state.getRevocations();
-    return HeartbeatReply.newBuilder().setRevocations(state.getRevocations()).build();
+    return reply.build();
+  }
+
+  private boolean isRequested(Integer hash) {
+    NodeSession sender = sendersByHash.get(hash);
+    return sender != null
+        && sender.member != null
+        && hash.equals(sender.revocationsHash)
+        && sender.equals(links.findLinkedSession(sender.member.nodeId()));
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.NodeDescriptor;
 import io.tenure.core.manager.Proposal;
 import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.cluster.RevocationSets;
 import io.tenure.core.manager.proto.AttachReply;
 import io.tenure.core.manager.proto.AttachRequest;
 import io.tenure.core.manager.proto.Heartbeat;
@@ -101,6 +102,9 @@ public final class NetworkManagerLink implements ManagerLink {
   private long announcedLeaderId;
   private Supplier<ServerReport> reportSupplier = ServerReport::getDefaultInstance;
   private Consumer<Revocations> revocationListener = _ -> {};
+  private @Nullable Integer storedRevocationsHash;
+  private boolean leaderAcceptsHash;
+  private boolean revocationsRequested;
   private @Nullable ServerReport sentReport;
   private ReplicaReport replicaReport = ReplicaReport.getDefaultInstance();
   private @Nullable ReplicaReport sentReplicaReport;
@@ -257,9 +261,16 @@ public final class NetworkManagerLink implements ManagerLink {
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
     laggingPeers.forEach(peer -> heartbeat.addLaggingPeers(ManagerMessages.toMemberId(peer)));
     slowPeers.forEach(peer -> heartbeat.addSlowPeers(ManagerMessages.toMemberId(peer)));
-    if (!reportSupplier.get().equals(sentReport)) {
+    if (revocationsRequested || !reportSupplier.get().equals(sentReport)) {
       sentReport = reportSupplier.get();
-      heartbeat.setReport(sentReport);
+      if (leaderAcceptsHash && !revocationsRequested) {
+        heartbeat
+            .setReport(sentReport.toBuilder().clearRevocations())
+            .setRevocationsHash(RevocationSets.computeHash(sentReport.getRevocations()));
+      } else {
+        heartbeat.setReport(sentReport);
+      }
+      revocationsRequested = false;
     }
     if (!replicaReport.equals(sentReplicaReport)) {
       sentReplicaReport = replicaReport;
@@ -291,7 +302,15 @@ public final class NetworkManagerLink implements ManagerLink {
     if (self != null) {
       request.setMember(ManagerMessages.toMemberId(self));
     }
+    if (storedRevocationsHash != null) {
+      request.setRevocationsHash(storedRevocationsHash);
+    }
     sendRequest(LinkMessage.newBuilder().setAttach(request));
+  }
+
+  private void acceptRevocations(Revocations revocations) {
+    storedRevocationsHash = RevocationSets.computeHash(revocations);
+    revocationListener.accept(revocations);
   }
 
   private void sendRequest(LinkMessage.Builder request) {
@@ -311,8 +330,9 @@ public final class NetworkManagerLink implements ManagerLink {
     switch (reply.getOutcomeCase()) {
       case MEMBER -> {
         if (reply.hasRevocations()) {
-          revocationListener.accept(reply.getRevocations());
+          acceptRevocations(reply.getRevocations());
         }
+        leaderAcceptsHash = reply.getAcceptsRevocationsHash();
         completeAttach(ManagerMessages.toMember(reply.getMember()));
       }
       case BASE_INCARNATION -> sendAttachRequest(reply.getBaseIncarnation());
@@ -441,8 +461,9 @@ public final class NetworkManagerLink implements ManagerLink {
         case HEARTBEAT_REPLY -> {
           recordReply();
           if (message.getHeartbeatReply().hasRevocations()) {
-            revocationListener.accept(message.getHeartbeatReply().getRevocations());
+            acceptRevocations(message.getHeartbeatReply().getRevocations());
           }
+          revocationsRequested |= message.getHeartbeatReply().getRequestsRevocations();
         }
         case POSITION_REQUEST -> reportPositions(message.getPositionRequest());
         default ->
