@@ -16,3 +16,8 @@ has passed since the last such search before that. A later search starts after t
 **Cost.** After such a start, a node can have 1.5 times its history, also above `retention_bytes`. A shortage of space or a restart ends the deferral. A reader that needs longer than it to pass the oldest files still expires.
 
 **Tests.** `EarliestStartTest`. `FeedMatchesLog` now lets a start from `earliest` omit deferred records, as it does deleted ones; that test bounds the omission by the retention.
+
+## A regression
+
+A model tester found `deferred_deletion_loses_history_after_space_returns`. Deletions for a short lack of space were deferred too, and then took place on all replicas together, although the space had returned.
+Such a deletion is no longer deferred, so a start from `earliest` can still expire at once where free space limits the history. The test is `deletesNothingForAShortageOfSpaceThatHasEnded`.

@@ -9,3 +9,6 @@ Found by a model tester of the operator's tools, with a typo in `node_java_optio
 **Cost.** One start of a JVM, and the caller must be able to read the security files.
 
 **Test.** `HostCommandsTest.controlsOneNodeWhileTheSupervisorsOutputIsFull`.
+
+A model tester then found `host_restart_accepts_used_agent_port`: the second node of a host was stopped although the first had its agent's port. The exception now applies only to a host with one node, where an unrelated process with that port still goes unnoticed.
+The test is `acceptsAnAgentsUsedPortOnlyForASingleNode`.

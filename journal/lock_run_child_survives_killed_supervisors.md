@@ -5,7 +5,7 @@ Found by a model tester of `lock run`. The kernel killed the command, but the ch
 **Cause.** The [kill pipe](lock_run_command_survives_two_kills.md) had one target, the command's pid.
 
 **Fix.** `KillPipes` has 64 further pipes. Every 100 ms the client lists the watchdog's descendants, and gives each a pipe. Where a process group has only descendants, the target is that group,
-which also covers processes that start later. That includes the client's own group if it was alone in it, which is armed before the command starts. `feed --exec` uses the same class.
+which also covers processes that start later. `feed --exec` uses the same class.
 
 **What remains.** A process survives if it is in none of these groups and started after the last listing, or if 64 earlier targets are alive. The client lists nothing while it is paused or dead.
 `lock_run_late_child_survives_killed_supervisors` shows that. Once no supervisor runs, only the kernel can act, and no mechanism that we know of selects all descendants and nothing else without changing the command:
@@ -21,4 +21,10 @@ which also covers processes that start later. That includes the client's own gro
 
 **Cost.** 130 descriptors in the client and the watchdog, fewer under a low limit, and a read of one file in `/proc` per thread of the descendants every 100 ms.
 
-**Tests.** `KillPipesTest`, and `ScriptCommandsTest.endsLateChildOfGroupLeaderWhenEverySupervisorIsKilled`.
+**Tests.** `KillPipesTest`.
+
+## An undone part
+
+The first version also targeted the client's own group, if the client started alone in it. A model tester found two regressions. A worker that joined the group later was killed (`lock_run_kills_later_member_of_its_group`),
+and a command that left it survived (`lock_run_command_survives_after_leaving_group`). The watchdog cannot disarm a pipe, so that group is no longer a target.
+`ScriptCommandsTest` has `leavesLaterMemberOfItsGroupRunningWhenItIsKilled` and `endsCommandThatLeavesItsGroupBeforeEverySupervisorIsKilled`.

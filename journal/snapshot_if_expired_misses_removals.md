@@ -16,3 +16,5 @@ It follows the confirmation of that start, so a reader that then looks up its ke
 **Cost.** A reader with this option gets a kind that it has not selected, with an empty key. One that takes only puts and grants does not. Cursors and stored consumers are unchanged.
 
 **Test.** `FeedRulesTest.reportsGapUntilACursorHasPassedIt`. The script that required the deletion itself printed the gap between its two puts, and was removed.
+
+A model tester then found that a reader of `put` and `history_gap` was accepted and got no gap. Cursors cannot store that kind, so such a list is now refused. The same test covers it.

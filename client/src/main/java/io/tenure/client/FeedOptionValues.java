@@ -83,11 +83,14 @@ final class FeedOptionValues implements FeedOptions {
   public FeedOptions kinds(Change.Kind... kinds) {
     Set<Change.Kind> selectedKinds = EnumSet.noneOf(Change.Kind.class);
     selectedKinds.addAll(List.of(kinds));
-    selectedKinds.remove(
-        Change.Kind.HISTORY_GAP); // Stored consumers and cursors have no such kind.
-    if (selectedKinds.isEmpty()) {
+    // Stored consumers and cursors have no such kind, so only their other kinds can imply it.
+    if (selectedKinds.remove(Change.Kind.HISTORY_GAP)
+        && Set.of(Change.Kind.PUT, Change.Kind.LOCK_GRANT).containsAll(selectedKinds)) {
       throw new IllegalArgumentException(
-          "kinds is empty; name at least one kind other than history_gap");
+          "kinds has history_gap, which needs a kind other than put and lock_grant; add delete");
+    }
+    if (selectedKinds.isEmpty()) {
+      throw new IllegalArgumentException("kinds is empty; name at least one kind");
     }
     return new FeedOptionValues(
         start, cursor, time, prefixes, selectedKinds, partitions, untilCaughtUp, snapshotIfExpired);

@@ -26,13 +26,6 @@ final class KillPipes implements AutoCloseable {
 
   private final long ownPid = ProcessHandle.current().pid();
 
-  /** Whether this process was alone in its group, so that no caller's process is killed with it. */
-  private final boolean ownsProcessGroup =
-      Libc.getProcessGroupId(ownPid) == ownPid
-          && ProcessHandle.allProcesses()
-              .map(ProcessHandle::pid)
-              .noneMatch(pid -> pid != ownPid && Libc.getProcessGroupId(pid) == ownPid);
-
   /** The first is the command's. */
   private final List<Libc.Pipe> pipes = new ArrayList<>();
 
@@ -40,7 +33,6 @@ final class KillPipes implements AutoCloseable {
   private final Map<Integer, Libc.Pipe> pipesByTarget = new HashMap<>();
   private boolean closed;
 
-  /** Call this before this process starts a child. */
   KillPipes() throws IOException {
     // Most of a low limit stays available to the JVM.
     long pipeCount = Math.min(DESCENDANT_PIPE_COUNT, Libc.countFreeDescriptors() / 8);
@@ -57,10 +49,10 @@ final class KillPipes implements AutoCloseable {
         .toList();
   }
 
-  /** Targets the command before it starts, with its group if only descendants are in that. */
+  /** Targets the command before it starts. */
   synchronized void setCommandTarget(int target) {
     if (!closed) {
-      Libc.killOnLastClose(pipes.getFirst(), target > 0 ? selectTarget(target, Set.of()) : target);
+      Libc.killOnLastClose(pipes.getFirst(), target);
     }
   }
 
@@ -78,9 +70,9 @@ final class KillPipes implements AutoCloseable {
   private int selectTarget(int pid, Set<Integer> descendants) {
     int groupId = Libc.getProcessGroupId(pid);
     boolean isExclusive =
-        groupId == Libc.getProcessGroupId(ownPid)
-            ? ownsProcessGroup
-            : descendants.contains(groupId) || Libc.getSessionId(pid) != Libc.getSessionId(ownPid);
+        groupId != Libc.getProcessGroupId(ownPid)
+            && (descendants.contains(groupId)
+                || Libc.getSessionId(pid) != Libc.getSessionId(ownPid));
     return isExclusive && groupId > 0 ? -groupId : pid;
   }
 

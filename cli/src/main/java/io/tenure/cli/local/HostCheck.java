@@ -99,8 +99,8 @@ public final class HostCheck {
             .completeOnTimeout(java, JVM_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .thenAccept(process -> process.toHandle().destroyForcibly());
     String output = java.inputReader().lines().collect(Collectors.joining(" "));
-    // The running node has the port of an agent, such as JMX.
-    if (java.waitFor() != 0 && !output.contains("already in use")) {
+    // The running node has the port of an agent, such as JMX. Two nodes cannot share one.
+    if (java.waitFor() != 0 && !(file.countNodes(host) == 1 && output.contains("already in use"))) {
       throw new IllegalArgumentException(
           "the JVM does not start with node_java_options: " + output);
     }

@@ -9,6 +9,8 @@ import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.JavaCommand;
 import io.tenure.testing.CommandResult;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +72,26 @@ class HostCommandsTest {
 
     assertThat(runCommand("check --name a").requireExitCode(ExitCodes.INVALID_INPUT).errorOutput())
         .contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,2"})
+  void acceptsAnAgentsUsedPortOnlyForASingleNode(int nodeCount, int expectedExitCode)
+      throws IOException {
+    try (ServerSocket agent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String option =
+          "'-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:%d'"
+              .formatted(agent.getLocalPort());
+      Files.writeString(
+          clusterFile,
+          content
+              .replace("-Xms64m", option)
+              .replace(
+                  "name: c, address: 127.0.0.1",
+                  "name: c, nodes: %d, address: 127.0.0.1".formatted(nodeCount)));
+
+      runCommand("check --name c").requireExitCode(expectedExitCode);
+    }
   }
 
   @Test

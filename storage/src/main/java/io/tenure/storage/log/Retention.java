@@ -112,10 +112,15 @@ final class Retention {
     return deferredIndexesByPartition.getOrDefault(partition, 0L);
   }
 
-  /** A deferral yields to a shortage of space, and at one and a half times the size limit. */
+  /**
+   * A deferral yields at one and a half times the size limit, and to a shortage of space. A
+   * shortage can end, and the replicas' deferred deletions for it would coincide, so none could
+   * copy its history back.
+   */
   private boolean canDeferUntil(long deletionNanos) {
     return context.loop().getNanos() < deletionNanos
         && space.getAvailableBytes() >= 0
+        && (context.settings().retentionBytes > 0 || hasCapacityFor(0))
         && totalBytes - totalBytes / 3 <= computeLimitBytes();
   }
 

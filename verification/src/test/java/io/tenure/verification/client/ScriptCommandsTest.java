@@ -147,17 +147,17 @@ class ScriptCommandsTest {
     }
   }
 
-  /** The paused client cannot learn of the child, so only the process group identifies it. */
+  /** The paused client cannot learn that the command has left its group. */
   @Test
-  void endsLateChildOfGroupLeaderWhenEverySupervisorIsKilled() throws Exception {
+  void endsCommandThatLeavesItsGroupBeforeEverySupervisorIsKilled() throws Exception {
     ProcessBuilder builder =
         commands.createCommand(
             "lock run leader --ttl 1h -- sh -c",
             """
             cut -d ' ' -f 4 /proc/$PPID/stat; read line
-            sh -c 'echo started; exec sleep 150'; true
+            exec setsid sh -c 'echo started; exec sleep 150'
             """);
-    // The pipe to cat outlives the client, and closes when the child has exited.
+    // The pipe to cat outlives the client, and closes when the command has exited.
     builder.command().addAll(0, List.of("sh", "-c", "setsid \"$@\" | cat", "sh"));
     Process run = commands.startProcess(builder);
     long watchdogPid = Long.parseLong(run.inputReader().readLine());
@@ -169,6 +169,28 @@ class ScriptCommandsTest {
     sendSignal("KILL", watchdogPid);
     sendSignal("KILL", clientPid);
     assertThat(run.waitFor(Duration.ofSeconds(60))).isTrue();
+  }
+
+  @Test
+  void leavesLaterMemberOfItsGroupRunningWhenItIsKilled() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand("lock run member -- sh -c", "echo started; exec sleep 100");
+    String manager =
+        """
+        import subprocess, sys
+        run = subprocess.Popen(sys.argv[1:], process_group=0, stdout=subprocess.PIPE)
+        run.stdout.readline()
+        member = subprocess.Popen("cat", process_group=run.pid, stdin=subprocess.PIPE)
+        run.kill()
+        run.stdout.read()  # The watchdog has this pipe open until it exits.
+        try:
+            sys.exit(member.wait(1))
+        except subprocess.TimeoutExpired:
+            member.communicate()
+        """;
+    builder.command().addAll(0, List.of("python3", "-c", manager));
+
+    assertThat(commands.startProcess(builder).waitFor()).isZero();
   }
 
   /** The sidecar is a child of the process that becomes {@code tenure}. */

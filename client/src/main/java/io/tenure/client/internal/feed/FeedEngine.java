@@ -211,7 +211,9 @@ public final class FeedEngine implements FollowerHost {
     dispatchCount = 0;
     if (client.getLinks().getSlowFrameNanos() != slowFrameNanos) {
       slowFrameNanos = client.getLinks().getSlowFrameNanos();
-      recordProgress();
+      if (snapshots.awaitsNewPage()) {
+        recordProgress();
+      }
     }
     if (reading) {
       List.copyOf(streamsByNodeId.values()).forEach(NodeStream::checkTimeouts);

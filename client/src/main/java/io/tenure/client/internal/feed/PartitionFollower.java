@@ -79,6 +79,8 @@ final class PartitionFollower {
   /** A page that is delivered once the position reaches its read index. */
   private @Nullable SnapshotPage pendingPage;
 
+  private boolean pageDiscarded;
+
   PartitionFollower(FollowerHost host, int partition, Position position) {
     this.host = host;
     this.partition = partition;
@@ -87,6 +89,11 @@ final class PartitionFollower {
 
   Position getPosition() {
     return position;
+  }
+
+  /** Returns whether a page was discarded since the last one was delivered. */
+  boolean hasDiscardedPage() {
+    return pageDiscarded;
   }
 
   boolean isPrepared() {
@@ -157,6 +164,8 @@ final class PartitionFollower {
   private void deliverPage(SnapshotPage page) {
     leaveStream();
     pendingPage = null;
+    pageDiscarded = false;
+    host.recordProgress();
     Advance advance = moveTo(position.withBound(page.nextBound()), page.rowCount());
     host.addDelivery(new Delivery(List.of(advance), page.rows(), /* snapshot= */ true));
     startReading();
@@ -406,6 +415,7 @@ final class PartitionFollower {
   private void discardPendingPage() {
     if (pendingPage != null) {
       pendingPage = null;
+      pageDiscarded = true;
       host.getSnapshots().releasePage();
     }
   }

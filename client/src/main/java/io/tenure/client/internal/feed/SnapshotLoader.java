@@ -46,6 +46,7 @@ final class SnapshotLoader {
   /** The followers whose scans count as pending pages. Stalled scans do not. */
   private final Set<PartitionFollower> fetching = new HashSet<>(0);
 
+  private int pendingFirstScanCount;
   private long progressNanos;
 
   SnapshotLoader(FollowerHost host, ClientEngine client, FeedFilter filter) {
@@ -68,6 +69,11 @@ final class SnapshotLoader {
     } else {
       waiting.addFirst(follower);
     }
+  }
+
+  /** Returns whether a scan is pending that does not repeat a discarded page. */
+  boolean awaitsNewPage() {
+    return pendingFirstScanCount > 0;
   }
 
   void releasePage() {
@@ -126,6 +132,8 @@ final class SnapshotLoader {
               : new Operation.ListLocks(prefix, bound.lastName(), rowLimit);
     }
     long startNanos = client.getLoop().getNanos();
+    int firstScanCount = follower.hasDiscardedPage() ? 0 : 1;
+    pendingFirstScanCount += firstScanCount;
     Call call =
         new Call(
             follower.partition,
@@ -137,9 +145,9 @@ final class SnapshotLoader {
                     .getLoop()
                     .execute(
                         () -> {
+                          pendingFirstScanCount -= firstScanCount;
                           // A failure may be that of one partition, which must not slow the others.
                           if (!result.isTransient()) {
-                            host.recordProgress();
                             rowWindow.recordResponse(
                                 rowLimit, client.getLoop().getNanos() - startNanos);
                           }

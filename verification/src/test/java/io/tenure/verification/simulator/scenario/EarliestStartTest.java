@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
+import io.tenure.core.Counters;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -45,6 +47,21 @@ class EarliestStartTest extends FeedScenario {
 
     writeFor(ofSeconds(50));
     assertExpired(FeedOptions.from(start));
+  }
+
+  @Test
+  void deletesNothingForAShortageOfSpaceThatHasEnded() {
+    cluster.getSpec().nodeSettings.retention = ofSeconds(200);
+    writeFor(ofSeconds(50));
+    resolveStart(FeedOptions.fromEarliest());
+    SimulatedNode node = cluster.getPrimary(0);
+    node.setFreeBytes(2 * cluster.getSpec().nodeSettings.diskReserveBytes + 30 * VALUE_BYTES);
+    cluster.runFor(ofSeconds(5));
+    node.setFreeBytes(1L << 30);
+    cluster.runFor(ofSeconds(110));
+
+    assertThat(cluster.getCount(Counters.Event.EARLY_HISTORY_DELETIONS)).isPositive();
+    assertThat(node.getFirstRetainedIndex(0)).isOne();
   }
 
   private int readFirstKey(FeedCursor start) {

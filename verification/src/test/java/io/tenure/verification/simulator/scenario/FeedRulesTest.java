@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tenure.client.Change;
@@ -232,6 +233,8 @@ class FeedRulesTest extends FeedScenario {
         .extracting(Change::kind, Change::partition, Change::isSnapshot)
         .containsExactly(tuple(Change.Kind.HISTORY_GAP, 0, false));
     assertThat(readChanges(options.kinds(Change.Kind.PUT))).isEmpty();
+    assertThatThrownBy(() -> options.kinds(Change.Kind.PUT, Change.Kind.HISTORY_GAP))
+        .hasMessageContaining("add delete");
     assertThat(readChanges(options.kinds(Change.Kind.DELETE))).hasSize(1);
 
     FeedOptions afterGap = resumeAfter(options, 1);

@@ -10,12 +10,14 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.system.Backups;
+import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionFilter;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.Message;
 import io.tenure.runtime.Network;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -40,14 +42,22 @@ class SlowLinkSnapshotTest {
   private final EventLoop loop = host.getProcess().getEventLoop();
   private final Random random = new Random(1);
   private long receivedBytes;
+  private boolean feedBlocked;
 
   /** Delivers each frame after the transfer time of itself and the frames before it. */
   private final class SlowConnection extends ConnectionFilter {
     private long frameStartNanos;
     private long queueEndNanos;
+    private boolean feedStream;
 
     SlowConnection(Connection connection) {
       super(connection);
+    }
+
+    @Override
+    public void send(Message message) {
+      feedStream |= message instanceof FeedOpen;
+      super.send(message);
     }
 
     @Override
@@ -62,6 +72,9 @@ class SlowLinkSnapshotTest {
           Arrays.copyOfRange(
               body.getArray(), body.getOffset(), body.getOffset() + body.getRemaining());
       body.skip(bytes.length);
+      if (feedStream && feedBlocked) {
+        return;
+      }
       long nowNanos = loop.getNanos();
       if (nowNanos >= queueEndNanos) {
         frameStartNanos = nowNanos;
@@ -110,6 +123,19 @@ class SlowLinkSnapshotTest {
 
     assertThat(cluster.awaitResult(live.pollAsync(CALL_TIMEOUT))).isPresent();
     assertThat(Backups.takeProgress(live)).isFalse();
+  }
+
+  @Test
+  void countsNoRepeatedPageAsProgress() {
+    List.of("a", "b", "c").forEach(name -> putValue(0, name));
+    FeedReader reader = openSnapshot();
+    feedBlocked = true;
+    putValue(0, "a");
+    cluster.runFor(ofSeconds(50));
+    assertThat(Backups.takeProgress(reader)).isTrue();
+
+    cluster.runFor(ofSeconds(50));
+    assertThat(Backups.takeProgress(reader)).isFalse();
   }
 
   private void putValue(int partition, String name) {
