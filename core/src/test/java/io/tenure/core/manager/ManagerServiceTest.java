@@ -103,6 +103,14 @@ final class ManagerServiceTest {
         .isEqualTo(RedundancyReply.newBuilder().setReplicated(true).build());
     assertThat(checkRedundancy(Map.of("retention", "7d")).getRefusal()).contains("feed history");
 
+    Map<String, String> byteLimit = Map.of("retention_bytes", "4194304");
+    for (ModelNode peer : List.of(nodeB, nodeC)) {
+      peer.link.setReportSupplier(
+          () -> ServerReport.newBuilder().putAllSettings(byteLimit).build());
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(checkRedundancy(byteLimit).getRefusal()).contains("feed history");
+
     nodeB.process.kill();
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(checkRedundancy(Map.of()).getReplicated()).isFalse();

@@ -12,8 +12,6 @@ import java.util.Objects;
 
 /** Decides whether other nodes have all the records and feed history that a node has (R16). */
 final class RedundancyCheck {
-  private static final List<String> RETENTION_SETTINGS = List.of("retention", "retention_bytes");
-
   private final ClusterState state;
   private final NodeLinks links;
 
@@ -58,12 +56,16 @@ final class RedundancyCheck {
         .toList();
   }
 
+  /**
+   * A replica also reports its history as complete after deletions for {@code retention_bytes}.
+   * That limit is for a whole node, so even an equal one can leave another node with more.
+   */
   private boolean hasWholeHistory(
       Member member, PartitionConfig config, RedundancyRequest request) {
     Map<String, String> settings =
         Objects.requireNonNull(links.findSession(member.nodeId())).report.getSettingsMap();
     return links.getHistoryState(member.nodeId(), config.partition()) == HistoryState.COMPLETE
-        && RETENTION_SETTINGS.stream()
-            .allMatch(key -> Objects.equals(settings.get(key), request.getSettingsMap().get(key)));
+        && settings.getOrDefault("retention_bytes", "0").equals("0")
+        && Objects.equals(settings.get("retention"), request.getSettingsMap().get("retention"));
   }
 }
