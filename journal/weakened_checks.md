@@ -16,7 +16,7 @@ Seeds 15,020,000 to 15,021,199 passed with the last two; 19 of them gave up reco
 
 | Check | It excuses | Why no violation passes |
 | --- | --- | --- |
-| `LateExpiryChecker` and `EarlyExpiryChecker`, for leases | The frozen time of any replica | Only the simulator records freezes, and there `LeasesExpireOnTime` checks the same leases in true time, knowing which replica was frozen. Nothing excuses an end before the holder's deadline |
+| `EarlyExpiryChecker`, for leases | The frozen time of any replica | Only the simulator records freezes, and there `LeasesExpireOnTime` checks the same leases in true time. Nothing excuses an end before the holder's deadline |
 | `EarlyExpiryChecker`, a primary's lag | The lag that the simulator measured, up to the previous commit's latency | A primary cannot know a time that has not reached it. One that ignores its members' times exceeds that bound, which `PromotionClockRulesTest` shows. Real histories have no such event |
 | `UnreportedGrants` | Grants that no call returned | Each must be matched with a call that can have caused it, and has a count. `HoldsAreExclusive` and `GrantsAreExclusive` check the holders themselves |
 | `HoldsAreExclusive.isExtendedByFreeze` | A frozen holder's belief | Only once its deadline has passed in true time. No code can notice a freeze of its own clock |
@@ -24,3 +24,17 @@ Seeds 15,020,000 to 15,021,199 passed with the last two; 19 of them gave up reco
 | At most 200 scrubs in an idle phase | More frequent scrubs while no client runs | The other phases keep the drawn interval. The limit on events, which the scrubs exceeded, is unchanged |
 | `PlacementPlannerTest`, a drain | An earlier handover | The rule changed on purpose, and the test has both bounds: no handover in 1 s, and all within 11 s |
 | `AmplificationTest` | `UNAVAILABLE` instead of `OVERLOADED` | The partition is stalled in that test. It now also bounds the memory in use, and requires its release |
+
+## Still weaker
+
+A model reviewer who wrote none of these changes checked the tables above, and found that these still excuse too much. All concern late expiry after a freeze, which is the safe direction.
+
+| Check | What it can miss | Proposed repair |
+| --- | --- | --- |
+| `LeasesExpireOnTime.checkNotLate` skips the records of a lagging primary | Lateness of any size while commits after a freeze take over 250 ms | Check them, allowing the frozen time |
+| `EpochGain` | A lease that is late by the adopted time under a primary that never fails | Allow that time only after a later promotion |
+| `FrozenClocks.missesCommit` and `recordJoins` | Lateness although an evicted replica kept the time. Only `MissedTimeTest` checks [that fix](lease_ends_late_although_replica_kept_time.md) | Narrow them to TTLs and to replicas that never reach the primary |
+| `LateExpiryChecker` | A TTL, or a sweep after a deadline, that is late by one secondary's freeze. I had argued that `LeasesExpireOnTime` covers it, but that sees neither | Subtract only the time that `FrozenClocks` counts as lost |
+
+The reviewer also found a new excuse. `FeedMatchesLog` let a start from `earliest` omit whatever the store said it had deferred. `ObservedLogStore` now accepts that only after an earlier
+such start, and for records that are past the retention in true time. In runs with `retention_bytes` it still trusts the store's size.

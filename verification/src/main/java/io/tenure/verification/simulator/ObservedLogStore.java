@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator;
 
+import io.tenure.core.NodeSettings;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.DiskUsage;
 import io.tenure.core.store.HistorySource;
@@ -22,14 +23,17 @@ final class ObservedLogStore implements LogStore {
 
   private final LogStore store;
   private final SimulatedNode node;
+  private final SimulatedCluster cluster;
   private final ClusterMonitor monitor;
   private final Map<Integer, Long> checkpointedIndexes = new TreeMap<>();
   private final ArrayDeque<UnsyncedRecord> unsyncedRecords = new ArrayDeque<>();
+  private boolean hasEarlierReservation;
 
-  ObservedLogStore(LogStore store, SimulatedNode node, ClusterMonitor monitor) {
+  ObservedLogStore(LogStore store, SimulatedNode node, SimulatedCluster cluster) {
     this.store = store;
     this.node = node;
-    this.monitor = monitor;
+    this.cluster = cluster;
+    this.monitor = cluster.getMonitor();
   }
 
   @Override
@@ -121,8 +125,22 @@ final class ObservedLogStore implements LogStore {
   @Override
   public long reserveEarliestIndex(int partition) {
     long earliestIndex = Math.max(getFirstIndex(partition), store.reserveEarliestIndex(partition));
-    monitor.getCommittedLog(partition).recordEarliestIndex(earliestIndex);
+    if (hasEarlierReservation && mayBeDue(partition, earliestIndex - 1)) {
+      monitor.getCommittedLog(partition).recordEarliestIndex(earliestIndex);
+    }
+    hasEarlierReservation = true;
     return earliestIndex;
+  }
+
+  /** Judges by the settings and by true time, less 1% for drift, and not by the store's answer. */
+  private boolean mayBeDue(int partition, long index) {
+    CommittedLog log = monitor.getCommittedLog(partition);
+    LogRecord record = log.findRecord(index);
+    NodeSettings settings = cluster.getSpec().nodeSettings;
+    return record != null
+        && (settings.retentionBytes > 0
+            || cluster.getNanos() - log.getCreationNanos(record)
+                >= settings.retention.toNanos() / 100 * 99);
   }
 
   @Override

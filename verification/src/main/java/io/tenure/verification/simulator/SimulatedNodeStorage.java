@@ -100,7 +100,7 @@ final class SimulatedNodeStorage implements NodeStorage {
     for (int partition : List.copyOf(logsByPartition.keySet())) {
       cluster.getMonitor().notifyObservers(observer -> observer.onLogReplaced(node, partition));
     }
-    logStore = new ObservedLogStore(store, node, cluster.getMonitor());
+    logStore = new ObservedLogStore(store, node, cluster);
     return logStore;
   }
 
