@@ -16,4 +16,6 @@ then evict the member that lacks its record. If the stall ends first, the learne
 
 **Cost.** On real processes the longest stall was 2.5 s. During any stall of 2 s, learners copy without the rate limit. The flag is an optional last field, which older nodes ignore.
 
+This fix at first [let a short stall fill the disk](needed_replica_replays_history_until_disk_is_full.md).
+
 **Tests.** `DiskReserveTest.suspendedNodeJoinsWhenSyncsOfAnotherMemberHang` and `nodeIsSuspendedAgainIfStallEndsBeforeItJoins`.

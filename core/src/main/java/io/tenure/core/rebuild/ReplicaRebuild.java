@@ -108,7 +108,10 @@ final class ReplicaRebuild implements ReplicaTransfer {
   /**
    * The snapshot may fit in place of the outdated copy. Only the primary can tell if that is safe.
    */
-  void handleLackOfSpace() {
+  void handleLackOfSpace(boolean urgent) {
+    if (urgent) {
+      replica.allowLongReplay();
+    }
     if (log.getLastIndex() > 0) {
       replica.requestDiscard();
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotDownload extends Download {
   private static final long SPACE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** An urgent snapshot up to this size is stored whatever space is left. */
+  private static final long MAX_UNCHECKED_BYTES = 1 << 20;
+
   private final EventLoop loop;
   private final SnapshotSpace space;
   private final ReplicaRebuild rebuild;
@@ -22,6 +25,7 @@ final class SnapshotDownload extends Download {
   private final ByteWriter receivedRows = new ByteWriter();
   private PartitionState.@Nullable SnapshotSink sink;
   private boolean admitted;
+  private long stagedBytes;
 
   SnapshotDownload(
       EventLoop loop,
@@ -46,7 +50,7 @@ final class SnapshotDownload extends Download {
     }
   }
 
-  /** A snapshot that a blocked partition waits for may use the reserve. */
+  /** A snapshot that a blocked partition waits for may use most of the reserve. */
   @Override
   void awaitSpace(int byteCount, Runnable task) {
     pollSpace(byteCount, task, loop.getNanos() + space.getTimeoutNanos(log.getLastIndex() > 0));
@@ -57,15 +61,18 @@ final class SnapshotDownload extends Download {
       return;
     }
     admitted = admitted || log.getLastIndex() == 0 || space.tryStartReplacement(this);
-    if (isUrgent() || (admitted && space.tryReserveBytes(byteCount))) {
+    boolean mayWrite = admitted || isUrgent();
+    if ((mayWrite && space.tryReserveBytes(byteCount, isUrgent()))
+        || (isUrgent() && stagedBytes + byteCount <= MAX_UNCHECKED_BYTES)) {
+      stagedBytes += byteCount;
       task.run();
-    } else if (!admitted) {
+    } else if (!mayWrite) {
       loop.schedule(SPACE_POLL_NANOS, () -> awaitSpace(byteCount, task));
     } else if (loop.getNanos() < deadlineNanos) {
       loop.schedule(SPACE_POLL_NANOS, () -> pollSpace(byteCount, task, deadlineNanos));
     } else {
       space.recordTimeout();
-      rebuild.handleLackOfSpace();
+      rebuild.handleLackOfSpace(isUrgent());
     }
   }
 

@@ -64,17 +64,21 @@ final class SnapshotSpace {
     shortageEndNanos = loop.getNanos() + SHORTAGE_NANOS;
   }
 
-  /** Returns whether {@code byteCount} more bytes fit above the reserve, and counts them if so. */
-  boolean tryReserveBytes(int byteCount) {
+  /**
+   * Returns whether {@code byteCount} more bytes fit above the reserve, and counts them if so. An
+   * {@code urgent} download leaves only a quarter of it, for the node's other partitions.
+   */
+  boolean tryReserveBytes(int byteCount, boolean urgent) {
     long elapsedNanos = loop.getNanos() - periodStartNanos;
     if (elapsedNanos >= MEASUREMENT_NANOS) {
       previousPeriodBytes = elapsedNanos < 3 * MEASUREMENT_NANOS ? periodBytes : 0;
       periodBytes = 0;
       periodStartNanos = loop.getNanos();
     }
-    if (logs.getStore().isNearlyFull()
-        || logs.getStore().getDiskUsage().spareBytes()
-            < previousPeriodBytes + periodBytes + byteCount) {
+    DiskUsage usage = logs.getStore().getDiskUsage();
+    long usableBytes = usage.spareBytes() + (urgent ? usage.reserveBytes() / 4 * 3 : 0);
+    if ((!urgent && logs.getStore().isNearlyFull())
+        || usableBytes < previousPeriodBytes + periodBytes + byteCount) {
       return false;
     }
     periodBytes += byteCount;

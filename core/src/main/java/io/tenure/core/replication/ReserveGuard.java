@@ -28,6 +28,11 @@ final class ReserveGuard {
   /** The requests to discard are spread over this time, so that they end once there is space. */
   private static final long MAX_DISCARD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /**
+   * A learner that a partition waits for spends at most this part of the reserve on old records.
+   */
+  private static final int REPLAY_DIVISOR = 16;
+
   private enum State {
     STREAMING,
     SUSPENDED,
@@ -43,6 +48,8 @@ final class ReserveGuard {
   /** The commit index that the snapshot reaches at least, or 0 until an append has stated it. */
   private long snapshotIndex;
 
+  private long replayedBytes;
+  private boolean longReplayAllowed;
   private long discardNanos;
   private boolean checkScheduled;
 
@@ -57,8 +64,9 @@ final class ReserveGuard {
         || append.timeOrder() == Append.TimeOrder.RAISE
         || append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY) {
       state = state == State.STREAMING ? state : State.NEEDED;
-      return true;
+      return admitReplay(link, append);
     }
+    longReplayAllowed = false;
     if (state == State.NEEDED && !(link.isReserveLow() && replica.isSpareLearner())) {
       state = State.STREAMING;
     }
@@ -89,6 +97,30 @@ final class ReserveGuard {
           .downloadSnapshot(link.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ false);
     }
     scheduleCheck();
+    return false;
+  }
+
+  void allowLongReplay() {
+    longReplayAllowed = true;
+  }
+
+  /** Replaces a long replay by a snapshot, which may be far smaller, and can be abandoned. */
+  private boolean admitReplay(PrimaryLink link, Append append) {
+    if (!append.awaitsJoin() || !link.isReserveLow()) {
+      replayedBytes = 0;
+      return true;
+    }
+    replayedBytes += append.records().stream().mapToLong(LogRecord::getSize).sum();
+    if (longReplayAllowed
+        || append.records().isEmpty()
+        || replayedBytes <= link.getReserveBytes() / REPLAY_DIVISOR
+        || replica.getLog().getCommitIndex() >= append.commitIndex()) {
+      return true;
+    }
+    state = State.NEEDED;
+    replica
+        .getTransfer()
+        .downloadSnapshot(link.getMember().nodeId(), append.primaryEpoch(), /* urgent= */ true);
     return false;
   }
 

@@ -5,4 +5,4 @@ package io.tenure.core.store;
  *
  * @param spareBytes the free space above {@code disk_reserve_bytes}, negative below it
  */
-public record DiskUsage(long usedBytes, long spareBytes) {}
+public record DiskUsage(long usedBytes, long spareBytes, long reserveBytes) {}

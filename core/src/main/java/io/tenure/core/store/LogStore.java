@@ -131,6 +131,7 @@ public interface LogStore {
   /**
    * Returns an id of the oldest read that the disk has not answered, or {@link
    * io.tenure.core.ProgressTimer#IDLE}. A read that waits for a sync or a repair does not count.
+   * The id changes whenever that read makes progress.
    */
   long getOldestReadId();
 

@@ -62,6 +62,7 @@ final class ArchiveReader implements Closeable {
     try {
       while (lastIndex >= fromIndex) {
         BlockHeader header = readHeader(location);
+        collector.countDiskRead();
         if (header.partition() != partition) {
           throw new DataDamagedException(
               "%s belongs to partition %d, not to partition %d"
@@ -92,6 +93,7 @@ final class ArchiveReader implements Closeable {
       try {
         collector.addRecords(
             decodeRecords(block.header, readPayload(block.header), fromIndex, toIndex));
+        collector.countDiskRead();
       } catch (DataDamagedException | UnreadableDataException failure) {
         throw new DamagedBlockException(block.header.location(), block.lastIndex, failure);
       }

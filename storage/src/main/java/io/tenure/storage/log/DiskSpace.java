@@ -123,7 +123,8 @@ final class DiskSpace {
   DiskUsage getUsage() {
     return new DiskUsage(
         Math.max(0, stateTotalBytes - stateFreeBytes),
-        stateFreeBytes - compactionBytes - stateReserveBytes);
+        stateFreeBytes - compactionBytes - stateReserveBytes,
+        stateReserveBytes);
   }
 
   boolean isNearlyFull() {

@@ -1,13 +1,15 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
-import io.tenure.core.state.committed.TaskTracker;
+import io.tenure.core.ProgressTimer;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.Worker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +21,10 @@ final class LogReader implements Closeable {
   private final Journal journal;
   private final BlockRepairs repairs;
   private final ArchiveReader archiveReader;
-  private final TaskTracker tasks;
   private final Worker journalWorker;
   private final Worker archiveWorker;
+  private final SequencedSet<Plan> pendingPlans = new LinkedHashSet<>();
+  private long lastPlanId;
 
   /** Where a read starts, and how it treats damage. */
   enum Mode {
@@ -40,9 +43,8 @@ final class LogReader implements Closeable {
     this.journal = journal;
     this.repairs = repairs;
     this.archiveReader = new ArchiveReader(directory);
-    this.tasks = new TaskTracker(context.workers());
-    this.journalWorker = tasks.createWorker("journal-read");
-    this.archiveWorker = tasks.createWorker("archive-read");
+    this.journalWorker = context.workers().createWorker("journal-read");
+    this.archiveWorker = context.workers().createWorker("archive-read");
   }
 
   /**
@@ -78,9 +80,11 @@ final class LogReader implements Closeable {
     long removalCount = log.removalCount;
     boolean retained = log.isRetained(startIndex);
     Worker worker = plan.readsArchive ? archiveWorker : journalWorker;
+    pendingPlans.add(plan);
     worker.submit(
         plan::runSteps,
         records -> {
+          pendingPlans.remove(plan);
           // The result describes the log at the time of the callback.
           if (log.removalCount != removalCount || log.isRetained(startIndex) != retained) {
             retry.run();
@@ -98,7 +102,11 @@ final class LogReader implements Closeable {
   }
 
   long getOldestReadId() {
-    return tasks.getOldestTaskId();
+    if (pendingPlans.isEmpty()) {
+      return ProgressTimer.IDLE;
+    }
+    Plan oldest = pendingPlans.getFirst();
+    return (oldest.id << Integer.SIZE) + oldest.collector.getDiskReadCount();
   }
 
   /** Runs {@code callback} once the reads planned so far have finished. */
@@ -121,6 +129,8 @@ final class LogReader implements Closeable {
 
   /** The steps of one read. They hold copies, so the log may change while they run. */
   private final class Plan {
+    private final long id = ++lastPlanId;
+    private final RecordCollector collector;
     private final PartitionLog log;
     private final long minIndex;
     private final long maxIndex;
@@ -139,6 +149,7 @@ final class LogReader implements Closeable {
       this.backward = backward;
       this.direction = backward ? -1 : 1;
       this.maxBytes = Math.max(1, maxBytes);
+      this.collector = new RecordCollector(backward, maxBytes);
     }
 
     void addSteps(long startIndex) {
@@ -155,7 +166,6 @@ final class LogReader implements Closeable {
     }
 
     List<LogRecord> runSteps() throws IOException {
-      RecordCollector collector = new RecordCollector(backward, maxBytes);
       try {
         for (int i = 0; i < steps.size() && !collector.isFull(); i++) {
           steps.get(i).readInto(collector);
@@ -208,7 +218,8 @@ final class LogReader implements Closeable {
       }
       int last = next - direction;
       RecordLocations range = locations.copyRange(Math.min(first, last), Math.max(first, last) + 1);
-      steps.add(collector -> collector.addRecords(range.readRecords(segment)));
+      steps.add(
+          collector -> collector.addRecords(range.readRecords(segment, collector::countDiskRead)));
       return index;
     }
   }

@@ -3,6 +3,7 @@ package io.tenure.storage.log;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Accumulates the result of one read, forward or backward, until it holds {@code maxBytes} and at
@@ -12,6 +13,7 @@ final class RecordCollector {
   private final boolean backward;
   private final List<LogRecord> records = new ArrayList<>();
   private long remainingBytes;
+  private final AtomicInteger diskReadCount = new AtomicInteger();
 
   RecordCollector(boolean backward, int maxBytes) {
     this.backward = backward;
@@ -20,6 +22,15 @@ final class RecordCollector {
 
   <T> List<T> toReadOrder(List<T> ascendingElements) {
     return backward ? ascendingElements.reversed() : ascendingElements;
+  }
+
+  void countDiskRead() {
+    diskReadCount.incrementAndGet();
+  }
+
+  /** Returns how many reads of the disk have completed so far. Thread-safe. */
+  int getDiskReadCount() {
+    return diskReadCount.get();
   }
 
   boolean isBackward() {

@@ -84,7 +84,7 @@ final class RecordLocations {
   }
 
   /** Reads all records from {@code segment}. Blocks. */
-  List<LogRecord> readRecords(JournalSegment segment) throws IOException {
+  List<LogRecord> readRecords(JournalSegment segment, Runnable onDiskRead) throws IOException {
     List<LogRecord> records = new ArrayList<>(count);
     while (records.size() < count) {
       int last = records.size();
@@ -100,6 +100,7 @@ final class RecordLocations {
               segment.name,
               segment.toOffset(startPosition),
               (int) (getEndPosition(last) - startPosition));
+      onDiskRead.run();
       for (int index = records.size(); index <= last; index++) {
         records.add(extractRecord(index, segment, content, startPosition));
       }

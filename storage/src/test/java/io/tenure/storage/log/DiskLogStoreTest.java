@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.ProgressTimer;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.RecoveredLog;
 import io.tenure.core.store.StoreCounter;
@@ -12,7 +13,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class DiskLogStoreTest {
@@ -32,6 +35,26 @@ final class DiskLogStoreTest {
     store.saveClockSample(0, new ClockSample(1, 2));
     node.simulation.runFor(Duration.ofMillis(100));
     assertThat(durableSequences).containsExactly(lastSequence);
+  }
+
+  /** Otherwise a read of many scattered blocks on a slow disk would look like a hung one. */
+  @Test
+  void changesIdOfOldestReadWithItsProgress() throws IOException {
+    DiskLogStore store = node.openStore();
+    node.appendRecords(0, 1, 100);
+    List<LogRecord> records = new ArrayList<>();
+    store.read(0, 1, 100, Integer.MAX_VALUE, records::addAll);
+    Set<Long> ids = new HashSet<>(Set.of(store.getOldestReadId()));
+
+    node.simulation.runUntil(
+        () -> {
+          ids.add(store.getOldestReadId());
+          return !records.isEmpty();
+        },
+        Duration.ofSeconds(1));
+
+    assertThat(store.getOldestReadId()).isEqualTo(ProgressTimer.IDLE);
+    assertThat(ids).hasSizeGreaterThan(2);
   }
 
   @Test

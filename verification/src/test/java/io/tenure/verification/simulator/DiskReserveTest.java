@@ -87,6 +87,48 @@ class DiskReserveTest {
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
   }
 
+  @Test
+  void neededNodeResumesFromSnapshotIfMissedRecordsDoNotFit() {
+    suspendFullNodeAndMissRecords(/* keyCount= */ 2);
+    secondaries.getLast().kill();
+
+    CompletableFuture<?> deletion = client.deleteAsync("key");
+    cluster.runUntil(deletion::isDone, Duration.ofSeconds(5));
+
+    assertThat(deletion).isCompleted();
+    assertThat(getFreeBytes()).isGreaterThan(RESERVE_BYTES / 4);
+  }
+
+  @Test
+  void shortStallLeavesSuspendedNodeSomeOfItsReserve() {
+    suspendFullNodeAndMissRecords(/* keyCount= */ 120);
+    secondaries.getLast().getDisk().setSyncStuck(true);
+    var _ = client.deleteAsync("key-0");
+
+    for (int count = 0; count < 1_000; count++) {
+      cluster.runFor(Duration.ofMillis(5));
+      assertThat(getFreeBytes()).isGreaterThan(RESERVE_BYTES / 8);
+    }
+
+    // The state is larger than the free space.
+    assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
+  }
+
+  private void suspendFullNodeAndMissRecords(int keyCount) {
+    fullNode.setFreeBytes(RESERVE_BYTES * 45 / 100);
+    cluster.runFor(SETTLE_TIME);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 120; index++) {
+      byte[] value = new byte[100_000];
+      random.nextBytes(value);
+      cluster.awaitResult(client.putAsync("key-" + index % keyCount, value));
+    }
+  }
+
+  private long getFreeBytes() {
+    return fullNode.getDisk().getTotalBytes() - fullNode.getDisk().getUsedBytes();
+  }
+
   /** The catch-up of a suspended replica is never acknowledged, and each link has few slots. */
   @Test
   void suspendedReplicasOfOtherPartitionsDelayNoJoin() {

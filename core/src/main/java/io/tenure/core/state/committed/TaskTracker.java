@@ -12,7 +12,7 @@ public final class TaskTracker implements Worker.Factory {
   private final LinkedHashSet<Long> unfinishedTaskIds = new LinkedHashSet<>();
   private long lastTaskId = ProgressTimer.IDLE;
 
-  public TaskTracker(Worker.Factory workers) {
+  TaskTracker(Worker.Factory workers) {
     this.workers = workers;
   }
 
