@@ -114,12 +114,13 @@ def test_forked_child_resumes_stream_on_own_connection(server, client):
     assert [batch.cursor for batch in batches] == ["start"]
 
 
-def test_closed_stream_ends_its_connection_beside_forked_child():
+@pytest.mark.parametrize("header", [b"", b"Connection: close\r\n"])
+def test_closed_stream_ends_its_connection_beside_forked_child(header):
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
         client = tenure.Client(f"http://127.0.0.1:{listener.getsockname()[1]}")
         opening = executor.submit(client.consume_feed, "billing")
         with listener.accept()[0] as connection:
-            connection.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n:\n\n\r\n")
+            connection.sendall(b"HTTP/1.1 200 OK\r\n%sTransfer-Encoding: chunked\r\n\r\n3\r\n:\n\n\r\n" % header)
             batches = opening.result()
             with multiprocessing.get_context("fork").Pool(1):
                 batches.close()

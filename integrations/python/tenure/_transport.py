@@ -255,9 +255,11 @@ class Transport:
                 with closing(connection):
                     self._connect(index, connection, ATTEMPT_TIMEOUT)
                     connection.sock.settimeout(STREAM_IDLE_TIMEOUT)
+                    # With `Connection: close` the response owns the descriptor, so the shutdown precedes its close.
+                    connected_socket = connection.sock
                     with (
-                        shut_down_at_exit(connection.sock),
                         self._send_request(connection, method, target, body, self._headers) as response,
+                        shut_down_at_exit(connected_socket),
                     ):
                         if response.status != 200:
                             read_json(response)

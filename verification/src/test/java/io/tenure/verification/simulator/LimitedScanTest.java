@@ -54,6 +54,15 @@ class LimitedScanTest {
     assertThat(responseCount).as("responses, which are fewer than the rows").isLessThan(20);
   }
 
+  @Test
+  void fetchesSmallDeferredValuesInFewRounds() {
+    List<String> keys = putKeys(200, _ -> 1_100);
+
+    assertThat(readPage(OPTIONS)).extracting(KeyValue::key).isEqualTo(keys.subList(0, 101));
+    assertThat(responseBytes).isLessThan(3 * PAGE_BYTES);
+    assertThat(responseCount).isLessThanOrEqualTo(4 * cluster.getNodes().size());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void returnsEveryRowOfAnySize(boolean reverse) {

@@ -50,7 +50,7 @@ public final class MergedScan<T> {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final long MAX_PAGE_BYTES = 4 << 20;
 
-  /** The deferred values that a scan with a limit on its values fetches together. */
+  /** The fewest deferred values that a scan with a limit on its values fetches together. */
   private static final int LOOKAHEAD_COUNT = 16;
 
   /** A scan may always hold this much, and does not report it to the {@link SharedMemoryLimit}. */
@@ -119,6 +119,9 @@ public final class MergedScan<T> {
 
   /** Each partition's share of {@link #roundValueBytes} in the current round. */
   private int fetchValueBytes;
+
+  /** The size of the largest value that was deferred and has since arrived, or 0. */
+  private int maxDeferredValueBytes;
 
   private long bufferedBytes;
   private long reportedBytes;
@@ -281,11 +284,18 @@ public final class MergedScan<T> {
         : addCursorsOfSameNode(scan.withLimits(scan.limit(), fetchValueBytes), cursors);
   }
 
-  /** Moves the cursors of the next deferred values to {@link #unreadCursors}. */
+  /**
+   * Moves the cursors of the next deferred values to {@link #unreadCursors}: so many that each
+   * one's share of the round is four times the largest such value so far.
+   */
   private void selectCursorsWithDeferredValues() {
+    int lookaheadCount =
+        maxDeferredValueBytes == 0
+            ? LOOKAHEAD_COUNT
+            : Math.max(LOOKAHEAD_COUNT, roundValueBytes / 4 / maxDeferredValueBytes);
     List<Cursor> skipped = new ArrayList<>();
     for (long count = 1;
-        count < remainingCount && unreadCursors.size() < LOOKAHEAD_COUNT && !readyCursors.isEmpty();
+        count < remainingCount && unreadCursors.size() < lookaheadCount && !readyCursors.isEmpty();
         count++) {
       Cursor cursor = readyCursors.remove();
       (cursor.rows.isEmpty() && !cursor.awaitsLargeValue ? unreadCursors : skipped).add(cursor);
@@ -424,6 +434,9 @@ public final class MergedScan<T> {
       fetchedRowCount++;
       fetchedBytes += row.getByteCount();
       boolean awaited = awaitedKey != null && keyOrder.compare(row.key(), awaitedKey) <= 0;
+      if (awaited) {
+        maxDeferredValueBytes = Math.max(maxDeferredValueBytes, row.valueBytes());
+      }
       if (bufferedBytes + row.getByteCount() > limitBytes && !awaited) {
         cursor.droppedKey = row.key();
         break;

@@ -24,8 +24,14 @@ final class LeaseReader {
   private final SpeculativeState state;
   private final Responder responder;
   private final LeaseSweeper sweeper;
+  private final MissedTimeSweeper missedTime;
 
-  LeaseReader(SpeculativeState state, Responder responder, LeaseSweeper sweeper) {
+  LeaseReader(
+      SpeculativeState state,
+      Responder responder,
+      LeaseSweeper sweeper,
+      MissedTimeSweeper missedTime) {
+    this.missedTime = missedTime;
     this.sweeper = sweeper;
     this.state = state;
     this.responder = responder;
@@ -51,7 +57,7 @@ final class LeaseReader {
             ? List.of()
             : List.of(
                 state.leases.describeGrant(
-                    grant, state.getTimeMicros(), LockStatus.MAX_LISTED_WAITERS)),
+                    grant, missedTime.recordShownTime(grant.lease), LockStatus.MAX_LISTED_WAITERS)),
         false);
   }
 
@@ -94,9 +100,7 @@ final class LeaseReader {
         sendPage(call, locks, true);
         return;
       }
-      locks.add(
-          state.leases.describeGrant(
-              grant, Math.min(state.getTimeMicros(), grant.lease.deadlineMicros), 0));
+      locks.add(state.leases.describeGrant(grant, missedTime.recordShownTime(grant.lease), 0));
     }
     sendPage(call, locks, false);
   }
@@ -120,7 +124,7 @@ final class LeaseReader {
     return new Result.LeaseStatus(
         leaseId,
         lease.periodMillis,
-        lease.getRemainingMillis(state.getTimeMicros()),
+        lease.getRemainingMillis(missedTime.recordShownTime(lease)),
         lease.revoked,
         lease.owner,
         keys,

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,26 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
     Sweep sweep = new Sweep(sampleMicros, provenMicros);
     sweeps.add(sweep);
     sweep.scheduleTurn();
+  }
+
+  /**
+   * Returns the time from which a reader is shown the time left of {@code lease}. It includes the
+   * missed time that has been proven. Without a proof, the reader counts as told, so a later one
+   * leaves the lease as it was shown.
+   */
+  long recordShownTime(Lease lease) {
+    long nowMicros = Math.min(state.getTimeMicros(), lease.deadlineMicros);
+    OptionalLong remainingNanos =
+        sweeps.stream()
+            .filter(sweep -> sweep.isCovered(lease))
+            .mapToLong(sweep -> sweep.getRemainingNanos(lease))
+            .min();
+    if (remainingNanos.isEmpty()) {
+      lease.statedMicros = Math.max(lease.statedMicros, nowMicros);
+      return nowMicros;
+    }
+    long remainingMicros = TimeUnit.NANOSECONDS.toMicros(Math.max(0, remainingNanos.getAsLong()));
+    return Math.max(nowMicros, lease.deadlineMicros - remainingMicros);
   }
 
   void stopSweeping() {

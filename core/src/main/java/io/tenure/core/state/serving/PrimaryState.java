@@ -67,7 +67,7 @@ public final class PrimaryState {
     sessionSweeper = new SessionSweeper(resources.loop, state, log);
     keyReader = new KeyReader(state, responder, lifecycle, sweeper);
     scanner = new KeyScanner(resources, state, responder, sweeper, leaseSweeper);
-    leaseReader = new LeaseReader(state, responder, leaseSweeper);
+    leaseReader = new LeaseReader(state, responder, leaseSweeper, missedTimeSweeper);
     polls = new GrantPolls(state, responder, unclaimedGrants, resources.loop);
 
     claimQueues =

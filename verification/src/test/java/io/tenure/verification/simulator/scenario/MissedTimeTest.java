@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R11: A and B are frozen, while the evicted C keeps running. */
 class MissedTimeTest extends ScriptedPartition {
@@ -64,6 +66,28 @@ class MissedTimeTest extends ScriptedPartition {
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
     assertThat(Duration.ofNanos(cluster.getNanos() - sendNanos).toMillis())
         .isGreaterThan(grant.remainingMillis() * 998 / 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsLeaseAtTheTimeThatWasShown(boolean proven) {
+    freezeMembers();
+    if (proven) {
+      cluster.healNetwork();
+      cluster.awaitHealthy();
+    }
+    long sendNanos = cluster.getNanos();
+    Result.LeaseStatus status =
+        (Result.LeaseStatus) submitOperation(new Operation.ShowLease(oldLock.leaseId()));
+
+    cluster.healNetwork();
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+    assertThat(Duration.ofNanos(cluster.getNanos() - sendNanos).toMillis())
+        .isBetween(status.remainingMillis() * 998 / 1000, status.remainingMillis() + 500);
+    if (proven) {
+      timeline.assertExpiredOnTime(oldLock, PERIOD);
+    }
   }
 
   private Result submitOperation(Operation operation) {
