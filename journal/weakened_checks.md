@@ -38,3 +38,5 @@ A model reviewer who wrote none of these changes checked the tables above, and f
 
 The reviewer also found a new excuse. `FeedMatchesLog` let a start from `earliest` omit whatever the store said it had deferred. `ObservedLogStore` now accepts that only after an earlier
 such start, and for records that are past the retention in true time. In runs with `retention_bytes` it still trusts the store's size.
+
+Two more cases have no strict test yet: the earlier trigger of `stale_route_gives_unknown_outcome`, whose script now shows the remaining one, and the recovery of 70 partitions within the default timeout.

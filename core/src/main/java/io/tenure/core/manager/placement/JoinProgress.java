@@ -88,9 +88,10 @@ final class JoinProgress {
       if (!neededNodeIds.get(nodeId)) {
         firstFailureNanos[nodeId] = NOT_AWAITED;
       } else if (failedNodeIds.get(nodeId)) {
-        // The failure has undone the joins since the first one.
+        // The failure has undone the joins since the first one. An earlier wait does not count,
+        // or one restart during a long move would cost the node its replicas.
         firstFailureNanos[nodeId] = Math.min(firstFailureNanos[nodeId], nowNanos);
-        awaitedSinceNanos[nodeId] = Math.min(awaitedSinceNanos[nodeId], firstFailureNanos[nodeId]);
+        awaitedSinceNanos[nodeId] = firstFailureNanos[nodeId];
       }
       if (!awaitedNodeIds.get(nodeId)) {
         awaitedSinceNanos[nodeId] = NOT_AWAITED;

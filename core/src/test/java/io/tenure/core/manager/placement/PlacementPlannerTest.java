@@ -173,6 +173,22 @@ final class PlacementPlannerTest {
     }
   }
 
+  @Test
+  void countsNoEarlierWaitForAMoveAgainstARestartedNode() {
+    PlannerFixture fixture = createFixture(8, 4);
+    fixture.refusesFirstNode = _ -> true;
+    fixture.observeChange(fixture.cluster.setLifecycle(1, NodeLifecycle.DRAINING));
+    fixture.runFor(Duration.ofSeconds(60));
+    long delayNanos = Duration.ofSeconds(60).toNanos();
+    JoinProgress progress = new JoinProgress(fixture.state);
+    assertThat(progress.findStalledNodes(delayNanos, 0).get(0)).isFalse();
+    assertThat(progress.findStalledNodes(delayNanos, 6 * delayNanos).get(0)).isTrue();
+
+    progress.onMapChanged(fixture.cluster.setLiveness(0, Liveness.DOWN));
+
+    assertThat(progress.findStalledNodes(delayNanos, 6 * delayNanos + 1).get(0)).isFalse();
+  }
+
   @ParameterizedTest(name = "joinedPartitions={0}")
   @ValueSource(ints = {0, 4})
   void replacesNodeThatKeepsFailingBeforeItIsInSync(int joinedPartitionCount) {
