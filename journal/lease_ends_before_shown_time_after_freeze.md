@@ -6,6 +6,7 @@ Found by a model tester of [the expiry by proven time](lease_ends_late_although_
 
 **Fix.** A read includes the proven time. Before a proof has arrived, the read counts as a statement of the time left, like a grant, so the proof then leaves that lease alone.
 
-**Cost.** A lease that is read between a freeze and its proof ends late by the freeze, as all did before.
+**Cost.** A lease that is read between the eviction and the proof ends late by the freeze, as all did before. I had expected only reads after the freeze to count, but the primary cannot tell when it was frozen.
+A model tester showed that as `lock_read_delays_expiry_after_freeze`, which stays open: a late end is safer than one before the time shown.
 
 **Test.** `MissedTimeTest.endsLeaseAtTheTimeThatWasShown`, for both orders.

@@ -4,6 +4,6 @@ Found by a model tester of [the limit on a page's values](http_listing_reads_eve
 
 **Cause.** Every value above a partition's share of 512 bytes was deferred, and deferred values were fetched 16 at a time, whatever their size.
 
-**Fix.** A round fetches as many as leaves each four times the largest deferred value so far. The round's limit on bytes is unchanged. The mean size would not do: small values that were never deferred would shrink the shares, and a value that is deferred twice needs a fetch of its own.
+**Fix.** A round fetches as many as leaves each four times the largest deferred value of the last round. A first version kept the largest of the whole page, so a single value of 40 KB brought the slow pages back (`one_large_value_slows_distant_listing`, found by the next tester). The round's limit on bytes is unchanged. The mean size would not do: small values that were never deferred would shrink the shares, and a value that is deferred twice needs a fetch of its own.
 
 **Test.** `LimitedScanTest.fetchesSmallDeferredValuesInFewRounds`.

@@ -5,12 +5,12 @@ although the state had 2.5 MB. That bug was older. Since that fix, a stall of 4 
 
 **Cause.** A replica that a partition needed was exempt from every check of space, in the log and in a snapshot.
 
-**Fix.** Such a replica replays at most a sixteenth of the reserve, and then takes a snapshot, which can be abandoned. An urgent snapshot above 1 MiB leaves a quarter of the reserve free.
+**Fix.** Such a replica replays at most a sixteenth of the reserve, and then takes a snapshot, which can be abandoned. An urgent snapshot above half of the free space leaves a quarter of the reserve free.
 If it has found no room for 10 s, and the partition is still blocked, the replica replays the rest of the log, because a large state may have missed little.
 
 With both scripts the longest time without a renewal was then below 1 s.
 
-**Cost.** A blocked partition whose snapshot does not fit waits 10 s longer. A snapshot that fits only in the last quarter of the reserve is not stored. A snapshot drops the replica's own history.
+**Cost.** A blocked partition whose snapshot does not fit waits 10 s longer. A snapshot drops the replica's own history.
 
 **Limit.** If neither fits and the partition stays blocked, the replay still fills the disk. Each partition has its own sixteenth, so more than eight with long logs can too.
 

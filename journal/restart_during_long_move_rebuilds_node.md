@@ -7,3 +7,5 @@ Found by a model tester of [the replacement of nodes in a crash loop](crash_loop
 **Fix.** After a failure, the time counts from the node's first failure since it was last in sync wherever it is needed.
 
 **Test.** `PlacementPlannerTest.countsNoEarlierWaitForAMoveAgainstARestartedNode`.
+
+**Still open.** The tester's script fails after this fix too. In that run the restarted node lost a replica of a partition that was itself moving, and whose fourth assigned node was in sync. Whether that is the same cause was not examined.

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotDownload extends Download {
   private static final long SPACE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** An urgent snapshot up to this size is stored whatever space is left. */
-  private static final long MAX_UNCHECKED_BYTES = 1 << 20;
-
   private final EventLoop loop;
   private final SnapshotSpace space;
   private final ReplicaRebuild rebuild;
@@ -63,7 +60,7 @@ final class SnapshotDownload extends Download {
     admitted = admitted || log.getLastIndex() == 0 || space.tryStartReplacement(this);
     boolean mayWrite = admitted || isUrgent();
     if ((mayWrite && space.tryReserveBytes(byteCount, isUrgent()))
-        || (isUrgent() && stagedBytes + byteCount <= MAX_UNCHECKED_BYTES)) {
+        || (isUrgent() && stagedBytes + byteCount <= space.getSmallSnapshotBytes())) {
       stagedBytes += byteCount;
       task.run();
     } else if (!mayWrite) {

@@ -65,6 +65,15 @@ final class SnapshotSpace {
   }
 
   /**
+   * Returns the size up to which an urgent snapshot is stored even in the last quarter of the
+   * reserve: half of the free space, and at least 1 MiB.
+   */
+  long getSmallSnapshotBytes() {
+    DiskUsage usage = logs.getStore().getDiskUsage();
+    return Math.max(1 << 20, (usage.spareBytes() + usage.reserveBytes()) / 2);
+  }
+
+  /**
    * Returns whether {@code byteCount} more bytes fit above the reserve, and counts them if so. An
    * {@code urgent} download leaves only a quarter of it, for the node's other partitions.
    */

@@ -121,6 +121,8 @@ class HttpSecurityTest {
             security.createToken(
                 "scraper", List.of("monitoring"), Instant.now().plus(Duration.ofHours(1))));
     waitUntil(() -> scraper.getStatusCode("/metrics") == 200);
+    // Each node loads the new token by itself, and the key's primary may be another one.
+    waitUntil(() -> scraper.getStatusCode("/v1/keys/jobs/1") != 401);
     scraper.expectError(403, "not_authorized", "GET", "/v1/status", "");
     scraper.expectError(403, "not_authorized", "GET", "/v1/keys/jobs/1", "");
     assertThat(scraper.getMetric("tenure_security_files_valid")).isEqualTo(1);

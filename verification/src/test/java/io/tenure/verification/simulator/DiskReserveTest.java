@@ -100,6 +100,20 @@ class DiskReserveTest {
   }
 
   @Test
+  void neededNodeStoresSmallSnapshotInTheLastQuarterOfItsReserve() {
+    suspendFullNodeAndMissRecords(/* keyCount= */ 13);
+    fullNode.setFreeBytes(RESERVE_BYTES * 24 / 100);
+    cluster.runFor(SETTLE_TIME);
+    secondaries.getLast().kill();
+
+    CompletableFuture<?> deletion = client.deleteAsync("key");
+    cluster.runUntil(deletion::isDone, Duration.ofSeconds(5));
+
+    assertThat(deletion).isCompleted();
+    assertThat(getFreeBytes()).isPositive();
+  }
+
+  @Test
   void shortStallLeavesSuspendedNodeSomeOfItsReserve() {
     suspendFullNodeAndMissRecords(/* keyCount= */ 120);
     secondaries.getLast().getDisk().setSyncStuck(true);

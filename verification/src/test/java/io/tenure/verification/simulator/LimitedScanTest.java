@@ -14,6 +14,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pages of an HTTP listing of 256 partitions. */
@@ -54,13 +55,14 @@ class LimitedScanTest {
     assertThat(responseCount).as("responses, which are fewer than the rows").isLessThan(20);
   }
 
-  @Test
-  void fetchesSmallDeferredValuesInFewRounds() {
-    List<String> keys = putKeys(200, _ -> 1_100);
+  @ParameterizedTest
+  @CsvSource({"1100, 4", "7000, 5"})
+  void fetchesSmallDeferredValuesInFewRounds(int firstValueBytes, int maxRoundCount) {
+    List<String> keys = putKeys(200, index -> index == 0 ? firstValueBytes : 1_100);
 
     assertThat(readPage(OPTIONS)).extracting(KeyValue::key).isEqualTo(keys.subList(0, 101));
     assertThat(responseBytes).isLessThan(3 * PAGE_BYTES);
-    assertThat(responseCount).isLessThanOrEqualTo(4 * cluster.getNodes().size());
+    assertThat(responseCount).isLessThanOrEqualTo(maxRoundCount * cluster.getNodes().size());
   }
 
   @ParameterizedTest

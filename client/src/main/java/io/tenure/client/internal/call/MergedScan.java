@@ -120,7 +120,7 @@ public final class MergedScan<T> {
   /** Each partition's share of {@link #roundValueBytes} in the current round. */
   private int fetchValueBytes;
 
-  /** The size of the largest value that was deferred and has since arrived, or 0. */
+  /** The size of the largest deferred value that the last round has fetched, or 0. */
   private int maxDeferredValueBytes;
 
   private long bufferedBytes;
@@ -286,13 +286,14 @@ public final class MergedScan<T> {
 
   /**
    * Moves the cursors of the next deferred values to {@link #unreadCursors}: so many that each
-   * one's share of the round is four times the largest such value so far.
+   * one's share of the round is four times the largest such value of the last round.
    */
   private void selectCursorsWithDeferredValues() {
     int lookaheadCount =
         maxDeferredValueBytes == 0
             ? LOOKAHEAD_COUNT
             : Math.max(LOOKAHEAD_COUNT, roundValueBytes / 4 / maxDeferredValueBytes);
+    maxDeferredValueBytes = 0;
     List<Cursor> skipped = new ArrayList<>();
     for (long count = 1;
         count < remainingCount && unreadCursors.size() < lookaheadCount && !readyCursors.isEmpty();
