@@ -57,7 +57,14 @@ final class HistoryDownload extends Download {
           if (stored) {
             counters.increment(Counters.Event.HISTORY_CHUNKS_COPIED);
             repair.handleChunkStored(source);
-            completeChunk();
+            if (store.getFirstIndex(partition) - 1
+                == chunk.history().getFirst().getPreviousIndex()) {
+              completeChunk();
+            } else {
+              // The next chunk would not adjoin the log.
+              end();
+              repair.restartDownload();
+            }
           } else {
             end();
             repair.handleChunkRefused();

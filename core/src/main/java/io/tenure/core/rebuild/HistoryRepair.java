@@ -157,6 +157,12 @@ final class HistoryRepair {
     limitedBySpace = false;
   }
 
+  /** Continues before the records that the log had kept beyond a gap, which any source may have. */
+  void restartDownload() {
+    exhaustedSources.clear();
+    endDownload(0);
+  }
+
   void handleChunkRefused() {
     limitedBySpace = true;
     endDownload(RETRY_NANOS);

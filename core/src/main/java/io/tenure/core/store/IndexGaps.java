@@ -38,6 +38,11 @@ public final class IndexGaps {
     }
   }
 
+  /** Forgets the records that cover an index from {@code fromIndex} to {@code toIndex}. */
+  public void removeRange(long fromIndex, long toIndex) {
+    gaps.removeIf(gap -> gap.nextIndex >= fromIndex && gap.previousIndex < toIndex);
+  }
+
   /** Returns how many indexes after {@code afterIndex}, up to {@code toIndex}, have no record. */
   public long countSkipped(long afterIndex, long toIndex) {
     long count = 0;

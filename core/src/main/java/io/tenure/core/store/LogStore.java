@@ -123,7 +123,7 @@ public interface LogStore {
 
   /**
    * Like {@link #readBackward}, for another replica. It ends at damage instead of waiting, and also
-   * reads the intact records before damage that awaits its repair.
+   * reads the intact records before damage that awaits its repair or copy.
    */
   void readIntactBackward(
       int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback);
@@ -140,7 +140,8 @@ public interface LogStore {
 
   /**
    * Adds committed {@code records} that end just before the first index. A crash may lose them. The
-   * new base has primary epoch 0.
+   * new base has primary epoch 0. If they reach the intact records before a lost part of the log,
+   * those are retained again instead, so the first index can differ from that of {@code records}.
    *
    * @param callback gets false if they no longer adjoin the log, or retention has no room for them
    */

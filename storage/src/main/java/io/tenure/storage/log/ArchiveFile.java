@@ -38,35 +38,35 @@ record ArchiveFile(
    *
    * @param failure why the stored index is unusable, if {@code blocks} were rebuilt and so lack
    *     their reset counts
+   * @param endOffset where {@code blocks} end, which is before the index if a block is damaged too
    */
-  record Index(List<ArchiveBlock> blocks, @Nullable IOException failure) {}
-
-  /**
-   * Reads the index, or else rebuilds it from the blocks. Blocks.
-   *
-   * @throws DataDamagedException if both the index and a block are damaged
-   */
-  Index readIndex(LogDirectory directory) throws IOException {
-    try {
-      return new Index(readStoredIndex(directory), null);
-    } catch (DataDamagedException | UnreadableDataException failure) {
-      try {
-        return new Index(ArchiveReader.rebuildIndex(directory, this), failure);
-      } catch (DataDamagedException blockDamage) {
-        failure.addSuppressed(blockDamage);
-        throw failure;
-      }
+  record Index(List<ArchiveBlock> blocks, @Nullable IOException failure, int endOffset) {
+    boolean lacksBlocksOf(ArchiveFile file) {
+      return endOffset < file.indexOffset;
     }
   }
 
-  /** Returns the description of this file with {@code index} as its encoded index. */
-  ArchiveFile withIndex(byte[] index) {
+  /** Reads the index, or else rebuilds it from the blocks up to the first damaged one. Blocks. */
+  Index readIndex(LogDirectory directory) throws IOException {
+    try {
+      return new Index(readStoredIndex(directory), null, indexOffset);
+    } catch (DataDamagedException | UnreadableDataException failure) {
+      Index index = ArchiveReader.rebuildIndex(directory, this, failure);
+      if (index.lacksBlocksOf(this) && failure instanceof UnreadableDataException) {
+        throw failure;
+      }
+      return index;
+    }
+  }
+
+  /** Returns the description of this file with the encoded {@code index} at {@code offset}. */
+  ArchiveFile withIndex(int offset, byte[] index) {
     return new ArchiveFile(
         id,
         prepended,
         newestRecordNanos,
-        indexOffset + index.length,
-        indexOffset,
+        offset + index.length,
+        offset,
         Checksums.computeChecksum(index, 0, index.length));
   }
 

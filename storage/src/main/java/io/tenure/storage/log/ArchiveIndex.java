@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A later block overrides the indexes of an earlier one, so adding the blocks of all files in
  * order of file id rebuilds the index.
+ *
+ * <p>After the loss of a file, extents can precede the log's base. They serve peers, and are
+ * retained again once the records between them and the base have been copied.
  */
 final class ArchiveIndex {
   private static final int MAX_EXTENT_BLOCKS = 16;
@@ -18,6 +21,7 @@ final class ArchiveIndex {
 
   private final List<Extent> extents = new ArrayList<>();
   private final IndexGaps gaps = new IndexGaps();
+  private final EpochRanges epochs = new EpochRanges();
 
   /**
    * The retained part of a chain of blocks.
@@ -64,11 +68,26 @@ final class ArchiveIndex {
     return gaps;
   }
 
-  void appendBlock(ArchiveBlock block) {
+  EpochRanges getEpochs() {
+    return epochs;
+  }
+
+  /** Adds the next block of a file. A prepended file's blocks come in descending order. */
+  void addBlock(ArchiveBlock block, boolean prepended) {
+    if (prepended) {
+      prependBlock(block);
+    } else {
+      appendBlock(block);
+    }
+    gaps.addRecord(block.firstIndex() - 1, block.firstIndex() + block.skippedCount());
+    epochs.setEpoch(block.firstIndex(), block.getLastIndex(), block.primaryEpoch());
+  }
+
+  private void appendBlock(ArchiveBlock block) {
     removeFrom(block.firstIndex());
-    addGap(block);
     if (block.previousLocation() != ArchiveBlock.NO_LOCATION
-        && block.previousLocation() == getChainLocation()) {
+        && block.previousLocation() == getChainLocation()
+        && extents.getLast().lastIndex == block.firstIndex() - 1) {
       Extent last = extents.getLast();
       if (last.blockCount < MAX_EXTENT_BLOCKS && last.rawBytes < MAX_EXTENT_BYTES) {
         extents.set(
@@ -87,14 +106,9 @@ final class ArchiveIndex {
     extents.add(new Extent(block));
   }
 
-  void prependBlock(ArchiveBlock block) {
-    removeThrough(block.getLastIndex());
-    extents.addFirst(new Extent(block));
-    addGap(block);
-  }
-
-  private void addGap(ArchiveBlock block) {
-    gaps.addRecord(block.firstIndex() - 1, block.firstIndex() + block.skippedCount());
+  private void prependBlock(ArchiveBlock block) {
+    removeRange(block.firstIndex(), block.getLastIndex());
+    extents.add(countStartingBefore(block.firstIndex()), new Extent(block));
   }
 
   /** Returns the location to which the next appended block links. */
@@ -105,25 +119,52 @@ final class ArchiveIndex {
   }
 
   void removeFrom(long fromIndex) {
-    if (extents.isEmpty() || extents.getLast().lastIndex < fromIndex) {
-      return;
-    }
-    gaps.removeFrom(fromIndex);
-    extents.subList(countStartingBefore(fromIndex), extents.size()).clear();
-    if (!extents.isEmpty()) {
-      Extent last = extents.removeLast();
-      extents.add(last.withRange(last.firstIndex, Math.min(last.lastIndex, fromIndex - 1), true));
+    if (!extents.isEmpty() && extents.getLast().lastIndex >= fromIndex) {
+      removeRange(fromIndex, extents.getLast().lastIndex);
+      if (!extents.isEmpty()) {
+        Extent last = extents.removeLast();
+        extents.add(last.withRange(last.firstIndex, last.lastIndex, true));
+      }
     }
   }
 
   void removeThrough(long toIndex) {
-    gaps.removeThrough(toIndex);
-    int count = countStartingBefore(toIndex + 1);
-    if (count > 0 && extents.get(count - 1).lastIndex > toIndex) {
-      Extent first = extents.get(--count);
-      extents.set(count, first.withRange(toIndex + 1, first.lastIndex, first.truncated));
+    removeRange(0, toIndex);
+  }
+
+  /** Removes the records up to {@code toIndex} whose epoch differs from {@code expected}. */
+  void removeOtherEpochs(EpochRanges expected, long toIndex) {
+    for (EpochRanges.Range range : epochs.listDifferences(expected)) {
+      if (range.firstIndex() <= toIndex) {
+        removeRange(range.firstIndex(), Math.min(range.lastIndex(), toIndex));
+      }
     }
-    extents.subList(0, count).clear();
+  }
+
+  private void removeRange(long fromIndex, long toIndex) {
+    gaps.removeRange(fromIndex, toIndex);
+    epochs.setEpoch(fromIndex, toIndex, EpochRanges.NO_EPOCH);
+    List<Extent> overlapping =
+        extents.subList(
+            countStartingBefore(fromIndex + 1) - (hasIndex(fromIndex) ? 1 : 0),
+            countStartingBefore(toIndex + 1));
+    if (overlapping.isEmpty()) {
+      return;
+    }
+    Extent first = overlapping.getFirst();
+    Extent last = overlapping.getLast();
+    overlapping.clear();
+    if (first.firstIndex < fromIndex) {
+      overlapping.add(first.withRange(first.firstIndex, fromIndex - 1, true));
+    }
+    if (last.lastIndex > toIndex) {
+      overlapping.add(last.withRange(toIndex + 1, last.lastIndex, last.truncated));
+    }
+  }
+
+  boolean hasIndex(long index) {
+    int count = countStartingBefore(index + 1);
+    return count > 0 && extents.get(count - 1).lastIndex >= index;
   }
 
   /** Returns the extent that holds the retained {@code index}. */
@@ -146,41 +187,16 @@ final class ArchiveIndex {
     return null;
   }
 
-  /** Returns the last index of the last extent whose chain passes through {@code fileId}, or 0. */
-  long getLastDependentIndex(int fileId) {
-    for (Extent extent : extents.reversed()) {
-      if (extent.passesThrough(fileId)) {
-        return extent.lastIndex;
-      }
-    }
-    return 0;
-  }
-
   /** Returns the highest index up to {@code lastIndex} that no extent holds. */
   long getLastMissingIndex(long lastIndex) {
     long index = lastIndex;
-    for (Extent extent : extents.reversed()) {
-      if (extent.lastIndex != index) {
+    for (Extent extent : extents.subList(0, countStartingBefore(lastIndex + 1)).reversed()) {
+      if (extent.lastIndex < index) {
         break;
       }
       index = extent.firstIndex - 1;
     }
     return index;
-  }
-
-  /**
-   * Returns whether the extents hold exactly the records after {@code baseIndex} up to {@code
-   * lastIndex}.
-   */
-  boolean coversRange(long baseIndex, long lastIndex) {
-    long previousIndex = baseIndex;
-    for (Extent extent : extents) {
-      if (extent.firstIndex != previousIndex + 1) {
-        return false;
-      }
-      previousIndex = extent.lastIndex;
-    }
-    return previousIndex == lastIndex;
   }
 
   private int countStartingBefore(long index) {

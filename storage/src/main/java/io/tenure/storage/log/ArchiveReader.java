@@ -117,20 +117,22 @@ final class ArchiveReader implements Closeable {
   }
 
   /**
-   * Returns the index of {@code file} without reset counts, from its blocks.
+   * Returns the index of {@code file} without reset counts, from its blocks up to the first damaged
+   * one.
    *
-   * @throws DataDamagedException unless intact blocks fill the file up to its index
+   * @param failure why the stored index is unusable
    */
-  static List<ArchiveBlock> rebuildIndex(LogDirectory directory, ArchiveFile file)
-      throws IOException {
+  static ArchiveFile.Index rebuildIndex(
+      LogDirectory directory, ArchiveFile file, IOException failure) throws IOException {
     List<ArchiveBlock> blocks = new ArrayList<>();
+    int offset = FileHeader.FIXED_BYTES;
     try (ArchiveReader reader = new ArchiveReader(directory)) {
-      for (int offset = FileHeader.FIXED_BYTES; offset < file.indexOffset(); ) {
+      while (offset < file.indexOffset()) {
         BlockHeader header = reader.readHeader(ArchiveBlock.toLocation(file.id(), offset));
         List<LogRecord> records =
             reader.decodeRecords(header, reader.readPayload(header), 0, Long.MAX_VALUE);
-        offset += BlockHeader.BYTES + header.storedBytes();
-        if (records.isEmpty() || offset > file.indexOffset()) {
+        int endOffset = offset + BlockHeader.BYTES + header.storedBytes();
+        if (records.isEmpty() || endOffset > file.indexOffset()) {
           throw new DataDamagedException(header.describe() + " is empty or overlaps the index");
         }
         blocks.add(
@@ -144,9 +146,12 @@ final class ArchiveReader implements Closeable {
                 header.rawBytes(),
                 header.location(),
                 header.previousLocation()));
+        offset = endOffset;
       }
+    } catch (DataDamagedException blockDamage) {
+      failure.addSuppressed(blockDamage);
     }
-    return blocks;
+    return new ArchiveFile.Index(blocks, failure, offset);
   }
 
   void closeFile(int fileId) throws IOException {

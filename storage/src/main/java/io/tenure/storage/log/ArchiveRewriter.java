@@ -64,14 +64,18 @@ final class ArchiveRewriter {
     return Arrays.copyOf(output.toByteArray(), maxBytes);
   }
 
-  /** Makes {@code blocks} the index of {@code file}, and returns its new description. Blocks. */
+  /**
+   * Replaces the end of {@code file} from {@code offset} by the index {@code blocks}, and returns
+   * its new description. Blocks.
+   */
   static ArchiveFile replaceIndex(
-      LogDirectory directory, ArchiveFile file, List<ArchiveBlock> blocks) throws IOException {
+      LogDirectory directory, ArchiveFile file, int offset, List<ArchiveBlock> blocks)
+      throws IOException {
     ByteWriter writer = new ByteWriter();
     writer.writeList(blocks, ArchiveBlock::encode);
     byte[] index = writer.toByteArray();
-    ArchiveFile repaired = file.withIndex(index);
-    long location = ArchiveBlock.toLocation(file.id(), file.indexOffset());
+    ArchiveFile repaired = file.withIndex(offset, index);
+    long location = ArchiveBlock.toLocation(file.id(), offset);
     replaceBlocks(directory, repaired, new TreeMap<>(Map.of(location, index)));
     return repaired;
   }

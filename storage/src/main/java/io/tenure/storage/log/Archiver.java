@@ -1,18 +1,20 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
-import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Worker;
 import io.tenure.storage.FileHeader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Runs the archive's jobs one at a time and in rotation: archive a segment, write prepended
@@ -307,19 +309,44 @@ final class Archiver {
 
   /** Passes the index of {@code file} to {@code callback}, or ends the job if it is damaged. */
   private void readIndex(ArchiveFile file, Consumer<List<ArchiveBlock>> callback) {
-    worker.<Runnable>submit(
-        () -> {
-          try {
-            ArchiveFile.Index index = file.readIndex(directory);
-            return () -> callback.accept(damage.acceptIndex(file, index));
-          } catch (DataDamagedException failure) {
-            return () -> {
-              damage.reportFile(file, failure);
-              abortJob();
-            };
+    worker.submit(
+        () -> file.readIndex(directory),
+        index -> {
+          if (index.lacksBlocksOf(file)) {
+            reindexFiles(0, new HashMap<>());
+          } else {
+            callback.accept(damage.acceptIndex(file, index));
           }
-        },
-        Runnable::run);
+        });
+  }
+
+  /**
+   * Rebuilds the logs' indexes as a start does, because their chains can pass through lost blocks.
+   * Ends the job.
+   *
+   * @param indexesByPartition the result for the files up to {@code previousFileId}
+   */
+  private void reindexFiles(int previousFileId, Map<Integer, ArchiveIndex> indexesByPartition) {
+    Function<PartitionLog, ArchiveIndex> indexSelector =
+        log -> indexesByPartition.computeIfAbsent(log.partition, _ -> new ArchiveIndex());
+    Map.Entry<Integer, ArchiveFile> next = retention.getFilesById().higherEntry(previousFileId);
+    if (next != null) {
+      ArchiveFile file = next.getValue();
+      worker.submit(
+          () -> file.readIndex(directory),
+          index -> {
+            table.indexBlocks(file, damage.acceptIndex(file, index), indexSelector);
+            reindexFiles(file.id(), indexesByPartition);
+          });
+      return;
+    }
+    for (PartitionLog log : table.getLogs()) {
+      EpochRanges epochs = log.archiveIndex.getEpochs();
+      log.archiveIndex = indexSelector.apply(log);
+      log.removalCount++;
+      damage.markGaps(log, epochs);
+    }
+    abortJob();
   }
 
   private boolean dropDamagedHistory() {
@@ -327,12 +354,18 @@ final class Archiver {
       saveManifest(this::finishJob);
       return true;
     }
-    ArchiveFile file = damage.takeUnusedFile();
-    if (file == null) {
+    ArchiveDamage.DamagedFile damaged = damage.findReleasedFile();
+    if (damaged == null) {
       return false;
     }
-    retention.removeFile(file);
-    deleteFile(file);
+    if (damaged.blocks().isEmpty()) {
+      retention.removeFile(damaged.file());
+      deleteFile(damaged.file());
+    } else if (space.isFull()) {
+      return false;
+    } else {
+      replaceIndex(damaged.file(), damaged.endOffset(), damaged.blocks());
+    }
     return true;
   }
 
@@ -381,7 +414,7 @@ final class Archiver {
         });
     ArchiveFile rebuilt = retention.getFilesById().get(damage.findRebuiltIndexFileId());
     if (rebuilt != null && !space.isFull()) {
-      readIndex(rebuilt, blocks -> replaceIndex(rebuilt, blocks));
+      readIndex(rebuilt, blocks -> replaceIndex(rebuilt, rebuilt.indexOffset(), blocks));
       return true;
     }
     ArchiveFile unverified = retention.getFilesById().get(repairs.findUnverifiedFileId());
@@ -412,10 +445,10 @@ final class Archiver {
   }
 
   /** After a crash before the manifest has the new checksum, the index is rebuilt again. */
-  private void replaceIndex(ArchiveFile file, List<ArchiveBlock> blocks) {
+  private void replaceIndex(ArchiveFile file, int offset, List<ArchiveBlock> blocks) {
     space.submitWrite(
         worker,
-        () -> ArchiveRewriter.replaceIndex(directory, file, blocks),
+        () -> ArchiveRewriter.replaceIndex(directory, file, offset, blocks),
         repaired -> {
           retention.removeFile(file);
           retention.addFile(repaired);
@@ -436,7 +469,8 @@ final class Archiver {
             List.copyOf(retention.getFilesById().values()),
             marker,
             table.encodeSnapshot(),
-            FileHeader.FORMAT_VERSION);
+            FileHeader.FORMAT_VERSION,
+            table.encodeEpochs());
     journal.getBuffer().writeEnum(EntryType.SNAPSHOT_MARKER);
     journal.getBuffer().writeLong(marker);
     journal.requestSync(() -> writeManifest(manifest, onDurable));

@@ -20,6 +20,11 @@ final class HistoryBuffer {
   private final Retention retention;
   private final int flushBytes;
   private final List<Runnable> delayedCallbacks = new ArrayList<>();
+
+  /** The callbacks of records that close a gap in their log. They run after the next flush. */
+  private final List<Runnable> gapCallbacks = new ArrayList<>();
+
+  private final List<Runnable> flushingGapCallbacks = new ArrayList<>();
   private long bufferedBytes;
   private long flushingBytes;
   private int idleTickCount;
@@ -36,14 +41,19 @@ final class HistoryBuffer {
 
   /**
    * Implements {@link LogStore#prependHistory}. While the buffer is full, {@code callback} waits
-   * for the next flush to start.
+   * for the next flush to start. Records that the archive still has before a gap are not added.
    */
-  void addRecords(PartitionLog log, List<LogRecord> records, Consumer<Boolean> callback) {
+  void addRecords(PartitionLog log, List<LogRecord> copied, Consumer<Boolean> callback) {
+    List<LogRecord> records = new ArrayList<>();
     long byteCount = 0;
     long expectedIndex = log.getFirstIndex() - 1;
     boolean adjoining = log.damagedIndex == 0;
-    for (LogRecord record : records.reversed()) {
+    for (LogRecord record : copied.reversed()) {
       adjoining &= record.getIndex() == expectedIndex;
+      if (log.archiveIndex.hasIndex(expectedIndex)) {
+        break;
+      }
+      records.add(record);
       expectedIndex = record.getPreviousIndex();
       byteCount += record.getSize();
     }
@@ -51,16 +61,18 @@ final class HistoryBuffer {
         records.isEmpty()
             ? 0
             : RecordRun.computeAgeNanos(
-                log.getTimeMicros(loop.getNanos()), records.getLast().getTimeMicros());
+                log.getTimeMicros(loop.getNanos()), records.getFirst().getTimeMicros());
     if (!adjoining
         || !retention.acceptsHistory(flushingBytes + bufferedBytes + byteCount, ageNanos)) {
       loop.execute(() -> callback.accept(false));
       return;
     }
-    log.pendingHistory.addAll(records.reversed());
+    log.pendingHistory.addAll(records);
     bufferedBytes += byteCount;
     idleTickCount = 0;
-    delayedCallbacks.add(() -> callback.accept(true));
+    log.lowerBase();
+    boolean closesGap = !log.pendingHistory.isEmpty() && log.archiveIndex.hasIndex(expectedIndex);
+    (closesGap ? gapCallbacks : delayedCallbacks).add(() -> callback.accept(true));
     if (bufferedBytes < flushBytes) {
       releaseCallbacks();
     }
@@ -71,13 +83,17 @@ final class HistoryBuffer {
   }
 
   boolean isFlushDue() {
-    return bufferedBytes >= flushBytes || (bufferedBytes > 0 && idleTickCount > 1);
+    return bufferedBytes >= flushBytes
+        || !gapCallbacks.isEmpty()
+        || (bufferedBytes > 0 && idleTickCount > 1);
   }
 
   /** Returns the buffered records, which stay readable in memory until {@link #completeFlush}. */
   List<Chunk> startFlush() {
     flushingBytes = bufferedBytes;
     bufferedBytes = 0;
+    flushingGapCallbacks.addAll(gapCallbacks);
+    gapCallbacks.clear();
     releaseCallbacks();
     return table.getLogs().stream()
         .filter(log -> !log.pendingHistory.isEmpty())
@@ -91,11 +107,16 @@ final class HistoryBuffer {
       if (chunk.log.resetCount == chunk.resetCount) {
         chunk.log.pendingHistory.subList(0, chunk.records.size()).clear();
         chunk.log.base = new LogPosition(0, chunk.records.getFirst().getPreviousIndex());
+        chunk.log.lowerBase();
       }
     }
+    flushingGapCallbacks.forEach(loop::execute);
+    flushingGapCallbacks.clear();
   }
 
   void abortFlush() {
+    gapCallbacks.addAll(flushingGapCallbacks);
+    flushingGapCallbacks.clear();
     bufferedBytes += flushingBytes;
     flushingBytes = 0;
   }

@@ -70,9 +70,7 @@ final class LogReader implements Closeable {
     Plan plan =
         new Plan(
             log,
-            Math.max(
-                fromIndex,
-                mode == Mode.INTACT_BACKWARD ? log.getFirstStoredIndex() : log.getFirstIndex()),
+            Math.max(fromIndex, mode == Mode.INTACT_BACKWARD ? 1 : log.getFirstIndex()),
             Math.min(toIndex, durableIndex),
             backward,
             maxBytes);
@@ -155,12 +153,14 @@ final class LogReader implements Closeable {
     void addSteps(long startIndex) {
       long index = startIndex;
       while (needsRecord(index)) {
-        if (index <= log.base.index()) {
+        if (log.isPending(index)) {
           index = addMemoryStep(index);
-        } else if (index <= log.archivedIndex) {
+        } else if (index > log.archivedIndex) {
+          index = addJournalStep(index);
+        } else if (log.archiveIndex.hasIndex(index)) {
           index = addArchiveStep(index);
         } else {
-          index = addJournalStep(index);
+          return;
         }
       }
     }

@@ -10,8 +10,11 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,17 +68,44 @@ final class LogTable {
    * Adds the {@code blocks} of {@code file} to the logs that were not reset since it was written.
    */
   void indexBlocks(ArchiveFile file, List<ArchiveBlock> blocks) {
+    indexBlocks(file, blocks, log -> log.archiveIndex);
+  }
+
+  /** Adds the blocks to the index that {@code indexSelector} returns for their log. */
+  void indexBlocks(
+      ArchiveFile file,
+      List<ArchiveBlock> blocks,
+      Function<PartitionLog, ArchiveIndex> indexSelector) {
     for (ArchiveBlock block : file.prepended() ? blocks.reversed() : blocks) {
       PartitionLog log = getLog(block.partition());
-      if (log.resetCount != block.resetCount()) {
-        continue;
-      }
-      if (file.prepended()) {
-        log.archiveIndex.prependBlock(block);
-      } else {
-        log.archiveIndex.appendBlock(block);
+      if (log.resetCount == block.resetCount()) {
+        indexSelector.apply(log).addBlock(block, file.prepended());
       }
     }
+  }
+
+  byte[] encodeEpochs() {
+    ByteWriter writer = new ByteWriter();
+    for (PartitionLog log : logs) {
+      writer.writeVarInt(log.partition);
+      writer.writeVarLong(log.resetCount);
+      log.archiveIndex.getEpochs().encode(writer);
+    }
+    return writer.toByteArray();
+  }
+
+  /** Returns the result of {@link #encodeEpochs} for the logs that were not reset since. */
+  Map<Integer, EpochRanges> decodeEpochs(ByteReader reader) {
+    Map<Integer, EpochRanges> epochsByPartition = new HashMap<>();
+    while (reader.getRemaining() > 0) {
+      PartitionLog log = getLog(decodePartition(reader));
+      long resetCount = reader.readVarLong();
+      EpochRanges epochs = EpochRanges.decode(reader);
+      if (resetCount == log.resetCount) {
+        epochsByPartition.put(log.partition, epochs);
+      }
+    }
+    return epochsByPartition;
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.List;
  * @param snapshot the encoded {@link LogTable}
  * @param snapshotVersion the format version of {@code snapshot}, which an upgrade does not
  *     re-encode
+ * @param epochs each log's {@link EpochRanges} at the snapshot; empty if an earlier build wrote it
  */
 @SuppressWarnings("ArrayRecordComponent") // Manifests are never compared.
 record Manifest(
@@ -21,10 +22,11 @@ record Manifest(
     List<ArchiveFile> files,
     long marker,
     byte[] snapshot,
-    int snapshotVersion) {
+    int snapshotVersion,
+    byte[] epochs) {
   /** The manifest of a new store, which has no snapshot. */
   static final Manifest INITIAL =
-      new Manifest(1, List.of(), 0, new byte[0], FileHeader.FORMAT_VERSION);
+      new Manifest(1, List.of(), 0, new byte[0], FileHeader.FORMAT_VERSION, new byte[0]);
 
   void encode(ByteWriter writer) {
     writer.writeVarInt(firstGeneration);
@@ -32,6 +34,7 @@ record Manifest(
     writer.writeLong(marker);
     writer.writeBytes(snapshot);
     writer.writeVarInt(snapshotVersion);
+    writer.writeBytes(epochs);
   }
 
   static Manifest decode(ByteReader reader, int formatVersion) {
@@ -40,6 +43,7 @@ record Manifest(
         reader.readList(ArchiveFile::decode),
         reader.readLong(),
         reader.readBytes(),
-        formatVersion == 1 ? 1 : reader.readVarInt());
+        formatVersion == 1 ? 1 : reader.readVarInt(),
+        reader.getRemaining() == 0 ? new byte[0] : reader.readBytes());
   }
 }

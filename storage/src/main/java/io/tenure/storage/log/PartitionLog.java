@@ -22,7 +22,7 @@ final class PartitionLog {
 
   final int partition;
   final RecordLocations journalRecords = new RecordLocations();
-  final ArchiveIndex archiveIndex = new ArchiveIndex();
+  ArchiveIndex archiveIndex = new ArchiveIndex();
   private final IndexGaps journalGaps = new IndexGaps();
 
   /** Prepended records that are only in memory, in descending order from the base. */
@@ -174,10 +174,32 @@ final class PartitionLog {
     }
   }
 
-  /** Removes the records up to {@code newBase}, which are archived and checkpointed. */
+  /** Removes the records up to {@code position}, which are archived and checkpointed. */
+  void removeThrough(LogPosition position, long newBaseNanos) {
+    archiveIndex.removeThrough(position.index());
+    removalCount++;
+    if (position.index() > base.index()) {
+      advanceBase(position, newBaseNanos);
+    }
+  }
+
+  /** Retains the archived records again that adjoin the base, once a copy has closed the gap. */
+  void lowerBase() {
+    long index = archiveIndex.getLastMissingIndex(base.index());
+    if (index < base.index() && pendingHistory.isEmpty()) {
+      base = new LogPosition(0, index);
+    }
+  }
+
+  boolean isPending(long index) {
+    return index <= base.index()
+        && !pendingHistory.isEmpty()
+        && index > pendingHistory.getLast().getPreviousIndex();
+  }
+
+  /** Ends the retention of the checkpointed records up to {@code newBase}. */
   void advanceBase(LogPosition newBase, long newBaseNanos) {
     pendingHistory.clear();
-    archiveIndex.removeThrough(newBase.index());
     if (damagedIndex <= newBase.index()) {
       damagedIndex = 0;
     }

@@ -2,12 +2,14 @@ package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -159,25 +161,27 @@ final class Recovery {
   }
 
   private void recoverArchive(Manifest manifest) throws IOException {
+    Map<Integer, EpochRanges> epochsByPartition =
+        table.decodeEpochs(new ByteReader(manifest.epochs()));
+    boolean hasEpochs = manifest.epochs().length > 0;
     boolean damaged = false;
     for (ArchiveFile file : manifest.files()) {
       unusedNames.remove(ArchiveFile.formatName(file.id()));
-      try {
-        table.indexBlocks(file, damage.acceptIndex(file, file.readIndex(directory)));
-      } catch (DataDamagedException failure) {
+      table.indexBlocks(file, damage.acceptIndex(file, file.readIndex(directory)));
+      damaged |= damage.isDamaged(file);
+      if (damage.isDamaged(file) && !hasEpochs) {
         // Earlier files may hold truncated records that only this file replaced.
         table.getLogs().forEach(log -> log.archiveIndex.removeFrom(0));
-        damage.reportFile(file, failure);
-        damaged = true;
       }
       archiveFiles.add(file);
     }
     for (PartitionLog log : table.getLogs()) {
+      EpochRanges epochs = epochsByPartition.getOrDefault(log.partition, new EpochRanges());
       log.archiveIndex.removeFrom(log.archivedIndex + 1);
-      log.archiveIndex.removeThrough(log.base.index());
+      log.archiveIndex.removeOtherEpochs(epochs, log.base.index());
       if (damaged) {
-        damage.markDamaged(log, log.archiveIndex.getLastMissingIndex(log.archivedIndex));
-      } else if (!log.archiveIndex.coversRange(log.base.index(), log.archivedIndex)) {
+        damage.markGaps(log, hasEpochs ? epochs : log.archiveIndex.getEpochs());
+      } else if (log.archiveIndex.getLastMissingIndex(log.archivedIndex) > log.base.index()) {
         throw new DataDamagedException(
             "partition %d: the archive lacks records between index %d and %d"
                 .formatted(log.partition, log.base.index() + 1, log.archivedIndex));

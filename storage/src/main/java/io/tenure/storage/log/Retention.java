@@ -263,7 +263,7 @@ final class Retention {
       return false;
     }
     basesByPartition.forEach(
-        (partition, base) -> table.getLog(partition).advanceBase(base, file.newestRecordNanos()));
+        (partition, base) -> table.getLog(partition).removeThrough(base, file.newestRecordNanos()));
     if (early) {
       reachedLimitBytes = computeLimitBytes();
       context.counters().increment(Counters.Event.EARLY_HISTORY_DELETIONS);
@@ -274,7 +274,7 @@ final class Retention {
 
   void removeFile(ArchiveFile file) {
     pinsByFileId.remove(file.id());
-    damage.forgetRebuiltIndex(file.id());
+    damage.forgetFile(file.id());
     filesById.remove(file.id());
     filesByAge.remove(file);
     totalBytes -= file.fileBytes();

@@ -167,6 +167,33 @@ final class DamageDetectionTest {
     assertThat(failures).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsBlocksBeforeDamagedEndOfFile(boolean stopped) throws IOException {
+    node.settings.scrubInterval = Duration.ofSeconds(2);
+    node.openStore();
+    List<LogRecord> otherRecords = new ArrayList<>();
+    for (int index = 1; index <= RECORD_COUNT; index++) {
+      node.appendRecords(1, index, index);
+      otherRecords.addAll(node.appendRecords(2, index, index));
+    }
+    node.runForSeconds(2);
+    // Partition 2 has the last block of this file, and partition 1 the one before it.
+    String name = "archive-0000000005";
+    int fileBytes = node.directory.copyFiles().get(name).length;
+    node.directory.openFile(name).truncate(fileBytes - 200);
+    if (stopped) {
+      node.openStore();
+    }
+    node.store.markCheckpointed(2, RECORD_COUNT);
+    node.runForSeconds(10);
+    node.openStore();
+
+    assertThat(node.readRecords(1, RECORD_COUNT)).hasSize(RECORD_COUNT);
+    assertThat(node.readRecords(2, RECORD_COUNT)).hasSizeLessThan(otherRecords.size());
+    assertThat(failures).isEmpty();
+  }
+
   /** A block does not store its reset count, so a rebuilt index assigns the current one. */
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 100})
@@ -191,7 +218,12 @@ final class DamageDetectionTest {
   @Test
   void neverReturnsTruncatedRecordsThatOnlyMissingFileReplaced() throws IOException {
     node.openStore().truncate(0, 2);
-    List<LogRecord> replacements = node.appendRecords(0, 2, 3);
+    // Only a later primary epoch replaces records.
+    List<LogRecord> replacements =
+        List.of(
+            SimulatedStore.createRecord(2, 2, node.createBody(400)),
+            SimulatedStore.createRecord(3, 2, node.createBody(400)));
+    replacements.forEach(record -> node.awaitDurable(node.store.append(0, record)));
     node.appendRecords(1, 1, RECORD_COUNT);
     node.runForSeconds(2);
     node.process.kill();

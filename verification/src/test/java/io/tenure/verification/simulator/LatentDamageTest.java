@@ -16,6 +16,7 @@ import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.SimulatedDirectory;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -97,6 +98,33 @@ class LatentDamageTest {
     assertThat(readFeed()).containsExactlyElementsOf(keys);
     assertThat(cluster.getCount(Counters.Event.ARCHIVE_CORRUPTIONS)).isPositive();
     cluster.getNodes().forEach(node -> assertThat(node.getFirstRetainedIndex(0)).isOne());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "shortened", "shortened while running"})
+  void copiesRecordsOfDifferentLostFilesOnAllReplicasOfPartition(String fault) throws IOException {
+    writeKeys(1, Duration.ofSeconds(2));
+    boolean stopped = !fault.endsWith("running");
+    if (stopped) {
+      cluster.getNodes().forEach(SimulatedNode::kill);
+    }
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      SimulatedDirectory directory = getLogDirectory(cluster.getNodes().get(nodeIndex));
+      String name = "archive-%010d".formatted(nodeIndex + 1);
+      assertThat(directory.listFiles()).contains(name);
+      if (fault.equals("deleted")) {
+        directory.deleteFile(name);
+      } else {
+        directory.openFile(name).truncate(directory.copyFiles().get(name).length / 2);
+      }
+    }
+    if (stopped) {
+      cluster.getNodes().forEach(SimulatedNode::start);
+    }
+    cluster.runFor(SETTLE_TIME.multipliedBy(2));
+    cluster.getNodes().forEach(node -> assertThat(node.getFirstRetainedIndex(0)).isOne());
+    assertThat(cluster.getCount(Counters.Event.ARCHIVE_CORRUPTIONS)).isGreaterThanOrEqualTo(3);
+    assertThat(readFeed()).containsExactlyElementsOf(keys);
   }
 
   @Test
