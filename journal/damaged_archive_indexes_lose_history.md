@@ -12,7 +12,7 @@ A block does not store its reset count. The rebuilt index has the log's present 
 The blocks must fill the file exactly. Skipping zeros would accept the padding of a repaired block, but also a zeroed range of blocks.
 
 **Limit.** A model tester of this fix zeroed the last sector of a small file, which holds the end of the last block too. The rebuild then fails, and the history is dropped as for a missing file.
-A fix must fetch records whose number and epoch the node does not know. It was not attempted.
+A fix must fetch records whose number and epoch the node does not know. [A later one](lost_archive_files_lose_history.md) does.
 
 **Cost.** The file is read twice and written once.
 
