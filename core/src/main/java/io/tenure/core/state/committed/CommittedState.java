@@ -64,7 +64,11 @@ public final class CommittedState {
     this.leases = new LeaseTable(resources.cache.hashSeed);
     this.requests =
         new RequestTable(
-            header, keyspace.partition(), resources.cache.hashSeed, resources.replicaAccount);
+            header,
+            keyspace.partition(),
+            resources.cache.hashSeed,
+            resources.replicaAccount,
+            resources.loop);
     this.rows = new RowTable(keyspace, resources.cache, resources.store);
     this.loads = new LoadQueue(rows, resources.loader, damage -> damageListener.accept(damage));
   }

@@ -9,8 +9,10 @@ import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's committed request ids (R10). The sessions that changed between two store batches
  * are stored together as one row, a segment, in which they override earlier segments.
+ *
+ * <p>Records expire sessions, alike on every replica. An expired session is no part of the
+ * replicated state, but it stays for retries with an idempotency key while {@link LocalRetention}
+ * requires it.
  */
 public final class RequestTable {
   /** Exceeds the longest time for which an attempt can be accepted after its call began. */
@@ -36,6 +42,7 @@ public final class RequestTable {
   private final PartitionHeader header;
 
   private final MemoryAccount defaultAccount;
+  private final LocalRetention localRetention;
 
   // A session is in one of these two.
   private final PackedSessions packedSessions;
@@ -48,12 +55,20 @@ public final class RequestTable {
   private LongArrayList dirtyClientIds = new LongArrayList();
   private long estimatedBytes;
 
-  /** No session has its last write before this time. */
+  /** A session whose last write is before this time has expired. */
   private long cutoffMicros;
+
+  /** No session has its last write before this time. It is at most {@link #cutoffMicros}. */
+  private long retainedMicros;
 
   /** {@code defaultAccount} is charged for the sessions whose caller is unknown. */
   public RequestTable(
-      PartitionHeader header, int partition, long hashSeed, MemoryAccount defaultAccount) {
+      PartitionHeader header,
+      int partition,
+      long hashSeed,
+      MemoryAccount defaultAccount,
+      EventLoop loop) {
+    this.localRetention = new LocalRetention(loop);
     this.header = header;
     this.defaultAccount = defaultAccount;
     this.packedSessions = new PackedSessions(partition, hashSeed, defaultAccount);
@@ -71,6 +86,16 @@ public final class RequestTable {
 
   /** Returns an object that is valid until this table's next lookup or change. */
   public @Nullable DeduplicationSession findSession(long clientId) {
+    DeduplicationSession session = findRetainedSession(clientId);
+    return session == null || isExpired(session) ? null : session;
+  }
+
+  private boolean isExpired(DeduplicationSession session) {
+    return session.lastTimeMicros < cutoffMicros;
+  }
+
+  /** Like {@link #findSession}, but also returns an expired session that this replica retains. */
+  public @Nullable DeduplicationSession findRetainedSession(long clientId) {
     DeduplicationSession session = sessions.isEmpty() ? null : sessions.get(clientId);
     return session != null || !packedSessions.readSession(clientId, unpackedSession)
         ? session
@@ -102,17 +127,18 @@ public final class RequestTable {
    * account}.
    */
   public void addCall(RecordBody.Call call, MemoryAccount account) {
-    DeduplicationSession session = findSession(call.clientId());
+    DeduplicationSession session = findRetainedSession(call.clientId());
     MemoryAccount previousAccount = session == null ? account : session.account;
     long previousBytes = session == null ? 0 : estimateBytes(session);
-    if (session == null) {
-      session = unpackedSession;
+    if (session == null || isExpired(session)) {
+      session = Objects.requireNonNullElse(session, unpackedSession);
       session.resetSession(call.clientId(), account);
     }
     session.account = account;
     session.trimResults(call.firstIncompleteSequence());
     session.addResult(call.sequence(), header.appliedIndex, call.result());
     session.lastTimeMicros = getIntervalStartMicros(header.appliedTimeMicros);
+    localRetention.recordSession(session.lastTimeMicros);
     if (call.ordered()) {
       session.lastOrderedSequence = call.sequence();
     }
@@ -131,25 +157,31 @@ public final class RequestTable {
 
   public void expireSessions(long timeMicros) {
     if (isExpiryDue(timeMicros)) {
-      removeOlderSessions(getIntervalStartMicros(timeMicros - RETENTION_MICROS));
+      cutoffMicros = getIntervalStartMicros(timeMicros - RETENTION_MICROS);
+      removeExpiredSessions();
+      if (retainedMicros < cutoffMicros) {
+        visitSessions(this::raiseDiscardFloor);
+      }
     }
   }
 
   /** Releases the memory of a table that is no longer used. */
   public void discardSessions() {
-    removeOlderSessions(Long.MAX_VALUE);
+    localRetention.clear();
+    cutoffMicros = Long.MAX_VALUE;
+    removeExpiredSessions();
   }
 
   /** Also packs the sessions that fit again. */
-  private void removeOlderSessions(long newCutoffMicros) {
-    cutoffMicros = newCutoffMicros;
-    packedSessions.removeOlderSessions(cutoffMicros, unpackedSession, this::discardSession);
+  private void removeExpiredSessions() {
+    retainedMicros = localRetention.limitCutoff(cutoffMicros, this::removeExpiredSessions);
+    packedSessions.removeOlderSessions(retainedMicros, unpackedSession, this::discardSession);
     if (sessions.isEmpty()) {
       return;
     }
     for (var iterator = sessions.values().iterator(); iterator.hasNext(); ) {
       DeduplicationSession session = iterator.next();
-      if (session.lastTimeMicros < cutoffMicros) {
+      if (session.lastTimeMicros < retainedMicros) {
         discardSession(session);
         iterator.remove();
       } else if (packedSessions.writeSession(session)) {
@@ -163,11 +195,20 @@ public final class RequestTable {
   }
 
   private void discardSession(DeduplicationSession session) {
+    raiseDiscardFloor(session);
+    chargeBytes(session.account, -estimateBytes(session));
+  }
+
+  private void raiseDiscardFloor(DeduplicationSession session) {
     CallOrigin lastRecord = new CallOrigin(session.lastPrimaryEpoch, session.lastClockMillis);
-    if (lastRecord.compareTo(header.discardFloor) > 0) {
+    if (isExpired(session) && lastRecord.compareTo(header.discardFloor) > 0) {
       header.discardFloor = lastRecord;
     }
-    chargeBytes(session.account, -estimateBytes(session));
+  }
+
+  private void visitSessions(Consumer<DeduplicationSession> visitor) {
+    sessions.values().forEach(visitor);
+    packedSessions.visitSessions(unpackedSession, visitor);
   }
 
   /** Keeps the changes to a result of {@link #findSession}, and returns its new size. */
@@ -196,7 +237,7 @@ public final class RequestTable {
     int sessionCount = 0;
     long lastTimeMicros = 0;
     for (int i = 0; i < dirtyClientIds.size(); i++) {
-      DeduplicationSession session = findSession(dirtyClientIds.getLong(i));
+      DeduplicationSession session = findRetainedSession(dirtyClientIds.getLong(i));
       // A session may have expired since its change, and its client may then be listed twice.
       if (session != null && session.dirty) {
         session.dirty = false;
@@ -209,7 +250,7 @@ public final class RequestTable {
     dirtyClientIds = new LongArrayList();
     boolean replacesAllSegments = sessionCount == sessions.size() + packedSessions.getSize();
     while (!segments.isEmpty()
-        && (replacesAllSegments || segments.element().lastTimeMicros() < cutoffMicros)) {
+        && (replacesAllSegments || segments.element().lastTimeMicros() < retainedMicros)) {
       batch.deleteRow(segments.remove().storeKey());
     }
     if (sessionCount > 0) {
@@ -227,9 +268,10 @@ public final class RequestTable {
     while (reader.getRemaining() > 0) {
       DeduplicationSession session =
           DeduplicationSession.decode(reader, isVersion1, defaultAccount);
-      DeduplicationSession previous = findSession(session.clientId);
+      DeduplicationSession previous = findRetainedSession(session.clientId);
       long previousBytes = previous == null ? 0 : estimateBytes(previous);
       sessions.remove(session.clientId);
+      localRetention.recordSession(session.lastTimeMicros);
       unpackedSession = session;
       chargeBytes(defaultAccount, saveSession(session) - previousBytes);
       lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
@@ -237,11 +279,17 @@ public final class RequestTable {
     segments.add(new StoredSegment(storeKey, lastTimeMicros));
   }
 
-  /** Encodes all sessions, in a form that does not depend on when segments were stored. */
+  /**
+   * Encodes the unexpired sessions, in a form that does not depend on when segments were stored.
+   */
   public byte[] toByteArray() {
     LongStream.Builder clientIds = LongStream.builder();
-    sessions.values().forEach(session -> clientIds.add(session.clientId));
-    packedSessions.visitSessions(unpackedSession, session -> clientIds.add(session.clientId));
+    visitSessions(
+        session -> {
+          if (!isExpired(session)) {
+            clientIds.add(session.clientId);
+          }
+        });
     ByteWriter writer = new ByteWriter();
     clientIds
         .build()

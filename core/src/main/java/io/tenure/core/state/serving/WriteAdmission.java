@@ -54,7 +54,7 @@ final class WriteAdmission {
   /** Returns true if {@code call} is to be evaluated now, and otherwise answers it. */
   boolean admitCall(ClientCall call) {
     Request request = call.getRequest();
-    DeduplicationSession session = requests.findSession(request.clientId());
+    DeduplicationSession session = findSession(request);
     if (answerDuplicate(call, session)) {
       return false;
     }
@@ -86,6 +86,13 @@ final class WriteAdmission {
       call.sendResult(refusal);
     }
     return refusal == null;
+  }
+
+  /** The discard floor does not cover an idempotency key, whose attempts have several origins. */
+  private @Nullable DeduplicationSession findSession(Request request) {
+    return request.hasIdempotencyKey()
+        ? requests.findRetainedSession(request.clientId())
+        : requests.findSession(request.clientId());
   }
 
   /**
@@ -136,7 +143,7 @@ final class WriteAdmission {
 
   /** Returns true if the request of {@code call} has a record, whose result the call then gets. */
   boolean answerDuplicate(ClientCall call) {
-    return answerDuplicate(call, requests.findSession(call.getRequest().clientId()));
+    return answerDuplicate(call, findSession(call.getRequest()));
   }
 
   private boolean answerDuplicate(ClientCall call, @Nullable DeduplicationSession session) {
@@ -158,7 +165,7 @@ final class WriteAdmission {
     SpeculativeState.PendingRecord pending = state.findPendingRecord(request);
     return pending != null
         ? getPendingResult(request, pending)
-        : findCommittedResult(request, requests.findSession(request.clientId()));
+        : findCommittedResult(request, findSession(request));
   }
 
   /** An idempotency key has a session of its own, whose only sequence is a hash of its content. */

@@ -8,11 +8,15 @@ import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.EventLoop;
+import io.tenure.simulation.Simulation;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,7 +40,12 @@ final class RequestTableTest {
         List.of(memory.getOwnCaller().retained(), memory.createCaller("", 1).retained());
     PartitionHeader header = new PartitionHeader();
     RequestTable table =
-        new RequestTable(header, PARTITION, random.nextLong(), accounts.getFirst());
+        new RequestTable(
+            header,
+            PARTITION,
+            random.nextLong(),
+            accounts.getFirst(),
+            startLoop(new Simulation(1)));
     Map<Long, ExpectedSession> expectedSessions = new HashMap<>();
 
     for (long index = 1; index < 100_000; index++) {
@@ -76,6 +85,76 @@ final class RequestTableTest {
     assertThat(memory.getRetained().getUsedBytes()).isEqualTo(table.getEstimatedBytes());
     table.discardSessions();
     assertThat(accounts).allMatch(account -> account.getUsedBytes() == 0);
+  }
+
+  @Test
+  void keepsSameReplicatedStateWhetherOrNotItRetainsExpiredSessions() {
+    Replica prompt = new Replica();
+    Replica replaying = new Replica();
+    SplittableRandom random = new SplittableRandom(1);
+
+    for (int index = 1; index < 3000; index++) {
+      long gapMicros = random.nextInt(100) == 0 ? 120_000_000 : random.nextInt(1_000_000);
+      RecordBody.Call call =
+          new RecordBody.Call(
+              random.nextInt(200), index, 0, drawResult(random, index), true, index);
+      prompt.simulation.runFor(Duration.ofNanos(gapMicros * 1000));
+      prompt.applyCall(gapMicros, call);
+      replaying.applyCall(gapMicros, call);
+
+      assertThat(replaying.table.toByteArray()).isEqualTo(prompt.table.toByteArray());
+      assertThat(replaying.header.toByteArray()).isEqualTo(prompt.header.toByteArray());
+    }
+
+    assertThat(prompt.header.discardFloor.clockMillis()).isPositive();
+  }
+
+  @Test
+  void releasesExpiredSessionAfterLocalRetentionWithoutFurtherRecord() {
+    Replica replica = new Replica();
+    replica.applyCall(0, new RecordBody.Call(1, 1, 0, null, false, 1));
+    replica.table.expireSessions(200_000_000);
+
+    replica.simulation.runFor(Duration.ofSeconds(84));
+    assertThat(replica.table.findSession(1)).isNull();
+    assertThat(replica.table.findRetainedSession(1)).isNotNull();
+
+    replica.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(replica.table.findRetainedSession(1)).isNull();
+    assertThat(replica.account.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void retainsBoundedNumberOfIntervalsDuringReplay() {
+    Replica replica = new Replica();
+
+    for (int clientId = 0; clientId < 1000; clientId++) {
+      replica.applyCall(
+          RequestTable.EXPIRY_INTERVAL_MICROS, new RecordBody.Call(clientId, 1, 0, null, false, 1));
+    }
+
+    assertThat(replica.account.getUsedBytes())
+        .isEqualTo((LocalRetention.MAX_INTERVAL_COUNT + 1L) * PackedSessions.SESSION_BYTES);
+  }
+
+  private static final class Replica {
+    final Simulation simulation = new Simulation(1);
+    final PartitionHeader header = new PartitionHeader();
+    final MemoryAccount account = new MemoryBudget(1L << 30).getOwnCaller().retained();
+    final RequestTable table =
+        new RequestTable(header, PARTITION, 1, account, startLoop(simulation));
+
+    void applyCall(long gapMicros, RecordBody.Call call) {
+      header.appliedPrimaryEpoch = 1;
+      header.appliedIndex++;
+      header.appliedTimeMicros += gapMicros;
+      table.expireSessions(header.appliedTimeMicros);
+      table.addCall(call, account);
+    }
+  }
+
+  private static EventLoop startLoop(Simulation simulation) {
+    return simulation.addMachine("node").startProcess("node").getEventLoop();
   }
 
   private static Result drawResult(SplittableRandom random, long index) {

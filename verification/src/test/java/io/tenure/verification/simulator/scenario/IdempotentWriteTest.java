@@ -12,9 +12,15 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WallClockWindow;
+import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedHost;
+import io.tenure.verification.simulator.SimulatedManager;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R10 for HTTP callers, whose attempts pass through different nodes' clients. */
 class IdempotentWriteTest extends ScriptedPartition {
@@ -55,6 +61,86 @@ class IdempotentWriteTest extends ScriptedPartition {
     assertThat(cluster.awaitResult(client.getAsync(KEY)).map(KeyValue::valueAsString))
         .contains("new");
     assertThat(delayedAttempt.join()).isInstanceOf(Result.OutsideWindow.class);
+  }
+
+  @ParameterizedTest(name = "freezeSeconds={0}")
+  @ValueSource(ints = {50, 105})
+  void repeatsResultOfWriteThatFollowedFreezeOfPrimary(int freezeSeconds) {
+    retryWriteThatFollowedFreeze(freezeSeconds, () -> cluster.runFor(ofSeconds(50)));
+  }
+
+  @Test
+  void repeatsResultOfWriteThatFollowedFreezeOfFormerPrimary() {
+    retryWriteThatFollowedFreeze(
+        105,
+        () -> {
+          promoteNode(nodeB);
+          cluster.awaitHealthy();
+        });
+  }
+
+  @Test
+  void repeatsResultOfWriteThatFollowedFreezeAfterRestartOfAllNodes() {
+    retryWriteThatFollowedFreeze(
+        105,
+        () -> {
+          // A checkpoint covers the write, so that no replay brings its request id back.
+          for (int index = 0; index < 200; index++) {
+            cluster.awaitResult(client.putAsync("filler", new byte[16_384]));
+          }
+          cluster.runFor(cluster.getSpec().nodeSettings.checkpointInterval.multipliedBy(3));
+          cluster.getNodes().forEach(SimulatedHost::kill);
+          cluster.getNodes().forEach(SimulatedNode::start);
+          cluster.awaitHealthy();
+        });
+  }
+
+  @Test
+  void repeatsResultToAttemptThatWasFrozenWithPrimary() {
+    SimulatedClient firstGateway = cluster.connectClient();
+    Result result = cluster.awaitResult(submitPut(firstGateway));
+    cluster.runFor(ofSeconds(1));
+    SimulatedClient frozenGateway = cluster.connectClient();
+    frozenGateway.getMachine().freeze();
+    CompletableFuture<Result> delayedAttempt = submitPut(frozenGateway);
+    freezePrimary(105);
+    commitWrite();
+    commitWrite();
+
+    frozenGateway.getMachine().unfreeze();
+
+    assertThat(cluster.awaitResult(delayedAttempt)).isEqualTo(result);
+  }
+
+  private void retryWriteThatFollowedFreeze(int freezeSeconds, Runnable beforeRetry) {
+    SimulatedClient gateway = cluster.connectClient();
+    cluster.awaitResult(gateway.getApi().putAsync(KEY, "first"));
+    FrameRules.Rule answers =
+        rules.holdFrames(
+            frame ->
+                frame.source().equals(nodeB.getMachine())
+                    || frame.source().equals(nodeC.getMachine()));
+    freezePrimary(freezeSeconds);
+    CompletableFuture<Result> firstAttempt = submitPut(gateway);
+    awaitSync(nodeA, getCommitIndex() + 1);
+    answers.remove();
+    Result result = cluster.awaitResult(firstAttempt);
+    commitWrite();
+    assertThat(getConfig().primaryEpoch()).isOne();
+    cluster.getManagers().forEach(SimulatedManager::start);
+    cluster.awaitHealthy();
+    beforeRetry.run();
+    commitWrite();
+
+    assertThat(result).isInstanceOf(Result.Written.class);
+    assertThat(cluster.awaitResult(submitPut(cluster.connectClient()))).isEqualTo(result);
+  }
+
+  private void freezePrimary(int freezeSeconds) {
+    cluster.getManagers().forEach(SimulatedHost::kill);
+    nodeA.freeze();
+    cluster.runFor(ofSeconds(freezeSeconds));
+    nodeA.unfreeze();
   }
 
   @Test

@@ -22,6 +22,13 @@ final class ServerClockVariants {
                 "PartitionClockRulesTest.adoptsMembersTimeBeforeCommittingLeaseAfterFreeze")
             .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", ""),
         new BrokenVariant(
+                "A jump of partition time discards recent idempotency keys",
+                "IdempotentWriteTest.repeatsResultOfWriteThatFollowedFreezeOfFormerPrimary")
+            .replaceSource(
+                "core.state.serving.WriteAdmission",
+                "requests.findRetainedSession(",
+                "requests.findSession("),
+        new BrokenVariant(
                 "Missed time raises the clock",
                 "MissedTimeTest.endsOlderLeaseOnTimeAndNewerOneNotEarly")
             .replaceSource(
