@@ -18,3 +18,20 @@ It follows the confirmation of that start, so a reader that then looks up its ke
 **Test.** `FeedRulesTest.reportsGapUntilACursorHasPassedIt`. The script that required the deletion itself printed the gap between its two puts, and was removed.
 
 A model tester then found that a reader of `put` and `history_gap` was accepted and got no gap. Cursors cannot store that kind, so such a list is now refused. The same test covers it.
+
+## Review
+
+A model reviewed the argument. It holds: the state has no row for a removed key, so delivering the removal needs a tombstone of every key for ever, or the reader's keys in its cursor. A tombstone with a lifetime is only a longer retention.
+The script is back in `verification/known-issues`, because the removal itself is still not delivered.
+
+The manual's repair was wrong, though. It said to look up each key of the copy at a gap, and to drop those that the store lacks. That leaves a wrong copy, without a sign, if a recovery has lost a change that the copy had applied:
+
+| Case | What the copy kept |
+| --- | --- |
+| The copy skips known ids or lower indexes, as the manual advises for named consumers | The lost value, because it skipped the older row that was to undo it |
+| The lost change was applied after the last saved cursor | The same, because the snapshot omits rows that the cursor covers |
+| A promotion from reports lost the cursor's record (R7), and the history has expired since | The same, because a node that lacks the history compares no record |
+
+The repair is now to replace the partition's rows by those of a new snapshot, which depends on nothing that the copy has. The reader then continues. It gets every removal since the gap and every row written since its cursor, so the copy converges.
+
+`FeedRecoveryTest.repairsCopyThatAppliedLostChangesAfterItsSavedCursor` runs that repair.

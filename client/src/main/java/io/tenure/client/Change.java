@@ -33,8 +33,8 @@ public interface Change {
     LEASE_EXPIRE,
     /**
      * {@link FeedOptions#snapshotIfExpired} has passed over history of the partition, whose
-     * removals are lost. A copy must now drop each key and lock of that partition that the store
-     * lacks. This change has no key, and the reader's kinds do not select it.
+     * removals are lost. A copy must now replace its keys and locks of that partition by those of a
+     * new snapshot. This change has no key, and the reader's kinds do not select it.
      */
     HISTORY_GAP
   }

@@ -112,8 +112,9 @@ public sealed interface FeedOptions permits FeedOptionValues {
   /**
    * Replaces history that has expired by a snapshot of the keys and locks that were written after
    * the cursor, instead of failing with {@code CURSOR_EXPIRED}. Nothing that the cursor covers is
-   * delivered again. The removals and the overwritten values of that history are lost, so a {@link
-   * Change.Kind#HISTORY_GAP} precedes the rows, unless the reader takes only puts and grants.
+   * delivered again, unless a recovery lost its last record. The removals and the overwritten
+   * values of that history are lost, so a {@link Change.Kind#HISTORY_GAP} precedes the rows, unless
+   * the reader takes only puts and grants.
    */
   FeedOptions snapshotIfExpired();
 

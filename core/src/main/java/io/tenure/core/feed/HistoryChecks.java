@@ -35,7 +35,12 @@ final class HistoryChecks {
   private FeedNotice answerRequest(int partition, long afterIndex, long firstIndex) {
     PartitionConfig config = logs.getMap().findConfig(partition);
     if (config != null && afterIndex < config.generationIndex()) {
-      return createNotice(partition, FeedNotice.Kind.HISTORY_REPLACED, config.generationIndex());
+      return new FeedNotice(
+          partition,
+          FeedNotice.Kind.HISTORY_REPLACED,
+          config.generationIndex(),
+          0,
+          config.forciblyRecovered() ? config : null);
     } else if (afterIndex < firstIndex - 1) {
       return createMissingNotice(partition, firstIndex);
     } else if (!isCurrent(partition)) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param primaryEpoch with {@code CONFIRMED} and {@code TIME_FOUND}, that of the record at {@code
  *     value}
- * @param config with {@code HISTORY_MISSING}, the configuration that names the other replicas
+ * @param config with {@code HISTORY_MISSING}, the configuration that names the other replicas. With
+ *     {@code HISTORY_REPLACED} after a forced recovery, the one that tells which records were kept
  */
 public record FeedNotice(
     int partition, Kind kind, long value, long primaryEpoch, @Nullable PartitionConfig config)

@@ -1,5 +1,6 @@
 package io.tenure.protocol.map;
 
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -12,8 +13,14 @@ import java.util.List;
  * @param baseIndex every primary continues above it
  * @param limitIndex the highest index that may commit. The primary proposes a higher one in time.
  * @param recoveries the last promotions from reports, oldest first
+ * @param earlierRecoveries the recoveries of earlier generations, forced ones included, oldest
+ *     first. It is empty if the end of the history that this generation kept is unknown.
  */
-public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> recoveries) {
+public record IndexWindow(
+    long baseIndex,
+    long limitIndex,
+    List<RecoveryPoint> recoveries,
+    List<RecoveryPoint> earlierRecoveries) {
   static final int MAX_RECOVERIES = 8;
 
   /** How many recoveries remain once replicas have joined again. */
@@ -30,6 +37,10 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
 
   /** The window is at least this multiple of the records since the base index. */
   private static final int GROWTH_FACTOR = 8;
+
+  public IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> recoveries) {
+    this(baseIndex, limitIndex, recoveries, List.of());
+  }
 
   /** Returns the first window of the generation that starts after {@code generationIndex}. */
   public static IndexWindow create(long generationIndex) {
@@ -77,7 +88,7 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
   public IndexWindow raiseLimit(long newLimitIndex) {
     return newLimitIndex <= limitIndex
         ? this
-        : new IndexWindow(baseIndex, newLimitIndex, recoveries);
+        : new IndexWindow(baseIndex, newLimitIndex, recoveries, earlierRecoveries);
   }
 
   /**
@@ -94,7 +105,8 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
     long lastIndex = recovery.lastIndex();
     long margin = recoveries.isEmpty() ? Math.max(size, MIN_SIZE_AFTER_RESTORE) : size;
     long newBaseIndex = lastIndex > limitIndex ? lastIndex + margin : limitIndex;
-    return new IndexWindow(newBaseIndex, newBaseIndex + size, List.copyOf(points));
+    return new IndexWindow(
+        newBaseIndex, newBaseIndex + size, List.copyOf(points), earlierRecoveries);
   }
 
   /**
@@ -106,7 +118,35 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
     while (points.size() > MAX_SETTLED_RECOVERIES) {
       mergeWithNext(points, 0);
     }
-    return new IndexWindow(baseIndex, limitIndex, List.copyOf(points));
+    return new IndexWindow(baseIndex, limitIndex, List.copyOf(points), earlierRecoveries);
+  }
+
+  /**
+   * Returns this first window of a generation, which {@code recovery} began after {@code previous}.
+   */
+  public IndexWindow withEarlierRecoveries(PartitionConfig previous, RecoveryPoint recovery) {
+    List<RecoveryPoint> points = new ArrayList<>(previous.window().earlierRecoveries);
+    if (points.isEmpty() && previous.forciblyRecovered()) {
+      // That recovery's epoch and position are unknown, so it may have lost any earlier record.
+      points.add(new RecoveryPoint(previous.primaryEpoch(), 0, 0));
+    }
+    points.addAll(previous.window().recoveries);
+    points.add(recovery);
+    while (points.size() > MAX_RECOVERIES) {
+      mergeWithNext(points, 0);
+    }
+    return new IndexWindow(baseIndex, limitIndex, recoveries, List.copyOf(points));
+  }
+
+  /**
+   * Returns whether the state with which this generation began is known to include {@code record},
+   * a committed record of an earlier generation. Primary epoch 0 is an unknown one.
+   */
+  public boolean keepsEarlierRecord(LogPosition record) {
+    return record.primaryEpoch() != 0
+        && !earlierRecoveries.isEmpty()
+        && !RecoveryPoint.mayHaveLost(earlierRecoveries, record.primaryEpoch(), record.index())
+        && !RecoveryPoint.mayHaveLost(recoveries, record.primaryEpoch(), record.index());
   }
 
   /** The merged point calls every record lost that either of the two did. */
@@ -124,10 +164,16 @@ public record IndexWindow(long baseIndex, long limitIndex, List<RecoveryPoint> r
     writer.writeVarLong(baseIndex);
     writer.writeVarLong(limitIndex);
     writer.writeList(recoveries, RecoveryPoint::encode);
+    if (!earlierRecoveries.isEmpty()) {
+      writer.writeList(earlierRecoveries, RecoveryPoint::encode);
+    }
   }
 
   static IndexWindow decode(ByteReader reader) {
     return new IndexWindow(
-        reader.readVarLong(), reader.readVarLong(), reader.readList(RecoveryPoint::decode));
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(RecoveryPoint::decode),
+        reader.getRemaining() > 0 ? reader.readList(RecoveryPoint::decode) : List.of());
   }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +106,42 @@ class IndexWindowTest {
     assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 1, 11)).isTrue();
     assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 1, 10)).isFalse();
     assertThat(RecoveryPoint.mayHaveLost(window.recoveries(), 9, window.limitIndex())).isFalse();
+  }
+
+  @Test
+  void keepsOnlyEarlierRecordsThatNoRecoveryLost() {
+    IndexWindow restarted = advanceWindow(IndexWindow.create(0), 2, new LogPosition(1, 10));
+    IndexWindow window = recoverByForce(restarted, /* forciblyRecovered= */ false);
+    window = advanceWindow(window, 7, new LogPosition(6, window.baseIndex() + 1));
+    ByteWriter writer = new ByteWriter();
+    window.mergeOldRecoveries().raiseLimit(window.limitIndex() + 1).encode(writer);
+    window = IndexWindow.decode(new ByteReader(writer.toByteArray()));
+
+    assertThat(window.keepsEarlierRecord(new LogPosition(1, 10))).isTrue();
+    assertThat(window.keepsEarlierRecord(new LogPosition(1, 11))).isFalse();
+    assertThat(window.keepsEarlierRecord(new LogPosition(5, SIZE + 20))).isTrue();
+    assertThat(window.keepsEarlierRecord(new LogPosition(5, SIZE + 21))).isFalse();
+    assertThat(window.keepsEarlierRecord(new LogPosition(0, 10))).isFalse();
+  }
+
+  @Test
+  void keepsNoRecordFromBeforeForcedRecoveryOfUnknownPosition() {
+    IndexWindow unknown = IndexWindow.create(SIZE);
+    IndexWindow window = recoverByForce(unknown, /* forciblyRecovered= */ true);
+
+    assertThat(unknown.keepsEarlierRecord(new LogPosition(1, 10))).isFalse();
+    assertThat(window.keepsEarlierRecord(new LogPosition(1, 10))).isFalse();
+    assertThat(window.keepsEarlierRecord(new LogPosition(5, SIZE + 20))).isTrue();
+  }
+
+  /** Recovers at epoch 6 from a log of epoch 5 that ends at {@code SIZE + 20}. */
+  private static IndexWindow recoverByForce(IndexWindow window, boolean forciblyRecovered) {
+    Member primary = new Member(0, 1);
+    PartitionConfig previous =
+        new PartitionConfig(0, 5, 5, primary, List.of(primary), List.of(0), -1, false, 0, false)
+            .withRecoveryState(forciblyRecovered, window);
+    return IndexWindow.create(PartitionConfig.GENERATION_INDEX_COUNT)
+        .withEarlierRecoveries(previous, new RecoveryPoint(6, 5, SIZE + 20));
   }
 
   private static IndexWindow advanceWindow(IndexWindow window, long epoch, LogPosition position) {

@@ -236,11 +236,16 @@ final class PartitionFollower {
         getSearch().markHistoryMissing(nodeId, notice);
         sendRequest();
       }
-      case HISTORY_REPLACED ->
-          handleLostHistory(
-              notice.value(),
-              Position.UNRESOLVED_SNAPSHOT,
-              "a restore or recovery replaced that history");
+      case HISTORY_REPLACED -> {
+        // A reader that has seen a lost record needs the older rows again, to undo it.
+        PartitionConfig config = notice.config();
+        handleLostHistory(
+            notice.value(),
+            config != null && config.window().keepsEarlierRecord(position.getLastRecord())
+                ? position.createFallbackStart()
+                : Position.UNRESOLVED_SNAPSHOT,
+            "a restore or recovery replaced that history");
+      }
     }
   }
 
@@ -407,7 +412,7 @@ final class PartitionFollower {
       host.stop(
           Errors.toException(
               ErrorCode.CURSOR_EXPIRED,
-              "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get the rows that changed since, or all rows after a recovery"
+              "partition %d: the cursor is at index %d, but %s; start from a snapshot, or resume with snapshotIfExpired (--snapshot-if-expired) to get the rows that changed since, or all rows if a recovery lost a record that it has read"
                   .formatted(partition, position.index(), reason)));
     }
   }

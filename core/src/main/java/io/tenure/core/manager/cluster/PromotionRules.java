@@ -136,15 +136,23 @@ public final class PromotionRules {
             .max(Comparator.comparing(state::isUp))
             .orElseThrow();
     long baseIndex = Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex());
+    IndexWindow window =
+        state.getSettings().getFollowsClockIndex()
+            ? IndexWindow.createSmall(baseIndex)
+            : IndexWindow.create(baseIndex);
+    PositionReport report = recovery.getReport();
+    if (report.getSender().equals(recovery.getMember()) && isCurrentReport(state, config, report)) {
+      window =
+          window.withEarlierRecoveries(
+              config,
+              new RecoveryPoint(config.epoch() + 1, report.getPrimaryEpoch(), report.getIndex()));
+    }
     state.putConfig(
         new ConfigBuilder(config)
             .setInSync(List.of(primary, new Member(placeholderNodeId, 0)))
             .promoteMember(primary)
             .startGeneration(baseIndex, recovery.getHoldersStopped())
-            .setWindow(
-                state.getSettings().getFollowsClockIndex()
-                    ? IndexWindow.createSmall(baseIndex)
-                    : IndexWindow.create(baseIndex))
+            .setWindow(window)
             .build());
     state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.FORCED_RECOVERY);
   }

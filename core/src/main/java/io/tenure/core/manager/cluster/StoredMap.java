@@ -63,30 +63,41 @@ final class StoredMap {
   }
 
   private static WindowRecord encodeWindow(IndexWindow window) {
-    WindowRecord.Builder record =
-        WindowRecord.newBuilder()
-            .setBaseIndex(window.baseIndex())
-            .setLimitIndex(window.limitIndex());
-    for (RecoveryPoint point : window.recoveries()) {
-      record.addRecoveries(
-          WindowRecord.Recovery.newBuilder()
-              .setPrimaryEpoch(point.primaryEpoch())
-              .setLastPrimaryEpoch(point.lastPrimaryEpoch())
-              .setLastIndex(point.lastIndex()));
-    }
-    return record.build();
+    return WindowRecord.newBuilder()
+        .setBaseIndex(window.baseIndex())
+        .setLimitIndex(window.limitIndex())
+        .addAllRecoveries(encodeRecoveries(window.recoveries()))
+        .addAllEarlierRecoveries(encodeRecoveries(window.earlierRecoveries()))
+        .build();
+  }
+
+  private static List<WindowRecord.Recovery> encodeRecoveries(List<RecoveryPoint> points) {
+    return points.stream()
+        .map(
+            point ->
+                WindowRecord.Recovery.newBuilder()
+                    .setPrimaryEpoch(point.primaryEpoch())
+                    .setLastPrimaryEpoch(point.lastPrimaryEpoch())
+                    .setLastIndex(point.lastIndex())
+                    .build())
+        .toList();
   }
 
   private static IndexWindow decodeWindow(WindowRecord record) {
     return new IndexWindow(
         record.getBaseIndex(),
         record.getLimitIndex(),
-        record.getRecoveriesList().stream()
-            .map(
-                point ->
-                    new RecoveryPoint(
-                        point.getPrimaryEpoch(), point.getLastPrimaryEpoch(), point.getLastIndex()))
-            .toList());
+        decodeRecoveries(record.getRecoveriesList()),
+        decodeRecoveries(record.getEarlierRecoveriesList()));
+  }
+
+  private static List<RecoveryPoint> decodeRecoveries(List<WindowRecord.Recovery> points) {
+    return points.stream()
+        .map(
+            point ->
+                new RecoveryPoint(
+                    point.getPrimaryEpoch(), point.getLastPrimaryEpoch(), point.getLastIndex()))
+        .toList();
   }
 
   private static void encodeNode(NodeInfo node, ByteWriter writer) {

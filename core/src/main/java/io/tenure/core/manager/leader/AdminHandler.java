@@ -370,10 +370,12 @@ final class AdminHandler {
     }
     long baseIndex = state.getConfig(partition).generationIndex();
     Member member = ManagerMessages.toMember(request.getMember());
+    PositionReport report = recovery.findReport(state.getConfig(partition), member.nodeId());
     submitChange(
         Change.newBuilder()
             .setForcedRecovery(
                 request.toBuilder()
+                    .setReport(report == null ? PositionReport.getDefaultInstance() : report)
                     .setClockIndex(selectClockIndex(request))
                     .setLimitIndex(state.getConfig(partition).window().limitIndex())
                     .setPrimaryDamaged(recovery.isLastMemberDamaged(state.getConfig(partition)))),

@@ -13,7 +13,9 @@ import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Cursors, ids and named consumers across restarts, retention and forced recoveries. */
@@ -80,6 +82,66 @@ class FeedRecoveryTest extends FeedScenario {
   }
 
   @Test
+  void repeatsRowsAfterForcedRecoveryOnlyForCursorWhoseRecordWasLost() {
+    putOrders(3);
+    FeedCursor keptCursor = resolveStart(FeedOptions.fromLatest());
+    restartNodes();
+    cluster.awaitResult(client.putAsync("order/1", "paid"));
+    FeedCursor lastKeptCursor = resolveStart(FeedOptions.fromLatest());
+    cluster.awaitHealthy();
+    SimulatedNode survivor = evictPrimary();
+    cluster.awaitResult(client.putAsync("order/2", "lost"));
+    FeedCursor lostCursor = resolveStart(FeedOptions.fromLatest());
+    recoverFrom(survivor);
+    cluster.awaitResult(client.putAsync("order/3", "new"));
+
+    assertExpired(FeedOptions.from(keptCursor));
+    assertThat(readKeysAfterExpiry(keptCursor)).containsExactly("", "order/1", "order/3");
+    assertThat(readKeysAfterExpiry(lastKeptCursor)).containsExactly("", "order/3");
+    assertThat(readKeysAfterExpiry(lostCursor))
+        .containsExactly("", "order/0", "order/1", "order/2", "order/3");
+
+    // The second recovery keeps a later position than the record that the first one lost.
+    cluster.awaitHealthy();
+    recoverFrom(evictPrimary());
+    assertThat(readKeysAfterExpiry(lastKeptCursor)).containsExactly("", "order/3");
+    assertThat(readKeysAfterExpiry(lostCursor)).hasSize(5);
+  }
+
+  /** The repair of docs/feed.md. */
+  @Test
+  void repairsCopyThatAppliedLostChangesAfterItsSavedCursor() {
+    putOrders(3);
+    FeedCursor savedCursor = resolveStart(FeedOptions.fromLatest());
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedNode survivor = evictPrimary();
+    cluster.awaitResult(client.putAsync("order/0", "lost"));
+    cluster.awaitResult(client.deleteAsync("order/1"));
+    Map<String, String> copy = new HashMap<>();
+    applyChanges(copy, FeedOptions.fromSnapshot());
+    recoverFrom(survivor);
+    cluster.awaitResult(client.deleteAsync("order/2"));
+    cluster.awaitResult(client.putAsync("order/3", "paid"));
+
+    applyChanges(copy, FeedOptions.from(savedCursor).snapshotIfExpired());
+
+    assertThat(copy).isEqualTo(Map.of("order/0", "new", "order/1", "new", "order/3", "paid"));
+  }
+
+  private void applyChanges(Map<String, String> copy, FeedOptions options) {
+    for (Change change : readChanges(options)) {
+      if (change.kind() == Change.Kind.HISTORY_GAP) {
+        copy.clear();
+        applyChanges(copy, FeedOptions.fromSnapshot().partitions(List.of(change.partition())));
+      } else if (change.kind() == Change.Kind.PUT) {
+        copy.put(change.key(), change.valueAsString());
+      } else {
+        copy.remove(change.key());
+      }
+    }
+  }
+
+  @Test
   void refusesLostConsumerForClientWhoseMapPredatesTheRecovery() {
     TenureClient idleClient = cluster.connectClient().getApi();
     SimulatedNode survivor = evictPrimary();
@@ -92,6 +154,13 @@ class FeedRecoveryTest extends FeedScenario {
     assertCode(
         new Consumers(idleClient).openInstanceAsync("billing", options),
         TenureException.Code.CURSOR_EXPIRED);
+  }
+
+  /** The empty key is that of the gap. */
+  private List<String> readKeysAfterExpiry(FeedCursor cursor) {
+    return readChanges(FeedOptions.from(cursor).snapshotIfExpired()).stream()
+        .map(Change::key)
+        .toList();
   }
 
   private List<String> readIds(FeedOptions options) {
