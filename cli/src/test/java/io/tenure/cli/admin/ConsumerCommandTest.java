@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tenure.cli.TenureCommand;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.ConsumerStatus;
 import io.tenure.client.consumer.Consumers;
@@ -116,6 +119,36 @@ final class ConsumerCommandTest {
     assertThat(consumer.get("expired_partitions").asInt()).isZero();
 
     writeUntilStatusContains("behind the retained history");
+  }
+
+  @Test
+  void skipsHistoryGapOnce() throws Exception {
+    startCluster(
+        1,
+        Map.of(
+            "retention_bytes",
+            "1MiB",
+            "journal_segment_bytes",
+            "128KiB",
+            "checkpoint_interval",
+            "200ms"));
+    String options = "--prefix order/ --snapshot-if-expired --json --limit ";
+    runConsumer(options + 0);
+    client.put("order/1", "new");
+    writeUntilStatusContains("behind the retained history");
+    FeedCursor cursor = new Consumers(client).findStatus("billing").orElseThrow().cursor();
+    Change gap;
+    try (FeedReader reader =
+        client.openFeed(FeedOptions.from(cursor).prefix("order/").snapshotIfExpired())) {
+      gap = reader.poll(Duration.ofMinutes(1)).orElseThrow().changes().getFirst();
+    }
+    assertThat(gap.kind()).isEqualTo(Change.Kind.HISTORY_GAP);
+    client.put("other", "gives the next reader's gap another id");
+
+    runCommand("consumer skip billing " + gap.id(), ExitCodes.SUCCESS);
+
+    runCommand("consumer skip billing " + gap.id(), ExitCodes.CONDITION_FAILED);
+    assertThat(runConsumer(options + 1)).contains("order/1");
   }
 
   @Test

@@ -18,7 +18,7 @@ final class BatchLimit {
   private volatile int changeCount;
 
   BatchLimit(ConsumerOptions options) {
-    targetNanos = options.processingTimeout.toNanos() / TIMEOUT_DIVISOR;
+    targetNanos = options.getProcessingTimeoutNanos() / TIMEOUT_DIVISOR;
     maxChangeCount = options.maxBatchChanges;
     setChangeCount(targetNanos / INITIAL_CHANGE_NANOS);
   }

@@ -51,6 +51,7 @@ final class ConsumerInstance {
   private volatile @Nullable ConsumerSession session;
   private volatile long lastLeaseId;
   private volatile long lastPollNanos;
+  private volatile long processingTimeoutNanos;
   private volatile boolean finished;
   private long nextCoordinationNanos;
   private long nextIdleCommitNanos;
@@ -69,6 +70,7 @@ final class ConsumerInstance {
     this.definition = definition;
     this.options = options;
     this.target = target;
+    processingTimeoutNanos = options.getProcessingTimeoutNanos();
     nextCoordinationNanos = getNanos();
     nextIdleCommitNanos = getNanos();
   }
@@ -132,6 +134,16 @@ final class ConsumerInstance {
   /** The timeout applies to each call of the application, not to all those of a poll together. */
   void restartProcessingTimeout() {
     lastPollNanos = getNanos();
+  }
+
+  /**
+   * Raises a default timeout that a batch has outlasted. No batch is smaller than one record, so a
+   * slow record could otherwise never be committed.
+   */
+  void recordAcknowledgedBatch(long elapsedNanos) {
+    if (options.hasDefaultProcessingTimeout() && elapsedNanos > processingTimeoutNanos) {
+      processingTimeoutNanos = 2 * elapsedNanos;
+    }
   }
 
   /** Releases the shards before the next step. A later poll gets shards under new tokens. */
@@ -295,13 +307,12 @@ final class ConsumerInstance {
   }
 
   private void enforceProcessingTimeout(Lease lease) {
-    if (getNanos() - lastPollNanos
-        > options.processingTimeout.toNanos() + COORDINATION_INTERVAL_NANOS) {
+    if (getNanos() - lastPollNanos > processingTimeoutNanos + COORDINATION_INTERVAL_NANOS) {
       LOG.warn(
           "An instance of consumer {} has not polled within its processingTimeout of {} ms; it"
               + " loses its partitions, and its uncommitted changes will be delivered again",
           store.name,
-          options.processingTimeout.toMillis());
+          TimeUnit.NANOSECONDS.toMillis(processingTimeoutNanos));
       lease.abandon();
     }
   }

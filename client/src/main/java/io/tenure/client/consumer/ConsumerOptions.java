@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Immutable options of one instance of a named consumer. */
 public final class ConsumerOptions {
+  private static final Duration DEFAULT_PROCESSING_TIMEOUT = Duration.ofMinutes(5);
+
   final FeedOptions feed;
   final String label;
   final LeaseOptions lease;
-  final Duration processingTimeout;
+
+  /** Null for the default. */
+  private final @Nullable Duration processingTimeout;
+
   final int maxBatchChanges;
   final @Nullable ShardListener shardListener;
 
@@ -22,7 +27,7 @@ public final class ConsumerOptions {
       FeedOptions feed,
       String label,
       LeaseOptions lease,
-      Duration processingTimeout,
+      @Nullable Duration processingTimeout,
       int maxBatchChanges,
       @Nullable ShardListener shardListener) {
     this.shardListener = shardListener;
@@ -39,12 +44,15 @@ public final class ConsumerOptions {
    */
   public static ConsumerOptions of(FeedOptions feed) {
     return new ConsumerOptions(
-        feed,
-        "pid " + ProcessHandle.current().pid(),
-        LeaseOptions.defaults(),
-        Duration.ofMinutes(5),
-        500,
-        null);
+        feed, "pid " + ProcessHandle.current().pid(), LeaseOptions.defaults(), null, 500, null);
+  }
+
+  long getProcessingTimeoutNanos() {
+    return Objects.requireNonNullElse(processingTimeout, DEFAULT_PROCESSING_TIMEOUT).toNanos();
+  }
+
+  boolean hasDefaultProcessingTimeout() {
+    return processingTimeout == null;
   }
 
   /** Sets the label that identifies this instance to operators. */
@@ -69,7 +77,7 @@ public final class ConsumerOptions {
 
   /**
    * Sets the time between two polls after which the instance stops renewing its lease. Default: 5
-   * minutes.
+   * minutes, or twice the time of an acknowledged batch that has outlasted the timeout.
    */
   public ConsumerOptions processingTimeout(Duration timeout) {
     Limits.checkRange(

@@ -1,5 +1,6 @@
 package io.tenure.client.consumer;
 
+import io.tenure.client.Change;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
@@ -7,6 +8,7 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.RefusedException;
 import io.tenure.client.TenureException;
+import io.tenure.client.internal.feed.PositionCursor;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.Slots;
 import java.util.ArrayList;
@@ -74,14 +76,27 @@ final class ConsumerRepositioner {
         : Integer.parseInt(fields[0]);
   }
 
+  /**
+   * Each reader of an expired cursor gets the gap at the index of its own start, so the ids differ.
+   * The cursor after a gap is at or above that index, so a repeated call skips no later gap.
+   */
+  private static boolean isGapAfter(String changeId, FeedCursor cursor) {
+    return changeId.matches("[0-9]+\\.[0-9]{1,18}\\.gap")
+        && Long.parseLong(changeId.split("\\.", 3)[1])
+            > PositionCursor.of(cursor).getHighestIndex();
+  }
+
   private FeedCursor readPastChange(FeedCursor cursor, String changeId) {
     String nextId = "none";
+    FeedOptions options = definition.createFeedOptions(cursor).untilCaughtUp();
+    boolean skipsGap = isGapAfter(changeId, cursor);
     try (FeedReader reader =
-        store.client.openFeed(definition.createFeedOptions(cursor).untilCaughtUp())) {
+        store.client.openFeed(skipsGap ? options.snapshotIfExpired() : options)) {
       for (FeedBatch batch : reader) {
         if (!batch.changes().isEmpty()) {
-          nextId = batch.changes().get(0).id();
-          if (nextId.equals(changeId)) {
+          Change next = batch.changes().get(0);
+          nextId = next.id();
+          if (skipsGap ? next.kind() == Change.Kind.HISTORY_GAP : nextId.equals(changeId)) {
             return batch.cursorAfter(1);
           }
           break;

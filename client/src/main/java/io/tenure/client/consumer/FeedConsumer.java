@@ -189,9 +189,12 @@ public final class FeedConsumer implements AutoCloseable {
     PendingBatch.Slice slice = findReturnedSlice();
     if (lastPoll != null && slice != null) {
       int acknowledgedCount = slice.getAcknowledgedCount();
+      long elapsedNanos = poll.startNanos - lastPoll.endNanos;
       batchLimit.recordProcessing(
-          acknowledgedCount > 0 ? acknowledgedCount : slice.changes().size(),
-          poll.startNanos - lastPoll.endNanos);
+          acknowledgedCount > 0 ? acknowledgedCount : slice.changes().size(), elapsedNanos);
+      if (acknowledgedCount > 0) {
+        instance.recordAcknowledgedBatch(elapsedNanos);
+      }
     }
     if (applicationCursors != null) {
       lastPoll = null;
