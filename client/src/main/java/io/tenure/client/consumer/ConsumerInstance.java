@@ -52,6 +52,10 @@ final class ConsumerInstance {
   private volatile long lastLeaseId;
   private volatile long lastPollNanos;
   private volatile long processingTimeoutNanos;
+
+  /** A poll's own calls may wait behind snapshot pages, which is no processing time. */
+  private volatile boolean polling;
+
   private volatile boolean finished;
   private long nextCoordinationNanos;
   private long nextIdleCommitNanos;
@@ -168,10 +172,14 @@ final class ConsumerInstance {
     long startNanos = getNanos();
     return runStep(
         () -> {
-          lastPollNanos = getNanos();
+          polling = true;
           return coordinateIfDue()
               .thenCompose(coordinated -> readBatch(timeoutNanos - (getNanos() - startNanos)))
-              .whenComplete((batch, failure) -> lastPollNanos = getNanos())
+              .whenComplete(
+                  (batch, failure) -> {
+                    lastPollNanos = getNanos();
+                    polling = false;
+                  })
               .exceptionallyCompose(this::leaveAfterFailure);
         });
   }
@@ -307,7 +315,8 @@ final class ConsumerInstance {
   }
 
   private void enforceProcessingTimeout(Lease lease) {
-    if (getNanos() - lastPollNanos > processingTimeoutNanos + COORDINATION_INTERVAL_NANOS) {
+    if (!polling
+        && getNanos() - lastPollNanos > processingTimeoutNanos + COORDINATION_INTERVAL_NANOS) {
       LOG.warn(
           "An instance of consumer {} has not polled within its processingTimeout of {} ms; it"
               + " loses its partitions, and its uncommitted changes will be delivered again",

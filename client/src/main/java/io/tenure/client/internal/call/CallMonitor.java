@@ -149,11 +149,8 @@ final class CallMonitor {
   private void selectCalls(Map<NodeLink, ProbePriority> priorities, long nowNanos) {
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
       NodeLink link = call.link;
-      if (call.waitsBehindSlowFrames && link != null) {
-        call.deadlineNanos =
-            Math.max(
-                call.deadlineNanos,
-                dispatcher.getLinks(call).getSlowFrameNanos() + call.timeoutNanos);
+      if (link != null) {
+        call.extendDeadline(dispatcher.getLinks(call).getSlowFrameNanos());
       }
       if (link != null
           && (call.isLongPoll() || call.relayed || call.priority == Call.Priority.URGENT)) {

@@ -1,6 +1,7 @@
 package io.tenure.client.internal.link;
 
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.IdempotencyKey;
@@ -199,6 +200,39 @@ public final class Call {
   /** Returns whether an attempt has taken effect or still can, for all the client knows. */
   public boolean mayTakeEffect() {
     return write && refusedAttemptCount < attemptCount;
+  }
+
+  /**
+   * Restarts the timeout at {@code slowFrameNanos}, if this is a snapshot's scan or a named
+   * consumer's own call. Both wait behind the snapshot's pages, and a consumer that joined again
+   * would only request those pages again.
+   */
+  public void extendDeadline(long slowFrameNanos) {
+    if (slowFrameNanos + timeoutNanos > deadlineNanos
+        && (waitsBehindSlowFrames
+            || (idempotencyKey == null && operation.hasPart(Call::isConsumerOperation)))) {
+      deadlineNanos = slowFrameNanos + timeoutNanos;
+    }
+  }
+
+  private static boolean isConsumerOperation(Operation part) {
+    byte[] name;
+    if (part instanceof Mutation.Put put) {
+      name = put.key();
+    } else if (part instanceof Mutation.Acquire acquire) {
+      name = acquire.name();
+    } else if (part instanceof Mutation.Release release) {
+      name = release.name();
+    } else if (part instanceof Operation.Get get) {
+      name = get.key();
+    } else if (part instanceof Operation.Scan scan) {
+      name = scan.prefix();
+    } else if (part instanceof Operation.ListLocks listing) {
+      name = listing.prefix();
+    } else {
+      return false;
+    }
+    return Keys.isInternal(name) && Keys.findConsumerName(name) != null;
   }
 
   /** Returns whether the call may be sent ahead of its link's backlog. */

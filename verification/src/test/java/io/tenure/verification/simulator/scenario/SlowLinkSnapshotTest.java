@@ -8,6 +8,9 @@ import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
+import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.system.Backups;
 import io.tenure.protocol.feed.FeedOpen;
@@ -138,6 +141,30 @@ class SlowLinkSnapshotTest {
     assertThat(Backups.takeProgress(reader)).isFalse();
   }
 
+  @Test
+  void keepsConsumerInstanceWhoseCallsWaitBehindPages() {
+    for (int partition = 0; partition < 2; partition++) {
+      for (String name : List.of("a", "b", "c", "d")) {
+        putValue(partition, name);
+      }
+    }
+    ConsumerOptions options =
+        ConsumerOptions.of(FeedOptions.fromSnapshot().kinds(Change.Kind.PUT).untilCaughtUp())
+            .processingTimeout(CALL_TIMEOUT);
+    FeedConsumer consumer =
+        cluster.awaitResult(new Consumers(connectSlowClient()).openInstanceAsync("copy", options));
+    List<Change> changes = new ArrayList<>();
+    long startNanos = cluster.getNanos();
+    while (!consumer.isFinished()) {
+      changes.addAll(cluster.awaitResult(consumer.pollAsync(ofMillis(100))));
+      consumer.acknowledge();
+      assertThat(consumer.getPartitions()).hasSize(2);
+      assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(200));
+    }
+
+    assertThat(changes).hasSize(8);
+  }
+
   private void putValue(int partition, String name) {
     byte[] value = new byte[VALUE_BYTES];
     random.nextBytes(value);
@@ -164,6 +191,10 @@ class SlowLinkSnapshotTest {
   }
 
   private FeedReader openReader(FeedOptions options) {
+    return cluster.awaitResult(connectSlowClient().openFeedAsync(options));
+  }
+
+  private TenureClient connectSlowClient() {
     Network network =
         new Network() {
           @Override
@@ -180,10 +211,8 @@ class SlowLinkSnapshotTest {
             throw new UnsupportedOperationException("the reader accepts no connection");
           }
         };
-    TenureClient client =
-        cluster.awaitResult(
-            Clients.connectAsync(
-                loop, network, cluster.createClientOptions().callTimeout(CALL_TIMEOUT)));
-    return cluster.awaitResult(client.openFeedAsync(options));
+    return cluster.awaitResult(
+        Clients.connectAsync(
+            loop, network, cluster.createClientOptions().callTimeout(CALL_TIMEOUT)));
   }
 }
