@@ -18,9 +18,9 @@ And the backup counted only rows as progress, not the log that a page waits for.
 
 **Test.** `SlowLinkSnapshotTest`.
 
-## A regression, and what is open
+## A regression, and a further case
 
 A model tester found `backup_never_ends_without_feed_stream`. Without a stream, a page was discarded and fetched again, and each copy counted as progress. A page now counts when it is delivered,
 and its bytes only on the first fetch. The test is `countsNoRepeatedPageAsProgress`.
 
-The same tester found that a named consumer's own calls still time out behind its pages. `consumer_loses_partitions_in_snapshot_on_slow_link` shows it.
+The same tester found that a named consumer's own calls still timed out behind its pages, which [is fixed too](consumer_loses_partitions_in_snapshot_on_slow_link.md).
