@@ -8,6 +8,8 @@ import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,6 +37,14 @@ final class JoinProgress {
   /** The nodes that have failed since the last round. */
   private final BitSet failedNodeIds = new BitSet();
 
+  /** The nodes that a partition with too few replicas waited for in the last round. */
+  private BitSet previousNeededNodeIds = new BitSet();
+
+  /** The replicas that were assigned under this leader, and have never been in sync. */
+  private final Set<NewReplica> newReplicas = new HashSet<>();
+
+  private record NewReplica(int partition, int nodeId) {}
+
   private final long[] stalledUntilNanos = new long[ClusterSettings.MAX_NODES];
 
   JoinProgress(ClusterState state) {
@@ -52,12 +62,32 @@ final class JoinProgress {
       }
     }
     for (PartitionConfig previous : change.previousConfigs()) {
-      for (Member member : state.getConfig(previous.partition()).inSync()) {
+      PartitionConfig config = state.getConfig(previous.partition());
+      updateNewReplicas(previous, config);
+      for (Member member : config.inSync()) {
         if (!previous.inSync().contains(member)) {
           recordProgress(member.nodeId());
         }
       }
     }
+  }
+
+  private void updateNewReplicas(PartitionConfig previous, PartitionConfig config) {
+    for (int nodeId : config.assigned()) {
+      if (!previous.assigned().contains(nodeId) && config.findInSync(nodeId) == null) {
+        newReplicas.add(new NewReplica(config.partition(), nodeId));
+      }
+    }
+    for (int nodeId : previous.assigned()) {
+      if (!config.assigned().contains(nodeId) || config.findInSync(nodeId) != null) {
+        newReplicas.remove(new NewReplica(config.partition(), nodeId));
+      }
+    }
+  }
+
+  /** Returns whether the node is known never to have had a complete replica of the partition. */
+  boolean isNewReplica(int partition, int nodeId) {
+    return newReplicas.contains(new NewReplica(partition, nodeId));
   }
 
   private void recordProgress(int nodeId) {
@@ -85,11 +115,15 @@ final class JoinProgress {
     }
     BitSet stalledNodeIds = new BitSet();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
+      if (neededNodeIds.get(nodeId) && !previousNeededNodeIds.get(nodeId)) {
+        // An earlier wait does not count, or one eviction during a long move would cost the node
+        // its replicas.
+        recordProgress(nodeId);
+      }
       if (!neededNodeIds.get(nodeId)) {
         firstFailureNanos[nodeId] = NOT_AWAITED;
       } else if (failedNodeIds.get(nodeId)) {
-        // The failure has undone the joins since the first one. An earlier wait does not count,
-        // or one restart during a long move would cost the node its replicas.
+        // The failure has undone the joins since the first one. An earlier wait does not count.
         firstFailureNanos[nodeId] = Math.min(firstFailureNanos[nodeId], nowNanos);
         awaitedSinceNanos[nodeId] = firstFailureNanos[nodeId];
       }
@@ -104,6 +138,7 @@ final class JoinProgress {
       stalledNodeIds.set(nodeId, nowNanos < stalledUntilNanos[nodeId]);
     }
     failedNodeIds.clear();
+    previousNeededNodeIds = neededNodeIds;
     return stalledNodeIds;
   }
 

@@ -206,7 +206,15 @@ public final class PlacementPlanner {
             Math.max(1, settings.maxRebuildsPerNode / slowdown));
     BitSet stalledNodeIds =
         joinProgress.findStalledNodes(slowdown * settings.rebuildDelay.toNanos(), nowNanos);
-    new RepairPlanner(state, plan, moves, reports, leavingNodeIds, awaitedNodeIds, stalledNodeIds)
+    new RepairPlanner(
+            state,
+            plan,
+            moves,
+            reports,
+            leavingNodeIds,
+            awaitedNodeIds,
+            stalledNodeIds,
+            joinProgress)
         .planRepairs(random.nextInt(state.getPartitionCount()));
     weights.updateWeights(nowNanos);
     if (!history.isOutage(nowNanos)) {

@@ -39,6 +39,8 @@ final class RepairPlanner {
    */
   private final BitSet stalledNodeIds;
 
+  private final JoinProgress joinProgress;
+
   private int ratedCandidateCount;
 
   RepairPlanner(
@@ -48,7 +50,9 @@ final class RepairPlanner {
       ReplicaReports reports,
       BitSet leavingNodeIds,
       BitSet awaitedNodeIds,
-      BitSet stalledNodeIds) {
+      BitSet stalledNodeIds,
+      JoinProgress joinProgress) {
+    this.joinProgress = joinProgress;
     this.stalledNodeIds = stalledNodeIds;
     this.state = state;
     this.plan = plan;
@@ -146,8 +150,10 @@ final class RepairPlanner {
               || (stalledNodeIds.get(targetId) && needsReplica(config, targetId))
               || (blocked && down && !awaitedNodeIds.get(targetId))
               || (!Plan.hasSurplus(config) && !moves.isAllowed(config, index, targetId));
+      // A move to a node that is down is reversed. Any other target may only be restarting.
+      boolean reversed = down && joinProgress.isNewReplica(config.partition(), targetId);
       int replacementId =
-          required || down ? findSurplusReplacement(config, index) : PartitionConfig.NO_NODE;
+          required || reversed ? findSurplusReplacement(config, index) : PartitionConfig.NO_NODE;
       if (replacementId == PartitionConfig.NO_NODE
           && required
           && (blocked || moves.canSend(config))) {

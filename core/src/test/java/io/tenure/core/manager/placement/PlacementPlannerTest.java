@@ -2,6 +2,7 @@ package io.tenure.core.manager.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.manager.ClusterFixture;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.NodeLifecycle;
@@ -187,6 +188,69 @@ final class PlacementPlannerTest {
     progress.onMapChanged(fixture.cluster.setLiveness(0, Liveness.DOWN));
 
     assertThat(progress.findStalledNodes(delayNanos, 6 * delayNanos + 1).get(0)).isFalse();
+  }
+
+  /** A node that stops in order leaves the in-sync sets before the managers declare it down. */
+  @Test
+  void countsNoEarlierWaitForAMoveAgainstAnEvictedNode() {
+    PlannerFixture fixture = createFixture(8, 4);
+    fixture.refusesFirstNode = _ -> true;
+    fixture.observeChange(fixture.cluster.setLifecycle(1, NodeLifecycle.DRAINING));
+    fixture.runFor(Duration.ofMinutes(6));
+    PartitionConfig config =
+        fixture.cluster.getConfigs().stream()
+            .filter(other -> other.findInSync(0) != null && other.primary().nodeId() != 0)
+            .findFirst()
+            .orElseThrow();
+    fixture.addNodes(1);
+
+    evictNode(fixture, config.partition(), 0);
+    fixture.runFor(Duration.ofSeconds(30));
+    assertThat(Plan.getTargets(fixture.state.getConfig(config.partition()))).contains(0);
+
+    fixture.runFor(Duration.ofMinutes(5));
+    assertThat(Plan.getTargets(fixture.state.getConfig(config.partition()))).doesNotContain(0);
+  }
+
+  @ParameterizedTest(name = "replacesLeader={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsRestartingTargetWhileAnotherReplicaMoves(boolean replacesLeader) {
+    PlannerFixture fixture = createFixture(64, 3);
+    fixture.completesJoins = false;
+    fixture.addNodes(1);
+    fixture.runFor(Duration.ofSeconds(5));
+    PartitionConfig config =
+        fixture.cluster.getConfigs().stream().filter(Plan::hasSurplus).findFirst().orElseThrow();
+    int nodeId =
+        Plan.getTargets(config).stream()
+            .filter(targetId -> targetId != 3 && targetId != config.primary().nodeId())
+            .findFirst()
+            .orElseThrow();
+
+    fixture.setLiveness(nodeId, Liveness.DOWN);
+    evictNode(fixture, config.partition(), nodeId);
+    if (replacesLeader) {
+      fixture.replaceLeader();
+    }
+    fixture.completesJoins = true;
+    fixture.runFor(Duration.ofSeconds(30));
+
+    assertThat(Plan.getTargets(fixture.state.getConfig(config.partition()))).contains(nodeId);
+  }
+
+  private static void evictNode(PlannerFixture fixture, int partition, int nodeId) {
+    PartitionConfig config = fixture.state.getConfig(partition);
+    fixture.observeChange(
+        fixture.cluster.applyChanges(
+            List.of(
+                ClusterFixture.createProposal(
+                        config,
+                        config.primary(),
+                        config.inSync().stream()
+                            .filter(member -> member.nodeId() != nodeId)
+                            .toList())
+                    .build())));
+    assertThat(fixture.state.getConfig(partition).findInSync(nodeId)).isNull();
   }
 
   @ParameterizedTest(name = "joinedPartitions={0}")
