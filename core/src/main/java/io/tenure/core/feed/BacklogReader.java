@@ -175,7 +175,7 @@ final class BacklogReader {
 
   private static boolean canRead(FeedStream stream) {
     return !stream.backlog.isEmpty()
-        && stream.hasMemory()
+        && stream.hasMemoryForRead()
         && stream.pendingReadBytes + stream.getQueuedBacklogBytes() < MAX_PENDING_BYTES_PER_STREAM;
   }
 

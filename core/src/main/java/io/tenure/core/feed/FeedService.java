@@ -3,6 +3,7 @@ package io.tenure.core.feed;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.LoopScheduler;
 import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.ErrorCode;
@@ -28,6 +29,7 @@ import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +92,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final HistoryChecks history;
   private final ConsumerRegistrar registrar;
   private final Map<Integer, FeedStream> streamsById = new TreeMap<>();
+  private final Map<String, ExcessOutput> excessOutputByPrincipal = new HashMap<>();
   private double throttle;
   private boolean tickScheduled;
   private long tickCount;
@@ -124,13 +127,13 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   @Override
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
     int streamId = usedStreamIds.nextClearBit(0);
-    MemoryAccount memory =
-        context
-            .admission()
-            .memory()
-            .createCaller(Principal.getPeer(connection).getName(), streamId)
-            .buffers();
-    FeedStream stream = new FeedStream(context, memory, streamId, connection);
+    String principal = Principal.getPeer(connection).getName();
+    MemoryBudget budget = context.admission().memory();
+    MemoryAccount memory = budget.createCaller(principal, streamId).buffers();
+    ExcessOutput excessOutput =
+        excessOutputByPrincipal.computeIfAbsent(
+            principal, _ -> new ExcessOutput(budget.getBuffers()));
+    FeedStream stream = new FeedStream(context, memory, excessOutput, streamId, connection);
     if (!memory.canCharge(FeedStream.BYTES)) {
       stream.refuseForMemory();
     } else {

@@ -49,6 +49,7 @@ final class FeedStream {
 
   private final NodeContext context;
   private final MemoryAccount memory;
+  private final ExcessOutput excessOutput;
   private final Connection connection;
   private final ArrayDeque<OutputFrame> queue = new ArrayDeque<>();
   private FeedOpen reader = new FeedOpen(0, FeedFilter.ALL);
@@ -56,9 +57,16 @@ final class FeedStream {
   private long queuedBacklogBytes;
   private long lastSendNanos;
   private long chargedBytes;
+  private long excessBytes;
   private boolean closed;
 
-  FeedStream(NodeContext context, MemoryAccount memory, int id, Connection connection) {
+  FeedStream(
+      NodeContext context,
+      MemoryAccount memory,
+      ExcessOutput excessOutput,
+      int id,
+      Connection connection) {
+    this.excessOutput = excessOutput;
     this.memory = memory;
     this.context = context;
     this.id = id;
@@ -117,6 +125,7 @@ final class FeedStream {
   void onEncoded(OutputFrame frame) {
     if (!frame.shared) {
       queuedBacklogBytes += frame.getRetainedBytes();
+      updateCharge();
       sendQueuedFrames();
     }
   }
@@ -130,6 +139,11 @@ final class FeedStream {
     return memory.canCharge(0);
   }
 
+  /** The size of what a read returns is unknown, so it may exceed the share. */
+  boolean hasMemoryForRead() {
+    return hasMemory() && excessOutput.isBelowLimit();
+  }
+
   boolean canAddSubscription() {
     updateCharge();
     return memory.canCharge(getSubscriptionBytes());
@@ -141,15 +155,16 @@ final class FeedStream {
 
   /** Charges what only this stream holds. Shared frames are bounded for the whole node. */
   void updateCharge() {
+    long outputBytes = queuedBacklogBytes + connection.getQueuedBytes();
     long byteCount =
         closed
             ? 0
-            : BYTES
-                + (long) subscriptionsByPartition.size() * getSubscriptionBytes()
-                + queuedBacklogBytes
-                + connection.getQueuedBytes();
+            : BYTES + (long) subscriptionsByPartition.size() * getSubscriptionBytes() + outputBytes;
     memory.charge(byteCount - chargedBytes);
     chargedBytes = byteCount;
+    long newExcessBytes = closed || hasMemory() ? 0 : outputBytes;
+    excessOutput.addBytes(newExcessBytes - excessBytes);
+    excessBytes = newExcessBytes;
   }
 
   boolean isStalledOverShare() {
@@ -194,10 +209,14 @@ final class FeedStream {
   }
 
   /**
-   * A shared frame is not charged until a connection copies it, so many streams must take turns.
+   * A shared frame is not charged until a connection copies it, so the streams that it would take
+   * over their share must take turns.
    */
   private boolean canCopy(OutputFrame frame) {
-    return !frame.shared || frame.payloadBytes <= BYTES || memory.canChargeReserve(0);
+    return !frame.shared
+        || frame.payloadBytes <= BYTES
+        || memory.canCharge(frame.payloadBytes)
+        || (memory.canChargeReserve(0) && excessOutput.isBelowLimit());
   }
 
   void sendHeartbeatIfIdle() {

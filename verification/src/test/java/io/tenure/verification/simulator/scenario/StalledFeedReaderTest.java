@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.FeedOptions;
+import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.SplittableRandom;
@@ -43,8 +45,26 @@ class StalledFeedReaderTest {
         () -> cluster.getGateways().getFirst().getGateway().measureUsage().queuedBytes());
   }
 
-  private void assertBounded(ClientOptions readerOptions, LongSupplier usedBytes) {
+  /** From the fifth value on, the stalled streams leave the live window and read the log. */
+  @Test
+  void leavesOtherPrincipalsTheirShareOfAPrimary() {
+    MemoryBudget memory = cluster.getPrimary(0).getAdmission().memory();
+    MemoryAccount otherPrincipal = memory.createCaller("other", 0).buffers();
     SimulatedClient writer = cluster.connectClient();
+    openStalledReaders(cluster.createClientOptions());
+
+    for (int count = 0; count < 10; count++) {
+      var _ = writer.getApi().putAsync("key", createValue());
+      for (int step = 0; step < 1_000; step++) {
+        cluster.runFor(ofMillis(1));
+        assertThat(otherPrincipal.canCharge(VALUE_BYTES / 4))
+            .as("value %d, used bytes %d", count, memory.getBuffers().getUsedBytes())
+            .isTrue();
+      }
+    }
+  }
+
+  private void openStalledReaders(ClientOptions readerOptions) {
     SimulatedClient readers = cluster.startClient(readerOptions);
     cluster.awaitResult(readers.getConnection());
     for (int count = 0; count < READER_COUNT; count++) {
@@ -52,10 +72,19 @@ class StalledFeedReaderTest {
     }
     cluster.runFor(ofSeconds(1));
     readers.pause();
+  }
+
+  private static byte[] createValue() {
     byte[] value = new byte[VALUE_BYTES];
     new SplittableRandom(1).nextBytes(value);
+    return value;
+  }
 
-    var _ = writer.getApi().putAsync("key", value);
+  private void assertBounded(ClientOptions readerOptions, LongSupplier usedBytes) {
+    SimulatedClient writer = cluster.connectClient();
+    openStalledReaders(readerOptions);
+
+    var _ = writer.getApi().putAsync("key", createValue());
     long peakBytes = 0;
     for (int step = 0; step < 1_000; step++) {
       cluster.runFor(ofMillis(1));
