@@ -8,4 +8,14 @@ Found by a model tester of [the replacement of nodes in a crash loop](crash_loop
 
 **Test.** `PlacementPlannerTest.countsNoEarlierWaitForAMoveAgainstARestartedNode`.
 
-**Still open.** The tester's script fails after this fix too. In that run the restarted node lost a replica of a partition that was itself moving, and whose fourth assigned node was in sync. Whether that is the same cause was not examined.
+## Two further causes
+
+The tester's script still failed at times. Planner tests showed two more ways to lose a replica:
+
+- `RepairPlanner` reverses a move whose new target is down, by making the surplus node a target again. It did so for every down target of a moving partition, also one that had been in sync. That matches the failed run, in which the lost replica
+  belonged to a partition with a fourth assigned node. Now only a replica that has never been in sync is reversed. The leader knows those from the assignments that it has seen, so after a change of leader the reversal waits for `rebuild_delay`.
+- A node can leave an in-sync set before the managers declare it down, or without that. It then still counted as stalled by its long move, and was replaced at once. Now the time starts again when a partition with too few replicas begins to wait for the node.
+
+**Cost.** A node that is stuck in a move and then evicted elsewhere is replaced after a further five times `rebuild_delay`.
+
+**Tests.** `PlacementPlannerTest.keepsRestartingTargetWhileAnotherReplicaMoves` and `countsNoEarlierWaitForAMoveAgainstAnEvictedNode`. The script passed in one run before this fix and in one after it, so only these tests show the two causes.
