@@ -14,6 +14,9 @@ import java.util.Map;
  *
  * <p>Charged memory cannot be taken back, so between those marks the shares fall to zero with the
  * square of the free space. However many callers take their share, room remains for a smaller one.
+ *
+ * <p>A replica that catches up brings bytes that no share has limited. Above 80% they are an
+ * <em>overdraft</em>, which the marks leave out, so that they do not get every caller refused.
  */
 public final class MemoryPool {
   private static final double PRESSURE_FRACTION = 0.75;
@@ -28,6 +31,20 @@ public final class MemoryPool {
    */
   private static final int PEER_SHARE_DIVISOR = 8;
 
+  /** A principal above a peer's share leaves this fraction of the initial share to the others. */
+  private static final int PEER_RESERVE_DIVISOR = 4;
+
+  private static final double OVERDRAFT_FRACTION = 0.8;
+
+  /**
+   * The retained bytes at which a learner stops: 120% of the default capacity. A replica that is
+   * read from its store shares fewer strings, and so may be larger than it was when admitted.
+   */
+  public static final long MAX_LEARNER_BYTES = Runtime.getRuntime().maxMemory() / 8 * 3;
+
+  /** The same for a learner that its partition is blocked on: two copies of a full replica. */
+  public static final long MAX_URGENT_LEARNER_BYTES = Runtime.getRuntime().maxMemory() / 16 * 9;
+
   /** The result of {@link #computePeerShareBytes} without pressure. */
   public static final long UNLIMITED_SHARE = Long.MAX_VALUE;
 
@@ -40,6 +57,8 @@ public final class MemoryPool {
   private final Map<String, PrincipalShare> principals = new LinkedHashMap<>();
 
   private long usedBytes;
+  private long overdraftBytes;
+  private boolean overdraftAllowed;
   private long changedBytesSinceUpdate;
   private long principalLevelBytes;
   private long updateCount;
@@ -69,13 +88,13 @@ public final class MemoryPool {
 
   /** Returns whether callers over their share are refused. */
   public boolean isUnderPressure() {
-    return usedBytes >= pressureBytes;
+    return getCountedBytes() >= pressureBytes;
   }
 
   /** Returns the fraction of their max-min shares that callers may hold. */
   public double getShareFactor() {
     double freeFraction =
-        Math.clamp((double) (limitBytes - usedBytes) / (limitBytes - pressureBytes), 0, 1);
+        Math.clamp((double) (limitBytes - getCountedBytes()) / (limitBytes - pressureBytes), 0, 1);
     return freeFraction * freeFraction;
   }
 
@@ -85,12 +104,55 @@ public final class MemoryPool {
    */
   public long computePeerShareBytes() {
     return isUnderPressure()
-        ? Math.max(0, limitBytes - usedBytes) / PEER_SHARE_DIVISOR
+        ? Math.max(0, limitBytes - getCountedBytes()) / PEER_SHARE_DIVISOR
         : UNLIMITED_SHARE;
   }
 
+  /**
+   * Returns a caller's part of {@code peerShareBytes}. What its principal's other callers hold
+   * counts too, or new connections could take the share until it is zero for every principal.
+   */
+  long computeCallerShareBytes(MemoryAccount account, long peerShareBytes) {
+    long reserveBytes = (limitBytes - pressureBytes) / PEER_SHARE_DIVISOR / PEER_RESERVE_DIVISOR;
+    long otherCallersBytes = account.principal.usedBytes - account.usedBytes;
+    return Math.max(0, peerShareBytes - Math.min(reserveBytes, otherCallersBytes));
+  }
+
+  /** Returns whether a learner must not add to this pool, lest it exhaust the heap. */
+  public boolean isAboveLearnerLimit(boolean urgent) {
+    return usedBytes >= (urgent ? MAX_URGENT_LEARNER_BYTES : MAX_LEARNER_BYTES);
+  }
+
+  /** Runs {@code change} of a learner's state, whose bytes may be an overdraft. */
+  public void runWithOverdraft(Runnable change) {
+    boolean wasAllowed = overdraftAllowed;
+    overdraftAllowed = true;
+    try {
+      change.run();
+    } finally {
+      overdraftAllowed = wasAllowed;
+    }
+  }
+
+  /** Allows an overdraft for the replicas that this process has read from its disk. */
+  public void allowOverdraftForUsedBytes() {
+    addOverdraft(usedBytes);
+  }
+
+  private void addOverdraft(long byteCount) {
+    long unusedBytes =
+        Math.min(usedBytes, MAX_LEARNER_BYTES)
+            - overdraftBytes
+            - (long) (capacityBytes * OVERDRAFT_FRACTION);
+    overdraftBytes = Math.max(0, overdraftBytes + Math.min(byteCount, Math.max(0, unusedBytes)));
+  }
+
+  private long getCountedBytes() {
+    return usedBytes - overdraftBytes;
+  }
+
   boolean hasReserve() {
-    return usedBytes < capacityBytes;
+    return getCountedBytes() < capacityBytes;
   }
 
   MemoryAccount createAccount(String principal) {
@@ -108,6 +170,12 @@ public final class MemoryPool {
     account.usedBytes += byteCount;
     account.principal.usedBytes += byteCount;
     usedBytes += byteCount;
+    if (overdraftAllowed) {
+      addOverdraft(byteCount);
+    }
+    if (overdraftBytes > 0) {
+      overdraftBytes = Math.clamp(usedBytes - pressureBytes, 0, overdraftBytes);
+    }
     changedBytesSinceUpdate += Math.abs(byteCount);
     List<MemoryAccount> accounts = account.principal.accounts;
     if (oldBytes == 0 && byteCount != 0) {

@@ -46,6 +46,9 @@ public final class ReplicaLog {
   private long commitIndex;
   private long appliedIndex;
 
+  /** The last record that this replica has received as a learner. */
+  private long learnedIndex;
+
   private int pinCount;
 
   private int resetCount;
@@ -191,6 +194,11 @@ public final class ReplicaLog {
     return true;
   }
 
+  /** Notes that the primary admitted the records so far without regard to this node's memory. */
+  public void markLearned() {
+    learnedIndex = lastIndex;
+  }
+
   public void advanceCommitIndex(long index) {
     if (index > commitIndex) {
       commitIndex = index;
@@ -316,7 +324,11 @@ public final class ReplicaLog {
       }
       LogRecord record = getRecord(appliedIndex + 1);
       appliedIndex = record.getIndex();
-      state.applyRecord(record);
+      if (appliedIndex <= learnedIndex) {
+        logs.getRetainedMemory().runWithOverdraft(() -> state.applyRecord(record));
+      } else {
+        state.applyRecord(record);
+      }
       logs.countAppliedBytes(record.getSize());
       listener.onApplied(record);
     }
@@ -357,5 +369,6 @@ public final class ReplicaLog {
     syncedIndex = tailBaseIndex;
     commitIndex = tailBaseIndex;
     appliedIndex = tailBaseIndex;
+    learnedIndex = 0;
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.log;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.ProgressTimer;
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogRecord;
@@ -88,6 +89,10 @@ public final class ReplicaLogs {
       return elapsedNanos > LATENCY_EXPIRY_NANOS ? 0 : averageSyncNanos;
     }
     return Math.max(averageSyncNanos, elapsedNanos);
+  }
+
+  MemoryPool getRetainedMemory() {
+    return node.admission().memory().getRetained();
   }
 
   void countAppliedBytes(int byteCount) {

@@ -82,7 +82,13 @@ public final class Node {
         .setHistorySource(
             (_, _, _, callback) -> context.loop().execute(() -> callback.accept(Optional.empty())));
     context.network().listen(listenAddress, acceptor::startHandshake);
-    LogReplay.replayLogs(context.loop(), logs, () -> manager.start(new ManagerListener()));
+    LogReplay.replayLogs(
+        context.loop(),
+        logs,
+        () -> {
+          context.admission().memory().getRetained().allowOverdraftForUsedBytes();
+          manager.start(new ManagerListener());
+        });
   }
 
   /**

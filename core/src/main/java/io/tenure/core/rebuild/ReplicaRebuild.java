@@ -2,6 +2,7 @@ package io.tenure.core.rebuild;
 
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.HistoryState;
 import io.tenure.core.replication.Replica;
@@ -15,16 +16,25 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
+import io.tenure.runtime.ScheduledTask;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a replica's data as a whole: by a snapshot and the history before it (R6), by nothing,
  * or by a new generation (R15).
  */
 final class ReplicaRebuild implements ReplicaTransfer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuild.class);
+
+  /** A snapshot that did not fit the heap is tried again after a random time up to this. */
+  private static final long MAX_MEMORY_RETRY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final NodeContext node;
+  private final MemoryPool memory;
   private final LogStore store;
   private final Transfers transfers;
   private final Replica replica;
@@ -32,6 +42,8 @@ final class ReplicaRebuild implements ReplicaTransfer {
   private final LostRecords lostRecords;
   private final HistoryRepair history;
   private @Nullable SnapshotDownload snapshotDownload;
+  private @Nullable ScheduledTask memoryRetry;
+  private boolean urgentDownloadLackedMemory;
   private boolean replacing;
 
   /** The index of the last snapshot that this process has installed, or 0. */
@@ -45,6 +57,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
       Transfers transfers,
       Replica replica) {
     this.node = node;
+    this.memory = node.admission().memory().getRetained();
     this.store = store;
     this.transfers = transfers;
     this.replica = replica;
@@ -85,9 +98,14 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public void downloadSnapshot(int sourceNodeId, long primaryEpoch, boolean urgent) {
+    if (memoryRetry != null && (!urgent || urgentDownloadLackedMemory)) {
+      return;
+    }
+    cancelMemoryRetry();
     if (snapshotDownload == null) {
       snapshotDownload =
-          new SnapshotDownload(node.loop(), transfers, this, log, sourceNodeId, primaryEpoch);
+          new SnapshotDownload(
+              node.loop(), memory, transfers, this, log, sourceNodeId, primaryEpoch);
       if (installedIndex > 0 && installedIndex == log.getLastIndex()) {
         // The records after that snapshot left the primary's disk before it had arrived. At the
         // same rate, that would repeat for ever.
@@ -116,6 +134,37 @@ final class ReplicaRebuild implements ReplicaTransfer {
       replica.requestDiscard();
     }
     handleSnapshotFailure();
+  }
+
+  /** Gives the staged leases and locks up at once, because other learners may fit without them. */
+  void handleLackOfMemory(boolean urgent) {
+    LOGGER.warn(
+        "The snapshot of partition {} is postponed: leases, locks and request ids take {} bytes,"
+            + " and more would exhaust the heap",
+        log.getPartition(),
+        memory.getUsedBytes());
+    urgentDownloadLackedMemory = urgent;
+    memoryRetry =
+        node.loop()
+            .schedule(
+                node.loop()
+                    .getRandom()
+                    .nextLong(MAX_MEMORY_RETRY_NANOS / 2, MAX_MEMORY_RETRY_NANOS),
+                () -> {
+                  memoryRetry = null;
+                  requestResend();
+                });
+    cancelSnapshotDownload();
+    if (log.getLastIndex() > 0) {
+      replica.requestDiscard();
+    }
+  }
+
+  private void cancelMemoryRetry() {
+    if (memoryRetry != null) {
+      memoryRetry.cancel();
+      memoryRetry = null;
+    }
   }
 
   void handleSnapshotFailure() {
@@ -164,6 +213,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
     if (log.getLastIndex() == 0) {
       return false;
     }
+    cancelMemoryRetry();
     node.counters().increment(Counters.Event.REPLICAS_DELETED);
     beginReplacement();
     log.deleteAll(this::endReplacement);

@@ -1,5 +1,6 @@
 package io.tenure.core.rebuild;
 
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.core.replication.message.TransferRequest;
@@ -15,6 +16,7 @@ final class SnapshotDownload extends Download {
 
   private final EventLoop loop;
   private final SnapshotSpace space;
+  private final MemoryPool memory;
   private final ReplicaRebuild rebuild;
   private final ReplicaLog log;
   private final int sourceNodeId;
@@ -26,6 +28,7 @@ final class SnapshotDownload extends Download {
 
   SnapshotDownload(
       EventLoop loop,
+      MemoryPool memory,
       Transfers transfers,
       ReplicaRebuild rebuild,
       ReplicaLog log,
@@ -33,6 +36,7 @@ final class SnapshotDownload extends Download {
       long primaryEpoch) {
     super(loop, transfers, sourceNodeId);
     this.loop = loop;
+    this.memory = memory;
     this.space = transfers.getSnapshotSpace();
     this.rebuild = rebuild;
     this.log = log;
@@ -43,7 +47,7 @@ final class SnapshotDownload extends Download {
   void cancel() {
     end();
     if (sink != null) {
-      sink.abort();
+      memory.runWithOverdraft(sink::abort);
     }
   }
 
@@ -55,6 +59,10 @@ final class SnapshotDownload extends Download {
 
   private void pollSpace(int byteCount, Runnable task, long deadlineNanos) {
     if (isEnded()) {
+      return;
+    }
+    if (memory.isAboveLearnerLimit(isUrgent())) {
+      rebuild.handleLackOfMemory(isUrgent());
       return;
     }
     admitted = admitted || log.getLastIndex() == 0 || space.tryStartReplacement(this);
@@ -88,7 +96,9 @@ final class SnapshotDownload extends Download {
     if (chunk.continued()) {
       completeChunk();
     } else if (receivedRows.getSize() > 0) {
-      sink.writeChunk(receivedRows.toByteArray(), this::completeChunk);
+      PartitionState.SnapshotSink target = sink;
+      memory.runWithOverdraft(
+          () -> target.writeChunk(receivedRows.toByteArray(), this::completeChunk));
       receivedRows.truncate(0);
     } else {
       end();

@@ -93,10 +93,13 @@ public final class Membership {
     return missingCount > 0;
   }
 
-  /** Returns the least {@link FollowerLink#getRetainedShareBytes} of the followers. */
+  /**
+   * Returns the least {@link FollowerLink#getRetainedShareBytes} of the required members. A learner
+   * may hold locks that have long expired, and protects its heap itself.
+   */
   long getFollowerShareBytes() {
     long shareBytes = MemoryPool.UNLIMITED_SHARE;
-    for (FollowerStream stream : streams) {
+    for (FollowerStream stream : requiredStreams) {
       shareBytes = Math.min(shareBytes, stream.getLink().getRetainedShareBytes());
     }
     return shareBytes;

@@ -80,7 +80,8 @@ public final class Replica implements ReplicaLog.Listener {
     this.log = log;
     this.partition = log.getPartition();
     this.transfer = transferFactory.apply(this);
-    this.reserveGuard = new ReserveGuard(node.loop(), this);
+    this.reserveGuard =
+        new ReserveGuard(node.loop(), node.admission().memory().getRetained(), this);
     this.lastRecordNanos = startNanos;
     log.setListener(this);
     log.getState().setDamageListener(this::handleStateDamage);

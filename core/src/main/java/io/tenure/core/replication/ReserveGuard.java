@@ -1,11 +1,13 @@
 package io.tenure.core.replication;
 
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.EventLoop;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * <p>It resumes from a snapshot. The missed records may hold far more than the state does, as when
  * the space has returned because keys were deleted. No deletion reaches it meanwhile, so while the
  * disk stays nearly full it asks the primary to discard its outdated data.
+ *
+ * <p>The same holds for a learner whose leases and locks would exhaust the heap.
  */
 final class ReserveGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReserveGuard.class);
@@ -33,6 +37,10 @@ final class ReserveGuard {
    */
   private static final int REPLAY_DIVISOR = 16;
 
+  /** The effects that can add to the retained memory. A put may attach its key to a lease. */
+  private static final Set<EffectKind> RETAINED_KINDS =
+      Set.of(EffectKind.PUT, EffectKind.LEASE_GRANT, EffectKind.LOCK_GRANT, EffectKind.WAITER_ADD);
+
   private enum State {
     STREAMING,
     SUSPENDED,
@@ -42,6 +50,7 @@ final class ReserveGuard {
   }
 
   private final EventLoop loop;
+  private final MemoryPool memory;
   private final Replica replica;
   private State state = State.STREAMING;
 
@@ -53,7 +62,8 @@ final class ReserveGuard {
   private long discardNanos;
   private boolean checkScheduled;
 
-  ReserveGuard(EventLoop loop, Replica replica) {
+  ReserveGuard(EventLoop loop, MemoryPool memory, Replica replica) {
+    this.memory = memory;
     this.loop = loop;
     this.replica = replica;
   }
@@ -70,16 +80,25 @@ final class ReserveGuard {
     if (state == State.NEEDED && !(link.isReserveLow() && replica.isSpareLearner())) {
       state = State.STREAMING;
     }
+    boolean lacksMemory =
+        state == State.STREAMING
+            && memory.isAboveLearnerLimit(/* urgent= */ false)
+            && replica.isSpareLearner()
+            && hasEffect(append, RETAINED_KINDS);
     if (state == State.NEEDED
+        || lacksMemory
         || (state == State.STREAMING
             && link.isReserveLow()
             && replica.isSpareLearner()
-            && hasPut(append))) {
+            && hasEffect(append, Set.of(EffectKind.PUT)))) {
       // An urgent download would go on to spend the reserve.
       replica.getTransfer().cancelSnapshotDownload();
       LOGGER.warn(
-          "Partition {} stops storing records until the disk is above disk_reserve_bytes",
-          replica.getLog().getPartition());
+          "Partition {} stops storing records until {}",
+          replica.getLog().getPartition(),
+          lacksMemory
+              ? "leases, locks and request ids take less than 3/8 of the heap"
+              : "the disk is above disk_reserve_bytes");
       state = State.SUSPENDED;
       scheduleDiscard();
     }
@@ -106,6 +125,11 @@ final class ReserveGuard {
 
   /** Replaces a long replay by a snapshot, which may be far smaller, and can be abandoned. */
   private boolean admitReplay(PrimaryLink link, Append append) {
+    if (append.awaitsJoin()
+        && append.order() != Append.Order.DISCARD
+        && memory.isAboveLearnerLimit(/* urgent= */ true)) {
+      return requestUrgentSnapshot(link, append);
+    }
     if (!append.awaitsJoin() || !link.isReserveLow()) {
       replayedBytes = 0;
       return true;
@@ -117,6 +141,11 @@ final class ReserveGuard {
         || replica.getLog().getCommitIndex() >= append.commitIndex()) {
       return true;
     }
+    return requestUrgentSnapshot(link, append);
+  }
+
+  /** Returns false, because the snapshot replaces {@code append}. */
+  private boolean requestUrgentSnapshot(PrimaryLink link, Append append) {
     state = State.NEEDED;
     replica
         .getTransfer()
@@ -124,10 +153,10 @@ final class ReserveGuard {
     return false;
   }
 
-  private static boolean hasPut(Append append) {
+  private static boolean hasEffect(Append append, Set<EffectKind> kinds) {
     for (LogRecord record : append.records()) {
       for (EffectReader effects = RecordBody.openEffects(record); effects.readNext(); ) {
-        if (effects.getKind() == EffectKind.PUT) {
+        if (kinds.contains(effects.getKind())) {
           return true;
         }
       }
@@ -154,7 +183,9 @@ final class ReserveGuard {
       secondary.requestResend();
       return;
     }
-    if (state == State.SUSPENDED && !secondary.getLink().isDiskNearlyFull()) {
+    if (state == State.SUSPENDED
+        && !secondary.getLink().isDiskNearlyFull()
+        && !memory.isAboveLearnerLimit(/* urgent= */ false)) {
       state = State.AWAITING_SNAPSHOT;
       snapshotIndex = 0;
       secondary.requestResend();

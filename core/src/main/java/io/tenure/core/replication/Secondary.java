@@ -256,6 +256,9 @@ public final class Secondary {
         log.appendRecord(record);
       }
     }
+    if (!listed) {
+      log.markLearned();
+    }
     log.advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
     if (append.order() == Append.Order.APPEND && endIndex <= lastIndexBefore) {
       acknowledgeRecords();

@@ -245,7 +245,7 @@ final class WriteAdmission {
   }
 
   private boolean exceedsFollowerShare(ClientCall call) {
-    return call.getCaller().retained().getUsedBytes() + WRITE_BYTES > log.getFollowerShareBytes();
+    return !call.getCaller().retained().canChargePeer(WRITE_BYTES, log.getFollowerShareBytes());
   }
 
   /** Only a record expires sessions, so a write that may do so does not count. */

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A secondary cannot refuse records, so its primaries refuse the callers that fill its memory. */
 class SecondaryMemoryTest {
@@ -43,6 +48,94 @@ class SecondaryMemoryTest {
     otherLocks.release(capacityBytes * 3 / 4);
     cluster.runFor(ofSeconds(2));
     cluster.awaitResult(acquireLock(greedyClient, "later"));
+  }
+
+  @Test
+  void leavesOtherPrincipalsAShareWhenOneKeepsOpeningConnections() {
+    MemoryBudget memory = cluster.getSecondaries(0).getFirst().getAdmission().memory();
+    MemoryPool pool = memory.getRetained();
+    memory.getOwnCaller().retained().charge(pool.getCapacityBytes() * 85 / 100);
+
+    Throwable refusal = null;
+    for (int i = 0; i < MAX_LOCK_COUNT && refusal == null; i++) {
+      TenureClient client = cluster.connectClient().getApi();
+      refusal =
+          cluster.awaitResult(acquireLock(client, "held/" + i).handle((_, failure) -> failure));
+    }
+
+    assertThat(refusal).hasMessageContainingAll("retained_memory", "another replica");
+    assertThat(pool.computePeerShareBytes()).isGreaterThan(pool.getCapacityBytes() / 400);
+  }
+
+  @Test
+  void ignoresTheShareOfAnEvictedReplica() {
+    SimulatedNode node = cluster.getSecondaries(0).getFirst();
+    TenureClient client = cluster.connectClient().getApi();
+    node.getDisk().setSyncStuck(true);
+    cluster.awaitResult(acquireLock(client, "first"));
+    MemoryBudget memory = node.getAdmission().memory();
+    // These bytes stand for locks whose expiry the replica cannot apply.
+    memory.getOwnCaller().retained().charge(memory.getRetained().getCapacityBytes());
+    cluster.runFor(ofSeconds(2));
+
+    cluster.awaitResult(acquireLock(client, "second"));
+  }
+
+  @ParameterizedTest(name = "wipesDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void stopsCatchingUpBeforeTheHeapIsExhausted(boolean wipesDisk) {
+    SimulatedNode node = cluster.getSecondaries(0).getFirst();
+    MemoryBudget memory = restartAfterMissedLocks(node, wipesDisk);
+    long otherBytes = MemoryPool.MAX_LEARNER_BYTES - (100 << 10);
+    memory.getOwnCaller().retained().charge(otherBytes);
+    cluster.healNetwork();
+
+    TenureClient client = cluster.connectClient().getApi();
+    for (int i = 0; i < 60; i++) {
+      cluster.awaitResult(acquireLock(client, "later/" + i));
+      cluster.runFor(ofSeconds(1));
+    }
+    assertThat(cluster.getConfig(0).findInSync(node.getNodeId())).isNull();
+    cluster.runUntil(() -> memory.getRetained().getUsedBytes() == otherBytes);
+
+    memory.getOwnCaller().retained().release(otherBytes);
+    cluster.awaitHealthy();
+  }
+
+  @ParameterizedTest(name = "wipesDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void servesCallersAfterCatchingUpBeyondTheCapacity(boolean wipesDisk) {
+    SimulatedNode node = cluster.getSecondaries(0).getFirst();
+    MemoryBudget memory = restartAfterMissedLocks(node, wipesDisk);
+    long capacityBytes = memory.getRetained().getCapacityBytes();
+    memory.getOwnCaller().retained().charge(capacityBytes * 3 / 4);
+    cluster.healNetwork();
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(memory.getRetained().getUsedBytes()).isGreaterThan(capacityBytes);
+    cluster.awaitResult(acquireLock(cluster.connectClient().getApi(), "other"));
+  }
+
+  /** Returns the memory of the restarted node, which the primary cannot reach yet. */
+  private MemoryBudget restartAfterMissedLocks(SimulatedNode node, boolean wipesDisk) {
+    Admission previous = node.getAdmission();
+    node.kill();
+    if (wipesDisk) {
+      node.wipeDisk();
+    }
+    TenureClient client = cluster.connectClient().getApi();
+    for (int i = 0; i < MAX_LOCK_COUNT; i++) {
+      cluster.awaitResult(acquireLock(client, "missed/" + i));
+      if (wipesDisk && i % 50 == 0) {
+        // An empty learner gets a snapshot instead of a long log.
+        cluster.awaitResult(client.putAsync("key", new byte[1 << 20]));
+      }
+    }
+    cluster.blockLink(cluster.getPrimary(0), node);
+    node.start();
+    cluster.runUntil(() -> !node.getAdmission().equals(previous) && node.findReplicas() != null);
+    return node.getAdmission().memory();
   }
 
   private static CompletableFuture<Lock> acquireLock(TenureClient client, String prefix) {
