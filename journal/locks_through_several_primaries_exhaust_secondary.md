@@ -9,7 +9,7 @@ among the partition's followers. The share falls as the memory fills, so the sum
 
 Refusing every caller at one threshold would have let one caller stop the others. Evicting the secondary does not help, because its replacement needs the same rows.
 
-**Limits.** The share arrives with the heartbeats, so a burst can pass it by that much. A node that is down, or that receives further replicas, can still get more rows than it admits itself.
+**Limits.** The share arrives with the heartbeats, so a burst can pass it by that much. A node that is down, or that receives further replicas, [protects itself](learner_locks_exhaust_heap.md).
 
 **Cost.** An optional field in the pong. A node with a smaller heap now limits its partitions.
 
