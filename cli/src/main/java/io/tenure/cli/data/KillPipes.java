@@ -26,7 +26,7 @@ final class KillPipes implements AutoCloseable {
 
   private final long ownPid = ProcessHandle.current().pid();
 
-  /** The first is the command's. */
+  /** The first is the command's, and the second that of this process's own group. */
   private final List<Libc.Pipe> pipes = new ArrayList<>();
 
   private final Deque<Libc.Pipe> freePipes = new ArrayDeque<>();
@@ -36,11 +36,11 @@ final class KillPipes implements AutoCloseable {
   KillPipes() throws IOException {
     // Most of a low limit stays available to the JVM.
     long pipeCount = Math.min(DESCENDANT_PIPE_COUNT, Libc.countFreeDescriptors() / 8);
-    for (int index = 0; index <= pipeCount; index++) {
+    for (int index = 0; index < pipeCount + 2; index++) {
       pipes.add(Libc.createPipe());
       Libc.minimizeCapacity(pipes.getLast());
     }
-    freePipes.addAll(pipes.subList(1, pipes.size()));
+    freePipes.addAll(pipes.subList(2, pipes.size()));
   }
 
   List<Integer> listDescriptors() {
@@ -53,6 +53,24 @@ final class KillPipes implements AutoCloseable {
   synchronized void setCommandTarget(int target) {
     if (!closed) {
       Libc.killOnLastClose(pipes.getFirst(), target);
+    }
+  }
+
+  /**
+   * Returns whether this process leads a session that has no other process. A process can join only
+   * a group of its own session, so every later member of this one's group is its descendant.
+   */
+  static boolean isAloneInSession() {
+    long pid = ProcessHandle.current().pid();
+    return Libc.getSessionId(pid) == pid
+        && ProcessHandle.allProcesses()
+            .noneMatch(other -> other.pid() != pid && Libc.getSessionId(other.pid()) == pid);
+  }
+
+  /** Targets this process's group. It must have been {@link #isAloneInSession}. */
+  synchronized void targetOwnGroup() {
+    if (!closed) {
+      Libc.killOnLastClose(pipes.get(1), Math.toIntExact(-ownPid));
     }
   }
 

@@ -43,7 +43,11 @@ final class SupervisedProcess implements AutoCloseable {
       Duration gracePeriod)
       throws IOException {
     this.gracePeriod = gracePeriod;
+    boolean isAloneInSession = KillPipes.isAloneInSession();
     watchdog = new Watchdog("runner.bash", commandLength, variables, descriptors, gracePeriod);
+    if (isAloneInSession) {
+      watchdog.targetOwnGroup();
+    }
     watchdog.runAtExit(this::reportLostSupervision);
     Thread.ofPlatform().name("command-status").daemon().start(this::readStatus);
   }

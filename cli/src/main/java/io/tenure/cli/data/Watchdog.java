@@ -176,6 +176,11 @@ final class Watchdog {
     killPipes.setCommandTarget(target);
   }
 
+  /** See {@link KillPipes#targetOwnGroup}. */
+  void targetOwnGroup() {
+    killPipes.targetOwnGroup();
+  }
+
   /**
    * Returns the pids of the runner and the commands' orphans, or throws if they are being ended.
    */

@@ -171,6 +171,51 @@ class ScriptCommandsTest {
     assertThat(run.waitFor(Duration.ofSeconds(60))).isTrue();
   }
 
+  /** The paused client cannot list the child. */
+  @Test
+  void endsLateChildInItsOwnSessionWhenEverySupervisorIsKilled() throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run session --ttl 1h -- sh -c",
+            """
+            cut -d ' ' -f 4 /proc/$PPID/stat; read line
+            sh -c 'echo started; exec sleep 150'; true
+            """);
+    // The pipe to cat outlives the client, and closes when the child has exited.
+    builder.command().addAll(0, List.of("sh", "-c", "setsid \"$@\" | cat", "sh"));
+    Process run = commands.startProcess(builder);
+    long watchdogPid = Long.parseLong(run.inputReader().readLine());
+    long clientPid = ProcessHandle.of(watchdogPid).orElseThrow().parent().orElseThrow().pid();
+    sendSignal("STOP", clientPid);
+    run.outputWriter().append("\n").flush();
+    assertThat(run.inputReader().readLine()).isEqualTo("started");
+
+    sendSignal("KILL", watchdogPid);
+    sendSignal("KILL", clientPid);
+    assertThat(run.waitFor(Duration.ofSeconds(60))).isTrue();
+  }
+
+  /** The sidecar is a child of the process that becomes {@code tenure}, or an orphan. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "(%s)"})
+  void leavesEarlierMemberOfItsSessionRunningWhenItIsKilled(String format) throws Exception {
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run earlier" + format.length() + " -- sh -c", "echo $PPID; exec sleep 100");
+    String sidecar = format.formatted("sleep 100 >/dev/null 2>&1 & echo $! >pid");
+    builder.command().addAll(0, List.of("setsid", "sh", "-c", sidecar + "; exec \"$@\"", "sh"));
+    Process run = commands.startProcess(builder.directory(directory.toFile()));
+    long runnerPid = Long.parseLong(run.inputReader().readLine());
+    long watchdogPid = ProcessHandle.of(runnerPid).orElseThrow().parent().orElseThrow().pid();
+
+    sendSignal("KILL", run.pid());
+    run.waitFor();
+    waitUntil(() -> !Files.exists(Path.of("/proc/%d/cwd".formatted(watchdogPid))));
+    Thread.sleep(500); // A SIGKILL would follow the watchdog's exit.
+    assertThat(Path.of("/proc/%d/cwd".formatted(readPid("pid"))).toFile()).exists();
+    sendSignal("KILL", readPid("pid"));
+  }
+
   @Test
   void leavesLaterMemberOfItsGroupRunningWhenItIsKilled() throws Exception {
     ProcessBuilder builder =
