@@ -3,18 +3,23 @@ package io.tenure.core.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.cluster.RevocationSets;
+import io.tenure.core.manager.leader.ManagerService;
 import io.tenure.core.manager.link.NodeRejectedException;
 import io.tenure.core.manager.link.RedundancyClient;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.Command;
 import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.LifecycleRequest;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RedundancyReply;
 import io.tenure.core.manager.proto.RedundancyRequest;
+import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
+import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
@@ -29,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -625,6 +631,73 @@ final class ManagerServiceTest {
 
     startNode(nodeA);
     simulation.runUntil(() -> received.getLast().equals(Revocations.getDefaultInstance()), TIMEOUT);
+  }
+
+  @Test
+  void enforcesRevocationsOfItsLogUntilItHasAppliedThatLog() {
+    ManagerService service = group.leader.service;
+    List<Revocations> received = new ArrayList<>();
+    service.setRevocationListener(received::add);
+    RevocationChange change =
+        RevocationChange.newBuilder()
+            .setAdded(createRevocations(2, 3))
+            .setWithdrawn(createRevocations(0, 1))
+            .build();
+    service.previewLog(
+        StateSnapshot.newBuilder().setRevocations(createRevocations(0, 2)).build().toByteArray(),
+        List.of(Command.newBuilder().setRevocationChange(change).build().toByteArray()));
+    service.installSnapshot(service.takeSnapshot());
+    assertThat(received).containsExactly(createRevocations(1, 3), createRevocations(1, 3));
+
+    service.endPreview();
+    assertThat(received.getLast()).isEqualTo(Revocations.getDefaultInstance());
+  }
+
+  @Test
+  void withdrawsRevocationAlthoughADrainedNodeHasStopped() {
+    startNode(extraNode);
+    simulation.runUntil(() -> extraNode.self != null, TIMEOUT);
+    List<Revocations> received = new ArrayList<>();
+    nodeB.link.setRevocationListener(received::add);
+    reportRevocations(createRevocations(0, 1), nodeA, nodeC);
+    changeLifecycle("c", NodeLifecycle.DRAINING);
+    awaitDrain(nodeC);
+    reportRevocations(Revocations.getDefaultInstance(), nodeA);
+    assertThat(received.getLast()).isEqualTo(createRevocations(0, 1));
+
+    nodeC.process.kill();
+    simulation.runFor(TIMEOUT);
+    assertThat(received.getLast()).isEqualTo(Revocations.getDefaultInstance());
+  }
+
+  @Test
+  void spreadsNewRevocationInPlaceOfOneThatEveryFileLists() {
+    List<Revocations> received = new ArrayList<>();
+    nodeB.link.setRevocationListener(received::add);
+    reportRevocations(createRevocations(0, 30_000), nodeA, nodeC);
+    reportRevocations(createRevocations(1, 30_000), nodeB);
+    nodeC.process.kill();
+    simulation.runFor(TIMEOUT);
+    received.clear();
+
+    reportRevocations(createRevocations(0, 30_002), nodeA);
+    assertThat(received.size()).isOne();
+    assertThat(RevocationSets.computeDifference(createRevocations(0, 30_002), received.getFirst()))
+        .isEqualTo(createRevocations(1, 3));
+  }
+
+  private void reportRevocations(Revocations revocations, ModelNode... reporters) {
+    ServerReport report = ServerReport.newBuilder().setRevocations(revocations).build();
+    List.of(reporters).forEach(node -> node.link.setReportSupplier(() -> report));
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private static Revocations createRevocations(int startIndex, int endIndex) {
+    List<String> entries = IntStream.range(startIndex, endIndex).mapToObj(String::valueOf).toList();
+    return Revocations.newBuilder()
+        .addAllTokenHashes(entries)
+        .addAllCertificateSerialNumbers(entries)
+        .build();
   }
 
   private void startNode(ModelNode node) {

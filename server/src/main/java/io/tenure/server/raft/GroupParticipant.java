@@ -88,6 +88,9 @@ final class GroupParticipant implements RaftReplica.Listener {
    */
   private boolean storeUnreadable;
 
+  /** The end of the log that the state machine has previewed, until that preview ends. */
+  private RaftProto.@Nullable Position previewedPosition;
+
   private boolean broadcastPending;
   private boolean closed;
 
@@ -314,6 +317,7 @@ final class GroupParticipant implements RaftReplica.Listener {
     links.closeIdleLinks();
     peers.expireReports();
     advanceRecovery();
+    endPreviewIfApplied();
     requestBroadcast();
     if (++tickCount % waitWarningTicks == 0 && recovery != null && !isFollowingLeader()) {
       LOGGER.warn(
@@ -456,7 +460,22 @@ final class GroupParticipant implements RaftReplica.Listener {
     recovery = new StartupRecovery(localMember, loop.getNanos());
     if (replicatedState == null) {
       replicatedState = new ReplicatedState(stateMachine, identity.getDefinition(), failureLatch);
+      replicatedState.previewLog(activeStore);
+      previewedPosition = activeStore.getLastPosition();
       clusterListener.accept(UUID.fromString(getClusterId()));
+    }
+  }
+
+  /** An applied entry of a later term also decides the previewed entries behind it. */
+  private void endPreviewIfApplied() {
+    if (previewedPosition == null || store == null || replicatedState == null) {
+      return;
+    }
+    RaftProto.Position position = store.getPosition(replicatedState.getAppliedIndex());
+    if (position.getIndex() == replicatedState.getAppliedIndex()
+        && LogCodec.POSITION_ORDER.compare(position, previewedPosition) >= 0) {
+      previewedPosition = null;
+      stateMachine.endPreview();
     }
   }
 

@@ -44,6 +44,27 @@ final class ReplicatedState implements StateMachine {
     return managerAddresses;
   }
 
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** See {@link ConsensusStateMachine#previewLog}. */
+  void previewLog(DurableRaftStore store) {
+    stateMachine.previewLog(
+        joinStateParts(store.getSnapshot().stream().map(RaftProto.Chunk::getContent).toList()),
+        store.getEntries().stream()
+            .map(RaftProto.Entry::getOperation)
+            .filter(RaftProto.Operation::hasCommand)
+            .map(operation -> operation.getCommand().toByteArray())
+            .toList());
+  }
+
+  private static byte[] joinStateParts(List<RaftProto.SnapshotContent> contents) {
+    return ByteString.copyFrom(
+            contents.stream().map(RaftProto.SnapshotContent::getStatePart).toList())
+        .toByteArray();
+  }
+
   @Override
   public Object runOperation(long commitIndex, Object operation) {
     if (commitIndex > appliedIndex) {
@@ -106,10 +127,7 @@ final class ReplicatedState implements StateMachine {
                 chunks.stream().map(RaftProto.SnapshotContent.class::cast).toList();
             managerAddresses =
                 contents.getFirst().getManagerAddressesList().stream().map(Address::parse).toList();
-            stateMachine.installSnapshot(
-                ByteString.copyFrom(
-                        contents.stream().map(RaftProto.SnapshotContent::getStatePart).toList())
-                    .toByteArray());
+            stateMachine.installSnapshot(joinStateParts(contents));
           });
     }
   }

@@ -254,7 +254,24 @@ final class SimulatedGroup {
   /** A list of commands that must be a prefix of the global history. */
   final class CheckedState implements ConsensusStateMachine {
     final List<Long> commands = new ArrayList<>();
+    final List<Long> previewedCommands = new ArrayList<>();
     boolean leader;
+
+    /** How many commands were applied at the end of the preview, or -1 before that. */
+    int commandCountAfterPreview = -1;
+
+    @Override
+    public void previewLog(byte[] snapshot, List<byte[]> loggedCommands) {
+      if (snapshot.length > 0) {
+        previewedCommands.addAll(decodeSnapshot(snapshot));
+      }
+      loggedCommands.forEach(command -> previewedCommands.add(ByteBuffer.wrap(command).getLong()));
+    }
+
+    @Override
+    public void endPreview() {
+      commandCountAfterPreview = commands.size();
+    }
 
     @Override
     public void applyCommand(byte[] command) {
@@ -281,11 +298,15 @@ final class SimulatedGroup {
       return writer.toByteArray();
     }
 
-    @Override
-    public void installSnapshot(byte[] snapshot) {
+    private static List<Long> decodeSnapshot(byte[] snapshot) {
       ByteReader reader = new ByteReader(snapshot);
       reader.skip(reader.readVarInt());
-      List<Long> installedCommands = reader.readList(ByteReader::readLong);
+      return reader.readList(ByteReader::readLong);
+    }
+
+    @Override
+    public void installSnapshot(byte[] snapshot) {
+      List<Long> installedCommands = decodeSnapshot(snapshot);
       assertThat(installedCommands.size()).isGreaterThanOrEqualTo(commands.size());
       commands.clear();
       installedCommands.forEach(this::appendCommand);

@@ -39,6 +39,44 @@ final class StartupRecoveryTest {
     }
   }
 
+  /** With 110 commands, the store has a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 110})
+  void previewsItsLogUntilItHasAppliedIt(int commandCount) {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 100);
+    group.commitCommands(commandCount);
+    group.awaitConvergence();
+    List<Long> history = List.copyOf(group.history);
+    group.managers.forEach(manager -> manager.process.kill());
+    Manager first = group.managers.getFirst();
+    first.start();
+    group.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(first.state.previewedCommands).containsSequence(history.subList(1, history.size()));
+    assertThat(first.state.commandCountAfterPreview).isEqualTo(-1);
+
+    group.managers.subList(1, 3).forEach(Manager::start);
+    group.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(first.state.commandCountAfterPreview).isEqualTo(history.size());
+  }
+
+  @Test
+  void endsThePreviewOfALogThatTheLeaderTruncates() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 3, 100);
+    Manager oldLeader = group.awaitLeader();
+    group.network.isolate(oldLeader.machine);
+    for (int count = 0; count < 10; count++) {
+      var _ = oldLeader.proposeCommand();
+    }
+    group.simulation.runFor(Duration.ofSeconds(10));
+    oldLeader.process.kill();
+    group.network.heal();
+    oldLeader.start();
+    group.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(oldLeader.state.previewedCommands).hasSizeGreaterThan(group.history.size());
+    assertThat(oldLeader.state.commandCountAfterPreview).isEqualTo(group.history.size());
+  }
+
   @ParameterizedTest
   @EnumSource
   void rejoinsUnderTheSameLeaderAndTakesANewIdOnlyAfterADiskFault(DiskFault fault) {

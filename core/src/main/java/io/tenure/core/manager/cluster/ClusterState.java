@@ -124,9 +124,7 @@ public final class ClusterState {
   }
 
   void applyRevocationChange(RevocationChange change) {
-    revocations =
-        RevocationSets.computeDifference(
-            RevocationSets.computeUnion(revocations, change.getAdded()), change.getWithdrawn());
+    revocations = RevocationSets.applyChange(revocations, change);
     revocationsHash = RevocationSets.computeHash(revocations);
   }
 
@@ -339,7 +337,7 @@ public final class ClusterState {
   }
 
   /** Returns whether the node is down, and is drained or declared lost. */
-  private boolean hasDeparted(int nodeId) {
+  public boolean hasDeparted(int nodeId) {
     return isFailed(getMember(nodeId))
         && (isLostForGood(nodeId)
             || (nodes.get(nodeId).getLifecycle() == NodeLifecycle.DRAINING

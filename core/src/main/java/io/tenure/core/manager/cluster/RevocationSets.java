@@ -1,5 +1,6 @@
 package io.tenure.core.manager.cluster;
 
+import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.runtime.Checksums;
 import java.util.HashSet;
@@ -26,6 +27,23 @@ public final class RevocationSets {
           var excluded = new HashSet<>(right);
           return left.stream().filter(entry -> !excluded.contains(entry)).toList();
         });
+  }
+
+  /** Keeps the order of {@code first}. */
+  public static Revocations computeIntersection(Revocations first, Revocations second) {
+    return computeDifference(first, computeDifference(first, second));
+  }
+
+  /**
+   * Returns the first of {@code candidates}, as many as each list of {@code excess} has entries.
+   */
+  public static Revocations selectReplaced(Revocations candidates, Revocations excess) {
+    return combineLists(
+        candidates, excess, (left, right) -> left.stream().limit(right.size()).toList());
+  }
+
+  public static Revocations applyChange(Revocations revocations, RevocationChange change) {
+    return computeDifference(computeUnion(revocations, change.getAdded()), change.getWithdrawn());
   }
 
   /** Returns as many of {@code added} as keep each list of {@code stored} within {@code limit}. */

@@ -8,11 +8,13 @@ import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ClusterStateMachine;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.MapChange;
+import io.tenure.core.manager.cluster.RevocationSets;
 import io.tenure.core.manager.proto.Command;
 import io.tenure.core.manager.proto.Leadership;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.Revocations;
+import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
@@ -47,6 +49,10 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
   private final Set<NodeSession> sessions = new LinkedHashSet<>();
   private List<Address> announcedMembers = List.of();
   private Consumer<Revocations> revocationListener = _ -> {};
+
+  /** What the log revoked at the start, until this manager has applied that log. */
+  private Revocations previewedRevocations = Revocations.getDefaultInstance();
+
   private boolean leading;
   private boolean sweepScheduled;
   private @Nullable Leader leader;
@@ -91,6 +97,26 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
     } else if (!change.isEmpty()) {
       leader.onMapChanged(change);
     }
+  }
+
+  @Override
+  public void previewLog(byte[] snapshot, List<byte[]> commands) {
+    previewedRevocations =
+        ManagerMessages.parseMessage(StateSnapshot.parser(), snapshot).getRevocations();
+    for (byte[] bytes : commands) {
+      Command command = ManagerMessages.parseMessage(Command.parser(), bytes);
+      if (command.hasRevocationChange()) {
+        previewedRevocations =
+            RevocationSets.applyChange(previewedRevocations, command.getRevocationChange());
+      }
+    }
+    revocationListener.accept(previewedRevocations);
+  }
+
+  @Override
+  public void endPreview() {
+    previewedRevocations = Revocations.getDefaultInstance();
+    announceRevocations();
   }
 
   @Override
@@ -147,7 +173,8 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
   private void announceRevocations() {
     ClusterState state = stateMachine.findState();
     if (state != null) {
-      revocationListener.accept(state.getRevocations());
+      revocationListener.accept(
+          RevocationSets.computeUnion(state.getRevocations(), previewedRevocations));
     }
   }
 

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * revoked credential.
  *
  * <p>A file that lacks a revocation may be stale, also on all nodes. So one is withdrawn only after
- * a running node has seen it leave its file, and once no node's file lists it.
+ * a running node has seen it leave its file, and once no node's file lists it. Where a list is
+ * full, one that some file lacks replaces one that every file lists.
  */
 final class RevocationRelay {
   private static final Logger logger = LoggerFactory.getLogger(RevocationRelay.class);
@@ -49,6 +50,7 @@ final class RevocationRelay {
   private Revocations removedFromFiles = NONE;
 
   private boolean outdated;
+  private boolean replacementDelayed;
   private boolean changePending;
 
   RevocationRelay(ClusterState state, NodeLinks links, ChangeQueue queue) {
@@ -86,9 +88,9 @@ final class RevocationRelay {
     outdated = true;
   }
 
-  /** A withdrawal may have waited for a node that is now removed. */
+  /** A withdrawal or a replacement may have waited for a node that is now down or removed. */
   void onNodesChanged() {
-    outdated |= !removedFromFiles.equals(NONE);
+    outdated |= !removedFromFiles.equals(NONE) || replacementDelayed;
   }
 
   /** Brings the stored revocations up to date with the reports. */
@@ -102,11 +104,16 @@ final class RevocationRelay {
         .retainAll(reportsByNodeId.values().stream().map(Report::revocations).toList());
     Set<Revocations> distinctReports = new LinkedHashSet<>();
     boolean reportMissing = false;
+    boolean runningNodeUnknown = false;
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
-      if (!state.isLostForGood(nodeId)) {
+      if (!state.isLostForGood(nodeId) && !state.hasDeparted(nodeId)) {
         Report report = reportsByNodeId.get(nodeId);
-        reportMissing |= report == null || !state.isCurrent(report.sender);
-        distinctReports.add(report == null ? NONE : report.revocations);
+        boolean isUnknown = report == null || !state.isCurrent(report.sender);
+        reportMissing |= isUnknown;
+        runningNodeUnknown |= isUnknown && state.isUp(nodeId);
+        if (report != null) {
+          distinctReports.add(report.revocations);
+        }
       }
     }
     Revocations listed = distinctReports.stream().reduce(NONE, RevocationSets::computeUnion);
@@ -114,7 +121,14 @@ final class RevocationRelay {
     Revocations withdrawn = limitAdditions(unlisted, NONE, MAX_STORED_COUNT);
     Revocations missing = computeDifference(listed, state.getRevocations());
     Revocations added = limitAdditions(missing, state.getRevocations(), MAX_STORED_COUNT);
+    Revocations replaced = NONE;
+    replacementDelayed = runningNodeUnknown && !added.equals(missing);
     if (!added.equals(missing)) {
+      if (withdrawn.equals(NONE) && !runningNodeUnknown) {
+        RevocationChange replacement = planReplacement(missing, distinctReports);
+        added = replacement.getAdded();
+        replaced = replacement.getWithdrawn();
+      }
       logger.error(
           "The managers store at most {} revoked tokens and as many certificates. The others are"
               + " refused only where the access file lists them; remove the expired ones from it",
@@ -124,7 +138,10 @@ final class RevocationRelay {
       changePending = true;
       removedFromFiles = computeDifference(removedFromFiles, withdrawn);
       queue.submitRevocationChange(
-          RevocationChange.newBuilder().setAdded(added).setWithdrawn(withdrawn).build(),
+          RevocationChange.newBuilder()
+              .setAdded(added)
+              .setWithdrawn(computeUnion(withdrawn, replaced))
+              .build(),
           applied -> {
             changePending = false;
             outdated = true;
@@ -133,6 +150,25 @@ final class RevocationRelay {
             }
           });
     }
+  }
+
+  /** Selects among {@code missing}, which do not all fit, first those that some node lacks. */
+  private RevocationChange planReplacement(Revocations missing, Set<Revocations> reports) {
+    Revocations stored = state.getRevocations();
+    Revocations common = reports.stream().reduce(RevocationSets::computeIntersection).orElse(NONE);
+    Revocations needed = computeDifference(missing, common);
+    Revocations replaced =
+        RevocationSets.selectReplaced(
+            RevocationSets.computeIntersection(stored, common),
+            computeDifference(needed, limitAdditions(needed, stored, MAX_STORED_COUNT)));
+    return RevocationChange.newBuilder()
+        .setAdded(
+            limitAdditions(
+                computeUnion(needed, missing),
+                computeDifference(stored, replaced),
+                MAX_STORED_COUNT))
+        .setWithdrawn(replaced)
+        .build();
   }
 
   /** Also records the node's list once that is known, and otherwise has one node send it. */
