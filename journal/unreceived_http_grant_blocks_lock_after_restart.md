@@ -9,4 +9,8 @@ The Python and Go clients retried the error for 30 s and released nothing.
 
 **Why the server cannot release it.** A retry and a delayed duplicate of an answered request are the same bytes. After a duplicate the caller works under the grant until the deadline that it was told. Only the caller knows which it sent.
 
+**Why it cannot return a grant either.** A new token ends the grant under which the sender of a duplicate works, and two valid tokens break the feed's order of grants and fenced writes.
+The old token is safe only if no history was lost. After a restart of all replicas the primary cannot know that: if all of them returned with older disks, the lost history may have issued higher tokens.
+So for a caller that deletes nothing, the lock stays held for its TTL, as it does for a holder that has died.
+
 **Tests.** `HoldStateTest.namesTheLeaseButNotTheTokenOfAGrantThatIsNotRepeated`, `test_unreceived_grant_is_released` and `TestUnreceivedGrantIsReleased`.

@@ -9,6 +9,7 @@ import io.tenure.http.ScriptedNode.Attempt;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.PortReservation;
 import io.tenure.server.process.SecurityConfig;
@@ -124,6 +125,23 @@ class HttpOutageTest {
     caller.close();
     // The call's timeout of over 10 s would also close the channel.
     assertThat(poll.channelClosure()).succeedsWithin(Duration.ofSeconds(9));
+  }
+
+  /** After a restart of all replicas, the primary states no time left for a repeated claim. */
+  @Test
+  void namesTheLeaseOfAClaimThatIsNotRepeated() throws Exception {
+    Socket caller =
+        sendRequest(
+            "POST /v1/claims",
+            "Idempotency-Key: a\r\nConnection: close\r\n",
+            "{\"prefix\": \"{jobs}/\"}");
+    ScanRow row = new ScanRow("{jobs}/1".getBytes(UTF_8), new byte[0], 1, LeaseIds.NONE, 0);
+    node.sendResult(
+        node.takeAttempt(), new Result.Claimed(row, new Result.LockGranted(5, 32_768, 0)));
+
+    assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
+        .contains("stale_token", "\"lease\":\"32768\"", "\"release_secret\"")
+        .doesNotContain("\"token\"");
   }
 
   @Test

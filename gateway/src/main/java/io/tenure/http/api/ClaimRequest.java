@@ -87,9 +87,14 @@ final class ClaimRequest {
     ScanRow row = claimed.row();
     Result.LockGranted grant = claimed.grant();
     if (grant.remainingMillis() == 0) {
-      throw new ApiException(
-          ApiError.STALE_TOKEN,
-          "this request's claim of key %s has ended".formatted(Keys.formatKey(row.key())));
+      ApiException failure =
+          new ApiException(
+              ApiError.STALE_TOKEN,
+              ("this request's claim of key %s has ended, or is not repeated after a restart; end"
+                      + " its lease unless an earlier attempt returned the grant")
+                  .formatted(Keys.formatKey(row.key())));
+      ResultJson.putLease(failure.getBody(), grant.leaseId());
+      throw failure;
     }
     // With an idempotency key, the caller may hold the grant through another server.
     boolean keyed = exchange.findIdempotencyKey() != null;

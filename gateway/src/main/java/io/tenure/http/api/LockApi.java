@@ -66,9 +66,16 @@ public final class LockApi {
     if (claim.isLongPoll()) {
       exchange.beginLongRequest();
     }
-    exchange.sendJson(
-        secret.addToResponse(
-            new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext()));
+    try {
+      exchange.sendJson(
+          secret.addToResponse(
+              new ClaimRequest(exchange, clients.getOperationClient(exchange), claim).claimNext()));
+    } catch (ApiException failure) {
+      if (failure.getBody().has("lease")) {
+        secret.addToResponse(failure.getBody());
+      }
+      throw failure;
+    }
   }
 
   private void acquireLock(Exchange exchange) {

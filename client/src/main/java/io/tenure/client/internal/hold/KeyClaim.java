@@ -15,6 +15,7 @@ import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.ReleaseSecret;
@@ -107,10 +108,18 @@ public final class KeyClaim {
   }
 
   private void handleResult(Operation.ClaimNext poll, Result result, long firstSendNanos) {
-    // After a restart of all replicas, the grant of a repeated claim is stale but still held.
     if (result.hasCode(ErrorCode.OUTCOME_UNKNOWN) || result.hasCode(ErrorCode.STALE_TOKEN)) {
       LeaseRenewer.releaseUnknownGrant(
           engine, partition, prefix, options.getLeaseOptions(), poll.secret());
+    } else if (result instanceof Result.Claimed claimed && claimed.grant().remainingMillis() == 0) {
+      // After a restart of all replicas, the grant of a repeated claim is stale but still held.
+      LeaseRenewer renewer =
+          new LeaseRenewer(engine, claimed.grant().leaseId(), poll.periodMillis(), poll.secret());
+      renewer.endLease();
+      renewer.sendRelease(
+          new Mutation.Release(claimed.row().key(), claimed.grant().token(), poll.secret()),
+          /* lost= */ false,
+          unused -> {});
     }
     if (result instanceof Result.Claimed claimed && claimed.grant().remainingMillis() > 0) {
       LeaseRenewer renewer =

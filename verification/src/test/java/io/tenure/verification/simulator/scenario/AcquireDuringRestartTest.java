@@ -87,6 +87,36 @@ class AcquireDuringRestartTest extends ScriptedPartition {
     assertThat(getLockInfo().map(LockInfo::fencingToken)).contains(grant.token());
   }
 
+  @Test
+  void releasesTheGrantOfAClaim() {
+    cluster.awaitResult(client.putAsync("{jobs}/1", "value"));
+    FrameRules.Rule responses = startDroppingFrames(false);
+    assertReleasesUnreceivedGrant(
+        callerHost.getApi().claimNextAsync("{jobs}/", LockOptions.ttl(ofHours(1))), responses);
+  }
+
+  @Test
+  void releasesTheGrantOfATransaction() {
+    FrameRules.Rule responses = startDroppingFrames(false);
+    assertReleasesUnreceivedGrant(
+        callerHost
+            .getApi()
+            .transaction()
+            .acquire("{jobs}/1", LockOptions.ttl(ofHours(1)))
+            .commitWithResultAsync(),
+        responses);
+  }
+
+  private void assertReleasesUnreceivedGrant(CompletableFuture<?> call, FrameRules.Rule responses) {
+    deliverMessages();
+    assertThat(cluster.awaitResult(client.getLockInfoAsync("{jobs}/1"))).isPresent();
+    restartPartition(responses);
+
+    assertThat(call).isDone();
+    assertThatThrownBy(call::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(cluster.awaitResult(client.getLockInfoAsync("{jobs}/1"))).isEmpty();
+  }
+
   private CompletableFuture<Lock> loseReplyUntilExpiry(LockOptions options) {
     FrameRules.Rule responses = startDroppingFrames(false);
     CompletableFuture<Lock> acquisition = startAcquisition(options);
