@@ -14,6 +14,7 @@ import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.http.monitor.NodeProbes;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
@@ -129,8 +130,14 @@ public final class AdminClient implements AutoCloseable {
     return new NodeProbes(loop, network, getClusterId()).probeHealth(fetchMap(), status, _ -> true);
   }
 
-  /** Sends later requests through another node if this client is connected to {@code nodeName}. */
+  /**
+   * Sends later requests through another node if this client is connected to {@code nodeName}. A
+   * gateway avoids a drained node by itself.
+   */
   void avoidNode(String nodeName) throws InterruptedException {
+    if (node.getWelcome().join().endpointKind() == EndpointKind.GATEWAY) {
+      return;
+    }
     ClusterMap map = fetchMap();
     List<Address> otherAddresses =
         map.getNodes().stream()

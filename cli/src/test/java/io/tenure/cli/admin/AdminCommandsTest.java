@@ -1,6 +1,7 @@
 package io.tenure.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +37,27 @@ final class AdminCommandsTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  /** A gateway's clients may reach no node. Its welcome has the id of the first node. */
+  @Test
+  void staysOnGatewayToRemoveTheFirstNode() throws Exception {
+    cluster =
+        LocalCluster.open(
+            directory.resolve("cluster"),
+            ClusterLayout.createOnFreePorts(3, 1, 1),
+            Map.of(),
+            List.of());
+    cluster.addGateways(1);
+    cluster.start();
+    LocalProcess gateway = cluster.getGateways().getFirst();
+    try (AdminClient client =
+        AdminClient.connect(gateway.getAddress().toString(), Duration.ofSeconds(30), null)) {
+      client.avoidNode(client.fetchMap().getNode(0).name());
+      gateway.kill();
+
+      assertThatThrownBy(client::fetchMap).hasMessageContaining(gateway.getAddress().toString());
+    }
   }
 
   @Test

@@ -96,6 +96,23 @@ final class NodeConnections {
         : healthy.get(loop.getRandom().nextInt(healthy.size()));
   }
 
+  /**
+   * Like {@link #selectConnection}, but avoids a drained node, which would exit before it answers
+   * its own removal.
+   */
+  @Nullable NodeConnection selectAdminConnection(ClusterMap map) {
+    List<NodeConnection> active =
+        map.getNodes().stream()
+            .filter(node -> node.up() && node.lifecycle() == NodeInfo.Lifecycle.ACTIVE)
+            .map(node -> getConnection(node, /* urgent= */ false))
+            .toList();
+    List<NodeConnection> healthy = active.stream().filter(NodeConnection::isHealthy).toList();
+    List<NodeConnection> candidates = healthy.isEmpty() ? active : healthy;
+    return candidates.isEmpty()
+        ? selectConnection(map)
+        : candidates.get(loop.getRandom().nextInt(candidates.size()));
+  }
+
   /** Returns the connection of a random node that is up, or null. */
   @Nullable NodeConnection selectAnyConnection(ClusterMap map) {
     List<NodeInfo> upNodes = map.getNodes().stream().filter(NodeInfo::up).toList();

@@ -192,7 +192,8 @@ final class WorkerSession extends CallerConnection {
   /** Any node takes an operator's request. The connection ends if that node's does. */
   private void forwardAdminRequest(AdminMessage request) {
     if (adminChannel == null) {
-      NodeConnection node = forwarder.getNodes().selectConnection(forwarder.getMaps().getMap());
+      NodeConnection node =
+          forwarder.getNodes().selectAdminConnection(forwarder.getMaps().getMap());
       if (node == null) {
         refuse(ErrorCode.UNAVAILABLE, "the gateway reaches no node");
         return;

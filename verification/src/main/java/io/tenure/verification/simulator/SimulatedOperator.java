@@ -12,6 +12,7 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.request.AdminMessage;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -121,12 +122,18 @@ public final class SimulatedOperator extends SimulatedHost {
     if (nodes.isEmpty()) {
       return CompletableFuture.failedFuture(new IOException("no node is running"));
     }
+    return sendRequest(
+        request, nodes.get(cluster.getSimulation().getRandom().nextInt(nodes.size())).getAddress());
+  }
+
+  /** Sends {@code request} once, through the node or gateway at {@code address}. */
+  public CompletableFuture<AdminReply> sendRequest(AdminRequest request, Address address) {
     CompletableFuture<AdminReply> reply = new CompletableFuture<>();
     Connection connection =
         getProcess()
             .getNetwork()
             .connect(
-                nodes.get(cluster.getSimulation().getRandom().nextInt(nodes.size())).getAddress(),
+                address,
                 new ConnectionHandler() {
                   @Override
                   public void onFrame(int type, ByteReader body) {
