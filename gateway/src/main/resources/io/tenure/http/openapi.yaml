@@ -622,7 +622,7 @@ components:
         message: {type: string}
         current_version: {type: integer, format: int64, description: With condition_failed.}
         wait_id: {type: string, description: With lock_held after keep_queued.}
-        lease: {$ref: '#/components/schemas/LeaseId', description: 'With outcome_unknown, the lease of a grant that is not repeated after a restart.'}
+        lease: {$ref: '#/components/schemas/LeaseId', description: 'With outcome_unknown, or stale_token from a claim, the lease of a grant that is not repeated after a restart.'}
         release_secret: {type: string, description: 'With lease, unless the request chose the secret.'}
         server_time_ms: {type: integer, format: int64, description: "The primary's clock, if it refused the attempt's date."}
         allow: {type: string, description: With method_not_allowed.}
