@@ -55,7 +55,20 @@ public final class Transfers {
   }
 
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new UploadSession(node, map, logs.getStore(), uploads, replicas, connection);
+    return new UploadSession(
+        node, map, logs.getStore(), uploads, replicas, this::fetchRow, connection);
+  }
+
+  private void fetchRow(RowDownload.Request request) {
+    PartitionConfig config = map.findConfig(request.message().partition());
+    List<Integer> sourceIds =
+        config == null
+            ? List.of()
+            : config.inSync().stream()
+                .filter(member -> member.nodeId() != self.nodeId() && map.isRunning(member))
+                .map(Member::nodeId)
+                .toList();
+    RowDownload.startDownload(node.loop(), this, request, sourceIds);
   }
 
   private void fetchRecords(

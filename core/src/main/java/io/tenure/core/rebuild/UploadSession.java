@@ -24,6 +24,7 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class UploadSession implements ConnectionHandler {
   private final LoopScheduler scheduler;
   private final UploadQueue<UploadSession> uploads;
   private final IntFunction<Replica> replicas;
+  private final Consumer<RowDownload.Request> rowFetcher;
   private final Connection connection;
   private ScheduledTask idleTimer;
   private PartitionState.@Nullable SnapshotSource snapshot;
@@ -79,6 +81,7 @@ final class UploadSession implements ConnectionHandler {
       LogStore store,
       UploadQueue<UploadSession> uploads,
       IntFunction<Replica> replicas,
+      Consumer<RowDownload.Request> rowFetcher,
       Connection connection) {
     this.loop = node.loop();
     this.map = map;
@@ -87,6 +90,7 @@ final class UploadSession implements ConnectionHandler {
     this.scheduler = node.admission().scheduler();
     this.uploads = uploads;
     this.replicas = replicas;
+    this.rowFetcher = rowFetcher;
     this.connection = connection;
     this.idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::close);
   }
@@ -160,6 +164,8 @@ final class UploadSession implements ConnectionHandler {
             close();
           } else if (current.content() == TransferRequest.Content.SNAPSHOT) {
             readSnapshot(replica, current);
+          } else if (current.content() == TransferRequest.Content.ROW) {
+            readRow(replica, current);
           } else {
             readHistory(replica, current);
           }
@@ -176,12 +182,41 @@ final class UploadSession implements ConnectionHandler {
     if (snapshot == null) {
       position = replica.getLog().getState().getAppliedPosition();
       snapshot = replica.getLog().getState().openSnapshot();
+      snapshot.setRowSource(
+          (key, callback, onFailure) ->
+              // A new snapshot has the changed row, which is stored elsewhere.
+              rowFetcher.accept(
+                  new RowDownload.Request(
+                      createRowRequest(request, key), callback, this::close, onFailure)));
     }
     if (unsentRows.getRemaining() > 0) {
       sendRows(unsentRows);
     } else {
       snapshot.readChunk(CHUNK_BYTES, chunk -> sendRows(new ByteReader(chunk)));
     }
+  }
+
+  private TransferRequest createRowRequest(TransferRequest request, byte[] key) {
+    return new TransferRequest(
+        TransferRequest.Content.ROW,
+        request.partition(),
+        request.primaryEpoch(),
+        position.index(),
+        /* urgent= */ true,
+        key);
+  }
+
+  private void readRow(Replica replica, TransferRequest request) {
+    if (snapshot != null || replica.isDivergent() || replica.getTransfer().hasLostState()) {
+      close();
+      return;
+    }
+    position = replica.getLog().getState().getAppliedPosition();
+    snapshot = replica.getLog().getState().openSnapshot();
+    snapshot.readRow(
+        request.key(),
+        row -> sendChunk(new TransferChunk(position, row, List.of(), /* continued= */ false)),
+        this::close);
   }
 
   /** A single row of request ids can exceed a frame, so rows are sent in fragments. */

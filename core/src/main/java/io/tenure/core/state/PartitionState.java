@@ -90,8 +90,23 @@ public interface PartitionState {
      */
     void readChunk(int maxBytes, Consumer<byte[]> callback);
 
+    /** Sets who supplies a row whose read fails. Without one, that failure ends the process. */
+    void setRowSource(RowSource source);
+
+    /**
+     * Reads the stored row of {@code key}, which is empty if the key is absent. A failed read only
+     * runs {@code onFailure}.
+     */
+    void readRow(byte[] key, Consumer<byte[]> callback, Runnable onFailure);
+
     /** Releases the capture. Allowed while a read is pending. */
     void close();
+  }
+
+  /** Gets the row that a key had at a snapshot's position from another replica. */
+  interface RowSource {
+    /** Later runs one of the callbacks, or closes the snapshot. */
+    void fetchRow(byte[] key, Consumer<byte[]> callback, Runnable onFailure);
   }
 
   /** Receives the chunks of a {@link SnapshotSource}, in order and one at a time. */

@@ -1,6 +1,8 @@
 package io.tenure.storage.valuelog;
 
 import io.tenure.core.state.format.DamagedRowException;
+import io.tenure.core.state.format.UnreadableRowException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.runtime.Invariants;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
@@ -141,7 +143,12 @@ final class ValueLogView implements StateStore.View {
     void visitReadRows() {
       try {
         for (int i = 0; i < reads.getRowCount() && !stopped; i++) {
-          byte[] value = reads.getValue(i);
+          byte[] value;
+          try {
+            value = reads.getValue(i);
+          } catch (UnreadableDataException failure) {
+            throw new UnreadableRowException(reads.getKey(i), failure);
+          }
           if (value == null) {
             throw new DamagedRowException(reads.getKey(i));
           }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.state.format.DamagedRowException;
 import io.tenure.core.state.format.Keyspace;
+import io.tenure.core.state.format.UnreadableRowException;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.Limits;
@@ -341,6 +342,21 @@ final class ValueLogStoreTest {
     node.collectAllGarbage();
     node.sectors.clearFault();
     assertThat(node.getValue(createKey(0, 0))).isEqualTo(value);
+  }
+
+  @Test
+  void scanNamesRowThatItCannotRead() throws IOException {
+    node.openStore();
+    putRows(0, 0, 1000, 300);
+    node.cacheHitProbability = 0;
+    node.sectors.failReads(Segment.formatName(1), 0, Long.MAX_VALUE);
+    try (StateStore.View view = node.store.openView()) {
+      assertThatThrownBy(() -> countRows(view, new byte[0]))
+          .hasCauseInstanceOf(UnreadableDataException.class)
+          .isInstanceOfSatisfying(
+              UnreadableRowException.class,
+              failure -> assertThat(failure.storeKey).isEqualTo(createKey(0, 0)));
+    }
   }
 
   private void assertOnlyFirstRowIsDamaged(int intactCount) throws IOException {

@@ -1,10 +1,13 @@
 package io.tenure.verification.simulator;
 
+import io.tenure.core.state.format.UnreadableRowException;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.StateStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +23,9 @@ record DelayedStateStore(
     implements StateStore {
   /** A row with this value stands for one that fails its checksum. */
   static final byte[] DAMAGED_VALUE = "damaged row".getBytes(StandardCharsets.UTF_8);
+
+  /** A row with this value stands for one whose read by a scan fails with an I/O error. */
+  static final byte[] UNREADABLE_VALUE = "unreadable row".getBytes(StandardCharsets.UTF_8);
 
   /** Half of the reads miss the page cache. */
   @Override
@@ -68,15 +74,25 @@ record DelayedStateStore(
       public void scanRows(
           byte[] fromKey, byte[] toKey, boolean reverse, StateStore.RowVisitor visitor)
           throws IOException {
+        byte[][] lastKey = {new byte[0]};
         byte[][] lastValue = {new byte[0]};
         view.scanRows(
             fromKey,
             toKey,
             reverse,
             (key, value) -> {
+              lastKey[0] = key;
               lastValue[0] = value;
-              return !Arrays.equals(value, DAMAGED_VALUE) && visitor.visitRow(key, value);
+              return !Arrays.equals(value, DAMAGED_VALUE)
+                  && !Arrays.equals(value, UNREADABLE_VALUE)
+                  && visitor.visitRow(key, value);
             });
+        if (Arrays.equals(lastValue[0], UNREADABLE_VALUE)) {
+          IOException cause = new IOException("Input/output error");
+          throw new UnreadableRowException(
+              lastKey[0],
+              new UnreadableDataException(Path.of("state"), "a row is unreadable", cause));
+        }
         checkValue(lastValue[0]);
       }
 

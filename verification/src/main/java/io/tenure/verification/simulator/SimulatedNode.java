@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -309,6 +310,16 @@ public final class SimulatedNode extends SimulatedServer {
    */
   public boolean damageStoredRow(String key) {
     return storage.replaceStoredRow(key, _ -> DelayedStateStore.DAMAGED_VALUE);
+  }
+
+  /** Returns the stored rows of {@code key}, one for each keyspace that has it. */
+  List<byte[]> findStoredRows(String key) {
+    return List.copyOf(storage.findStoredRows(key).values());
+  }
+
+  /** Like {@link #damageStoredRow}, but scans of the row fail with an I/O error. */
+  public boolean makeStoredRowUnreadable(String key) {
+    return storage.replaceStoredRow(key, _ -> DelayedStateStore.UNREADABLE_VALUE);
   }
 
   /**

@@ -13,12 +13,14 @@ import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.SimulatedDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -315,6 +317,65 @@ class LatentDamageTest {
     assertKeysAreReadable();
     cluster.runUntil(() -> primary.getCounters().getCount(Counters.Event.REPLICAS_DELETED) == 1);
     cluster.awaitHealthy();
+  }
+
+  /** The key may change while the primary asks the secondary for its row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "put", "delete"})
+  void rebuildsFromTwoReplicasWithDifferentUnreadableRows(String change) {
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            spec -> {
+              spec.nodeSettings.retentionBytes = 1024;
+              spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
+            });
+    writePartitions();
+    SimulatedNode primary = cluster.getPrimary(0);
+    SimulatedNode secondary = cluster.getSecondaries(0).getFirst();
+    SimulatedNode learner = cluster.getSecondaries(0).getLast();
+    String key = keys.get(10);
+    List<byte[]> intactRows = listStoredRows(primary);
+    assertThat(primary.makeStoredRowUnreadable(key)).isTrue();
+    assertThat(primary.makeStoredRowUnreadable(keys.get(11))).isTrue();
+    assertThat(secondary.makeStoredRowUnreadable(keys.get(20))).isTrue();
+    learner.kill();
+    learner.wipeDisk();
+    FrameRules.Rule rule =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.type() == FrameTypes.TRANSFER_REQUEST
+                        && TransferRequest.decode(frame.body()).content()
+                            == TransferRequest.Content.ROW);
+    learner.start();
+    cluster.runUntil(rule::hasMatched);
+    if (!change.equals("nothing")) {
+      CompletableFuture<?> write =
+          change.equals("put") ? client.putAsync(key, "new") : client.deleteAsync(key);
+      cluster.awaitResult(write);
+      cluster.runFor(Duration.ofSeconds(3));
+      intactRows.set(10, findStoredRow(secondary, key));
+    }
+    rule.remove();
+
+    cluster.awaitHealthy();
+
+    assertThat(learner.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    assertThat(listStoredRows(learner)).containsExactlyElementsOf(intactRows);
+  }
+
+  private List<byte[]> listStoredRows(SimulatedNode node) {
+    return new ArrayList<>(keys.stream().map(key -> findStoredRow(node, key)).toList());
+  }
+
+  /** Returns the row without its checksum, which depends on the keyspace, or else no bytes. */
+  private static byte[] findStoredRow(SimulatedNode node, String key) {
+    return node.findStoredRows(key).stream()
+        .map(row -> Arrays.copyOf(row, row.length - Integer.BYTES))
+        .findFirst()
+        .orElse(new byte[0]);
   }
 
   @Test
