@@ -146,9 +146,23 @@ final class RaftLogFile implements Closeable {
   void renameFile(String newName) throws IOException {
     close();
     if (exists()) {
+      renameEarlierFile(newName);
       directory.renameFile(NAME, newName);
     }
     directory.sync();
+  }
+
+  /** Adds an unused number to the file {@code name}, which may hold more than its successor. */
+  private void renameEarlierFile(String name) throws IOException {
+    List<String> names = directory.listFiles();
+    if (names.contains(name)) {
+      int number = 1;
+      while (names.contains(name + "." + number)) {
+        number++;
+      }
+      directory.renameFile(name, name + "." + number);
+      directory.sync();
+    }
   }
 
   @Override

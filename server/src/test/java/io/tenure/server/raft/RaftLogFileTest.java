@@ -10,6 +10,7 @@ import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +70,20 @@ final class RaftLogFileTest {
       directory.restoreFiles(Map.of(RaftLogFile.NAME, Arrays.copyOf(content, offset)));
       assertThat(recoverBatchLengths(directory)).isEmpty();
     }
+  }
+
+  @Test
+  void keepsEarlierDamagedFiles() throws IOException {
+    SimulatedDirectory directory = new Simulation(1).addMachine("host").getDirectory("raft");
+    List<byte[]> contents = new ArrayList<>();
+    for (int offset = 0; offset < 3; offset++) {
+      createFile(directory).close();
+      directory.flipBit(RaftLogFile.NAME, offset);
+      contents.add(directory.copyFiles().get(RaftLogFile.NAME));
+      assertThat(recoverBatchLengths(directory)).isEmpty();
+    }
+    assertThat(directory.copyFiles().values()).containsExactlyInAnyOrderElementsOf(contents);
+    assertThat(directory.copyFiles().get(RaftLogFile.DAMAGED_NAME)).isEqualTo(contents.getLast());
   }
 
   @Test
