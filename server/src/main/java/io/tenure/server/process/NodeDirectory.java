@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.runtime.StateStore;
@@ -43,9 +44,19 @@ final class NodeDirectory implements NodeStorage, Closeable {
   private final List<StoreVolume> volumes;
   private final DamagedCopies damagedCopies;
   private @Nullable NodeIdentity identity;
+  private final ContentReader contentReader;
   private @Nullable DiskLogStore logStore;
 
-  private NodeDirectory(DataDirectory dataDirectory, String nodeName) {
+  /** Whether the identity and owner files have been read and checked. */
+  private boolean loaded;
+
+  /** Reads a whole file. */
+  interface ContentReader {
+    byte[] readFile(Path file) throws IOException;
+  }
+
+  private NodeDirectory(DataDirectory dataDirectory, String nodeName, ContentReader contentReader) {
+    this.contentReader = contentReader;
     this.dataDirectory = dataDirectory;
     this.nodeName = nodeName;
     this.volumes =
@@ -53,17 +64,41 @@ final class NodeDirectory implements NodeStorage, Closeable {
     this.damagedCopies = new DamagedCopies(dataDirectory.getPath(), volumes);
   }
 
-  /** Locks {@code path} and reads its identity. */
+  /** Locks {@code path} and reads its identity. A failed read is left to {@link #completeLoad}. */
   static NodeDirectory open(Path path, String nodeName) throws IOException {
+    return open(path, nodeName, FileOperations::readFile);
+  }
+
+  static NodeDirectory open(Path path, String nodeName, ContentReader contentReader)
+      throws IOException {
     checkOwnership(path);
-    NodeDirectory directory = new NodeDirectory(DataDirectory.lockDirectory(path), nodeName);
+    NodeDirectory directory =
+        new NodeDirectory(DataDirectory.lockDirectory(path), nodeName, contentReader);
     try {
-      directory.loadIdentity();
+      directory.loadIdentity(contentReader);
+    } catch (UnreadableDataException failure) {
+      LOG.warn("The start-up will repeat a failed read: {}", failure.getMessage());
     } catch (IOException | RuntimeException exception) {
       directory.close();
       throw exception;
     }
     return directory;
+  }
+
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  /** Repeats a read that has failed in {@link #open}. The stores must not be used before that. */
+  void completeLoad(UUID clusterId) throws IOException {
+    if (!loaded) {
+      loadIdentity(contentReader);
+      if (identity != null && !identity.clusterId().equals(clusterId)) {
+        throw new ConfigurationException(
+            "data directory %s belongs to cluster %s, not to cluster %s"
+                .formatted(dataDirectory.getPath(), identity.clusterId(), clusterId));
+      }
+    }
   }
 
   /** Releases the locks. */
@@ -123,6 +158,10 @@ final class NodeDirectory implements NodeStorage, Closeable {
 
   @Override
   public void recordDamage(DataDamagedException damage) throws IOException {
+    if (!loaded) {
+      // The reasons to refuse the directory still apply.
+      loadIdentity(this::readFileOrReportDamage);
+    }
     LOG.error(
         "The data of {} is damaged; it starts empty and its replicas are rebuilt from peers: {}",
         nodeName,
@@ -208,11 +247,12 @@ final class NodeDirectory implements NodeStorage, Closeable {
   }
 
   /** Every reason to refuse the directory is checked before anything counts as damage. */
-  private void loadIdentity() throws IOException {
-    boolean hasIdentityFile = Files.exists(resolvePath(IDENTITY_FILE));
+  private void loadIdentity(ContentReader reader) throws IOException {
+    Path file = resolvePath(IDENTITY_FILE);
+    boolean hasIdentityFile = Files.exists(file);
     List<DataDamagedException> damages = new ArrayList<>();
     try {
-      identity = hasIdentityFile ? NodeIdentity.readFile(resolvePath(IDENTITY_FILE)) : null;
+      identity = hasIdentityFile ? NodeIdentity.decode(file, reader.readFile(file)) : null;
     } catch (DataDamagedException damage) {
       damages.add(damage);
     }
@@ -226,7 +266,7 @@ final class NodeDirectory implements NodeStorage, Closeable {
         checkMounted(volume);
       }
       try {
-        checkStore(volume);
+        checkStore(volume, reader);
       } catch (DataDamagedException damage) {
         damages.add(damage);
       }
@@ -234,10 +274,19 @@ final class NodeDirectory implements NodeStorage, Closeable {
     for (StoreVolume volume : volumes) {
       volume.lockDirectory();
     }
+    loaded = true;
     if (!damages.isEmpty()) {
       recordDamage(damages.getFirst());
     } else if (identity != null && identity.storeId() != null) {
       adoptStores(identity, identity.storeId());
+    }
+  }
+
+  private byte[] readFileOrReportDamage(Path file) throws IOException {
+    try {
+      return contentReader.readFile(file);
+    } catch (UnreadableDataException failure) {
+      throw new DataDamagedException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
@@ -263,9 +312,10 @@ final class NodeDirectory implements NodeStorage, Closeable {
   }
 
   /** Another store is no error of the configuration, so a supervisor tries again. */
-  private void checkStore(StoreVolume volume) throws IOException {
+  private void checkStore(StoreVolume volume, ContentReader reader) throws IOException {
     UUID storeId = getStoreId();
-    StoreOwner owner = StoreOwner.readFile(volume.path);
+    Path file = volume.path.resolve(StoreOwner.FILE_NAME);
+    StoreOwner owner = Files.exists(file) ? StoreOwner.decode(file, reader.readFile(file)) : null;
     if (owner != null) {
       if (!owner.nodeName().equals(nodeName)
           || !owner.storeName().equals(volume.name)
@@ -285,7 +335,7 @@ final class NodeDirectory implements NodeStorage, Closeable {
       throw new DataDamagedException(volume.path + " is missing or empty");
     }
     if (owner == null && identity != null && identity.hasOwnerFiles()) {
-      throw new DataDamagedException(volume.path.resolve(StoreOwner.FILE_NAME) + " is missing");
+      throw new DataDamagedException(file + " is missing");
     }
   }
 

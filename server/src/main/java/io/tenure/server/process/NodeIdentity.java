@@ -40,7 +40,10 @@ record NodeIdentity(
   }
 
   static NodeIdentity readFile(Path file) throws IOException {
-    byte[] content = FileOperations.readFile(file);
+    return decode(file, FileOperations.readFile(file));
+  }
+
+  static NodeIdentity decode(Path file, byte[] content) throws IOException {
     ByteReader reader = new ByteReader(content);
     if (content.length < 2 * Integer.BYTES || reader.readInt() != computeChecksum(content)) {
       throw new DataDamagedException(file + " fails its checksum");

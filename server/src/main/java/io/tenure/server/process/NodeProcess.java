@@ -138,6 +138,7 @@ public final class NodeProcess extends ServerProcess {
         return;
       }
     }
+    directory.completeLoad(context.clusterId());
     CompletableFuture<NodeAssembly> assembly =
         loop.submit(
             () -> {
@@ -237,7 +238,7 @@ public final class NodeProcess extends ServerProcess {
   /** Returns true if a failed read of existing stores caused {@code failure}. */
   private boolean recordReadFailure(Throwable failure) {
     UnreadableDataException readFailure = ReadFailureRecovery.findReadFailure(failure);
-    if (readFailure == null || directory.getStoreId() == null) {
+    if (readFailure == null || (directory.isLoaded() && directory.getStoreId() == null)) {
       return false;
     }
     if (readRecovery == null || !readRecovery.getFile().equals(readFailure.getFile())) {

@@ -6,10 +6,8 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.storage.FileHeader;
 import io.tenure.storage.disk.FileOperations;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The content of the file that ties a store's directory to one node and one store id.
@@ -20,13 +18,7 @@ record StoreOwner(UUID clusterId, String nodeName, String storeName, UUID storeI
   static final String FILE_NAME = "owner";
   private static final int MAGIC = 0x544E4F57; // "TNOW"
 
-  /** Returns null if {@code directory} has no such file. */
-  static @Nullable StoreOwner readFile(Path directory) throws IOException {
-    Path file = directory.resolve(FILE_NAME);
-    if (!Files.exists(file)) {
-      return null;
-    }
-    byte[] content = FileOperations.readFile(file);
+  static StoreOwner decode(Path file, byte[] content) throws IOException {
     ByteReader body = FileHeader.decode(file.toString(), MAGIC, null, content);
     if (body == null) {
       throw new DataDamagedException(file + " fails its checksum");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.NodeSettings;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
@@ -18,7 +19,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +55,51 @@ class NodeDirectoryTest {
     reopenDirectory();
     assertThat(directory.getClusterId()).isEqualTo(CLUSTER_ID);
     assertThat(directory.getStoreId()).isEqualTo(storeId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "journal/owner", "state/owner"})
+  void keepsStoresUntilUnreadableFileIsReadable(String name) throws IOException {
+    Set<Path> unreadableFiles = reopenWithUnreadableFile(name);
+    assertThatThrownBy(() -> directory.completeLoad(CLUSTER_ID))
+        .isInstanceOf(UnreadableDataException.class);
+
+    unreadableFiles.clear();
+    directory.completeLoad(CLUSTER_ID);
+
+    assertThat(directory.getStoreId()).isEqualTo(storeId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "journal/owner", "state/owner"})
+  void replacesStoresOnceUnreadableFileIsRecordedAsDamage(String name) throws IOException {
+    Set<Path> unreadableFiles = reopenWithUnreadableFile(name);
+
+    directory.recordDamage(new DataDamagedException("the read keeps failing"));
+    directory.completeLoad(CLUSTER_ID);
+
+    assertThat(directory.getStoreId()).isNull();
+    UUID newStoreId = createStores("second");
+    unreadableFiles.clear();
+    reopenDirectory();
+    assertThat(directory.getStoreId()).isEqualTo(newStoreId);
+    assertThat(path.resolve("damaged/1/journal")).isNotEmptyDirectory();
+  }
+
+  private Set<Path> reopenWithUnreadableFile(String name) throws IOException {
+    closeDirectory();
+    Set<Path> unreadableFiles = new HashSet<>(Set.of(Path.of(name)));
+    directory =
+        NodeDirectory.open(
+            path,
+            "node-0",
+            file -> {
+              if (unreadableFiles.stream().anyMatch(file::endsWith)) {
+                throw new UnreadableDataException(file, file + " is unreadable", new IOException());
+              }
+              return Files.readAllBytes(file);
+            });
+    return unreadableFiles;
   }
 
   @Test
@@ -242,7 +290,7 @@ class NodeDirectoryTest {
     Files.delete(path.resolve("state/owner"));
     reopenDirectory();
     assertThat(directory.getStoreId()).isEqualTo(storeId);
-    assertThat(StoreOwner.readFile(path.resolve("state")))
+    assertThat(StoreOwner.decode(path, Files.readAllBytes(path.resolve("state/owner"))))
         .isEqualTo(new StoreOwner(CLUSTER_ID, "node-0", "state", storeId));
     assertThat(NodeIdentity.readFile(path.resolve("identity")).hasOwnerFiles()).isTrue();
   }
