@@ -112,15 +112,10 @@ final class Retention {
     return deferredIndexesByPartition.getOrDefault(partition, 0L);
   }
 
-  /**
-   * A deferral yields at one and a half times the size limit, and to a shortage of space. A
-   * shortage can end, and the replicas' deferred deletions for it would coincide, so none could
-   * copy its history back.
-   */
+  /** A deferral yields at one and a half times the size limit, and to a shortage of space. */
   private boolean canDeferUntil(long deletionNanos) {
     return context.loop().getNanos() < deletionNanos
         && space.getAvailableBytes() >= 0
-        && (context.settings().retentionBytes > 0 || hasCapacityFor(0))
         && totalBytes - totalBytes / 3 <= computeLimitBytes();
   }
 
@@ -192,6 +187,7 @@ final class Retention {
    * limit would then delete other partitions' newest history.
    */
   @Nullable ArchiveFile findExpiredFile() {
+    cancelObsoleteDeletions();
     for (ArchiveFile file : filesByAge) {
       Long deletionNanos = deletionNanosByFileId.get(file.id());
       if (deletionNanos != null && canDeferUntil(deletionNanos)) {
@@ -213,6 +209,22 @@ final class Retention {
       }
     }
     return null;
+  }
+
+  /**
+   * Forgets the deferred deletions once none of their files is due any more, as after space has
+   * returned. They would coincide on all replicas, so none could copy its history back.
+   */
+  private void cancelObsoleteDeletions() {
+    if (!deletionNanosByFileId.isEmpty()
+        && totalBytes <= computeLimitBytes()
+        && deletionNanosByFileId.keySet().stream()
+            .map(filesById::get)
+            .allMatch(file -> getAgeNanos(file) < context.settings().retention.toNanos())) {
+      deletionNanosByFileId.clear();
+      deferredIndexesByPartition.clear();
+      deferredBytes = 0;
+    }
   }
 
   /** A hold yields at the default size limit, so that a stalled learner cannot fill the disk. */

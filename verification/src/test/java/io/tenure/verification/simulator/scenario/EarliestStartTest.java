@@ -50,6 +50,19 @@ class EarliestStartTest extends FeedScenario {
   }
 
   @Test
+  void keepsAStartWhileFreeSpaceLimitsTheHistory() {
+    cluster.getSpec().nodeSettings.retention = Duration.ofHours(1);
+    long reserveBytes = cluster.getSpec().nodeSettings.diskReserveBytes;
+    cluster.getNodes().forEach(node -> node.setFreeBytes(2 * reserveBytes + 600L * VALUE_BYTES));
+    writeFor(ofSeconds(300));
+    assertThat(cluster.getCount(Counters.Event.EARLY_HISTORY_DELETIONS)).isPositive();
+    FeedCursor start = resolveStart(FeedOptions.fromEarliest());
+    writeFor(ofSeconds(30));
+
+    assertThat(readFirstKey(start)).isPositive();
+  }
+
+  @Test
   void deletesNothingForAShortageOfSpaceThatHasEnded() {
     cluster.getSpec().nodeSettings.retention = ofSeconds(200);
     writeFor(ofSeconds(50));
@@ -60,7 +73,7 @@ class EarliestStartTest extends FeedScenario {
     node.setFreeBytes(1L << 30);
     cluster.runFor(ofSeconds(110));
 
-    assertThat(cluster.getCount(Counters.Event.EARLY_HISTORY_DELETIONS)).isPositive();
+    assertThat(cluster.getCount(Counters.Event.EARLY_HISTORY_DELETIONS)).isZero();
     assertThat(node.getFirstRetainedIndex(0)).isOne();
   }
 
