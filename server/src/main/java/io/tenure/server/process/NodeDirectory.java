@@ -161,6 +161,9 @@ final class NodeDirectory implements NodeStorage, Closeable {
     if (!loaded) {
       // The reasons to refuse the directory still apply.
       loadIdentity(this::readFileOrReportDamage);
+      if (getStoreId() == null) {
+        return;
+      }
     }
     LOG.error(
         "The data of {} is damaged; it starts empty and its replicas are rebuilt from peers: {}",

@@ -54,7 +54,7 @@ class EarliestStartTest extends FeedScenario {
     cluster.getSpec().nodeSettings.retention = Duration.ofHours(1);
     long reserveBytes = cluster.getSpec().nodeSettings.diskReserveBytes;
     cluster.getNodes().forEach(node -> node.setFreeBytes(2 * reserveBytes + 600L * VALUE_BYTES));
-    writeFor(ofSeconds(300));
+    writeFor(Duration.ofMinutes(5));
     assertThat(cluster.getCount(Counters.Event.EARLY_HISTORY_DELETIONS)).isPositive();
     FeedCursor start = resolveStart(FeedOptions.fromEarliest());
     writeFor(ofSeconds(30));
