@@ -20,4 +20,5 @@ has passed since the last such search before that. A later search starts after t
 ## A regression
 
 A model tester found `deferred_deletion_loses_history_after_space_returns`. Deletions for a short lack of space were deferred too, and then took place on all replicas together, although the space had returned.
-Such a deletion is no longer deferred, so a start from `earliest` can still expire at once where free space limits the history. The test is `deletesNothingForAShortageOfSpaceThatHasEnded`.
+At first such a deletion was no longer deferred, so a start from `earliest` expired at once again where free space limits the history. Now it is deferred, and cancelled once its file is no longer due.
+The tests are `deletesNothingForAShortageOfSpaceThatHasEnded` and `keepsAStartWhileFreeSpaceLimitsTheHistory`.

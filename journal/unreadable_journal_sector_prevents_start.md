@@ -18,7 +18,7 @@ A sector of the value log or a table did the same at each read.
 The leader confirms if the node is in no in-sync set, and each of its partitions has a replica with complete history under the same `retention` and [without `retention_bytes`](read_error_discards_longest_history.md). That excludes [peers with shorter history](second_read_error_drops_last_history.md).
 The nodes of a common outage cannot all be confirmed, because each needs two others that run.
 
-**Limits.** While the peers' history is limited by their disks, the leader cannot know whether this node has more, and the operator decides. With a bad sector on all three replicas, each snapshot stops its source, and the rebuild repeats for ever; a model tester showed that, also before this fix. An unreadable `identity` or `owner` file still ends the process.
+**Limits.** While the peers' history is limited by their disks, the leader cannot know whether this node has more, and the operator decides. Later fixes cover [a bad sector on all three replicas](rebuild_stops_peers_with_unreadable_sectors.md) and [an unreadable `identity` or `owner` file](failed_calls_at_start.md).
 
 **Cost.** A node with a bad sector is out of service for 15 s before its rebuild. A manager of an earlier release does not answer, so nothing is replaced until the managers are upgraded.
 
