@@ -311,7 +311,9 @@ public final class NodeLink extends Link {
               peerNanos, requestNanos, nowNanos, connector == null ? pool.getUnslewedTime() : null);
       if (nowNanos - requestNanos > MAX_HANDSHAKE_NANOS) {
         sendProbe(loop.getNanos());
-        return;
+        if (!urgent) { // If the sample is too old, a refusal takes no longer than the probe.
+          return;
+        }
       }
     } else {
       Objects.requireNonNull(clock).addSample(peerNanos, requestNanos, nowNanos);

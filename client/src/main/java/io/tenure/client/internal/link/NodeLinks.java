@@ -8,6 +8,8 @@ import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.map.Member;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.UnslewedTime;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ChannelProvider;
@@ -174,6 +176,9 @@ public final class NodeLinks {
     if (call.isRenewal()
         && (gateway != null || link.urgentLink != null || link.getBytesInFlight() > BULK_BYTES)) {
       link = getUrgentLink(link);
+    } else if (startsLease(call.operation) && link.getBytesInFlight() > BULK_BYTES) {
+      // The grant will be slow, so its first renewal has no time for a handshake.
+      getUrgentLink(link).openConnection(nowNanos, false);
     }
     NodeLink forwardedLink = link.forwardedLink;
     if (forwardedLink != null && link.isSuspected() && forwardedLink.isHealthy()) {
@@ -182,6 +187,12 @@ public final class NodeLinks {
     }
     link.closeIfBackedOff(nowNanos);
     return link;
+  }
+
+  private static boolean startsLease(Operation operation) {
+    return operation instanceof Mutation.Acquire
+        || operation instanceof Operation.GrantLease
+        || operation instanceof Operation.ClaimNext;
   }
 
   /**

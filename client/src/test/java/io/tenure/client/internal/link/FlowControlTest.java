@@ -259,6 +259,31 @@ class FlowControlTest {
     assertThat(cluster.getTimeSince(0)).isLessThan(ofMillis(500));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void opensTheSecondConnectionWithAnAcquisitionBehindBulkData(int valueBytes) {
+    startPuts(3, valueBytes);
+    var unused = client.acquireLockAsync(key);
+
+    simulation.runFor(ofMillis(100));
+
+    assertThat(cluster.nodes.get(0).connections).hasSize(valueBytes > 1 ? 2 : 1);
+  }
+
+  @Test
+  void renewsRightAfterASlowHandshakeOfTheSecondConnection() {
+    ScriptedCluster.Node node = cluster.nodes.get(0);
+    simulation.getNetwork().setDelay(ofMillis(200), ofMillis(200));
+    startPuts(3, 1 << 20);
+    var unused = client.renewLeaseAsync(LeaseIds.createLeaseId(0, 5));
+    simulation.runUntil(() -> node.connections.size() == 2, ofSeconds(5));
+    long helloNanos = simulation.getNanos();
+
+    cluster.awaitAttempt(Operation.RenewLease.class, 0);
+
+    assertThat(cluster.getTimeSince(helloNanos)).isLessThan(ofMillis(450));
+  }
+
   private void grantWindow(int windowBytes) {
     cluster.nodes.get(0).connections.get(0).send(new Credit(/* forWrites= */ true, windowBytes));
     simulation.runFor(ofMillis(10));
