@@ -74,6 +74,11 @@ public final class Replicas implements CommittedLogs {
   private long nextReportNanos;
   private long lastAttachedNanos;
 
+  /** True from a start before the first placement until all of this node's primaries serve. */
+  private boolean starting;
+
+  private boolean startCheckDeferred;
+
   public Replicas(
       NodeContext node,
       Member self,
@@ -91,6 +96,7 @@ public final class Replicas implements CommittedLogs {
     this.startNanos = node.loop().getNanos();
     this.nextReportNanos = startNanos;
     this.lastAttachedNanos = startNanos;
+    this.starting = map.findConfig(0) == null;
     this.runningClock = new RunningClock(startNanos);
     this.diskLoad = new DiskLoad(node.settings(), logs);
     DiskBucket rebuildLimiter = node.admission().disk();
@@ -135,6 +141,7 @@ public final class Replicas implements CommittedLogs {
       peerIds.clear(self.nodeId());
       peers.retainLinks(peerIds);
     }
+    deferStartCheck();
   }
 
   public void handleTick(long nowNanos) {
@@ -164,9 +171,28 @@ public final class Replicas implements CommittedLogs {
     }
   }
 
+  private void deferStartCheck() {
+    if (starting && !startCheckDeferred) {
+      startCheckDeferred = true;
+      node.loop().defer(this::endStartIfServing);
+    }
+  }
+
+  private void endStartIfServing() {
+    startCheckDeferred = false;
+    if (map.findConfig(0) != null
+        && listAssignedConfigs().stream()
+            .filter(config -> config.primary().equals(self))
+            .allMatch(config -> findServingPrimary(config.partition()) != null)) {
+      starting = false;
+      reviewReplicas();
+    }
+  }
+
   private void reviewReplicas() {
     stalls.sampleStorage();
-    ReplicaReport.Builder report = ReplicaReport.newBuilder().setImpaired(stalls.isImpaired());
+    ReplicaReport.Builder report =
+        ReplicaReport.newBuilder().setImpaired(stalls.isImpaired()).setStarting(starting);
     for (Replica replica : replicas) {
       int partition = replica.getLog().getPartition();
       Primary primary = replica.getPrimary();
@@ -385,6 +411,7 @@ public final class Replicas implements CommittedLogs {
     @Override
     public void onServingChanged(int partition, List<ClientCall> unansweredCalls) {
       listener.onServingChanged(partition, unansweredCalls);
+      deferStartCheck();
     }
 
     @Override

@@ -37,8 +37,9 @@ final class FailureDetector {
   private static final long UNWITNESSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
-   * How long the evidence must last against a connected node that is recovering from an outage. Its
-   * peers are as overloaded as it is, so a failover would not help.
+   * How long the evidence must last against a connected node that is recovering from an outage, or
+   * opening its replicas of the first placement. Its peers are as overloaded as it is, so a
+   * failover would not help.
    */
   private static final long RECOVERY_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -177,9 +178,10 @@ final class FailureDetector {
   /** Returns how long the evidence against the node must last. */
   long getToleranceNanos(int nodeId, long nowNanos) {
     NodeSession session = links.findSession(nodeId);
-    if (session != null
-        && !session.isClosed()
-        && history.isRecoveringFromOutage(nodeId, nowNanos)) {
+    if (links.isStarting(nodeId)
+        || (session != null
+            && !session.isClosed()
+            && history.isRecoveringFromOutage(nodeId, nowNanos))) {
       return RECOVERY_TOLERANCE_NANOS;
     }
     return history.isUnstable(nowNanos) ? CONFIRMATION_NANOS : 0;

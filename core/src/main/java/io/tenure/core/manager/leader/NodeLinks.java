@@ -148,6 +148,22 @@ final class NodeLinks {
     return session != null && session.replicas.getImpaired();
   }
 
+  /**
+   * Returns whether the node is opening its replicas of the first placement. Until this leader has
+   * a heartbeat from the node, the others' reports stand for it.
+   */
+  boolean isStarting(int nodeId) {
+    NodeSession session = findSession(nodeId);
+    if (!state.isPlaced() || (session != null && session.isClosed())) {
+      return false;
+    }
+    return (session != null && session.hasHeartbeat)
+        ? session.replicas.getStarting()
+        : IntStream.range(0, state.getNodeCount())
+            .mapToObj(this::findLinkedSession)
+            .anyMatch(other -> other != null && other.replicas.getStarting());
+  }
+
   boolean isLinkLost(int nodeId) {
     return !isLinked(nodeId) && !isAwaited(nodeId);
   }

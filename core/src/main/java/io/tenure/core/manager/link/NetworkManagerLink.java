@@ -181,6 +181,9 @@ public final class NetworkManagerLink implements ManagerLink {
 
   @Override
   public void reportReplicas(ReplicaReport report) {
+    if (report.getStarting() != replicaReport.getStarting()) {
+      deferHeartbeat();
+    }
     replicaReport = report;
   }
 
