@@ -53,6 +53,9 @@ public final class BufferedFeedReader implements FeedReader {
   /** Whether the start was resolved at open, and no batch has been made since. */
   private boolean startUnannounced;
 
+  /** Whether the queue has only a part of a watch's current state, and has never been full. */
+  private boolean stateIncomplete;
+
   private boolean progressed;
   private boolean unmetDemand;
   private boolean full;
@@ -79,6 +82,14 @@ public final class BufferedFeedReader implements FeedReader {
   /** Replaces the start position of a watch, whose first batch is its current state. */
   synchronized void replaceStart(PositionCursor start) {
     cursor = new LazyCursor(start);
+    stateIncomplete = true;
+  }
+
+  /**
+   * Allows the first batch of a watch. In an earlier one, a missing row would mean an absent key.
+   */
+  synchronized void markStateComplete() {
+    stateIncomplete = false;
   }
 
   /** Replaces the start position, before the consumer has this reader. */
@@ -107,6 +118,7 @@ public final class BufferedFeedReader implements FeedReader {
     unmetDemand &= delivery.frame().plainBytes() == 0;
     bufferedBytes += delivery.getSize();
     full |= bufferedBytes >= maxBufferedBytes;
+    stateIncomplete &= !full;
     batchDue |= delivery.frame().plainBytes() > 0 || bufferedBytes >= TARGET_BATCH_BYTES;
   }
 
@@ -189,7 +201,7 @@ public final class BufferedFeedReader implements FeedReader {
   }
 
   private @Nullable LazyBatch peekBatch() {
-    if (nextBatch == null && batchDue) {
+    if (nextBatch == null && batchDue && !stateIncomplete) {
       List<Delivery> taken = new ArrayList<>();
       long remainingBytes = bufferedBytes - TARGET_BATCH_BYTES;
       while (!deliveries.isEmpty() && bufferedBytes > remainingBytes) {

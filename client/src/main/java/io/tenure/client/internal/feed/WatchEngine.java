@@ -236,6 +236,9 @@ final class WatchEngine implements FollowerHost {
     withheldProgress = null;
     deliveryTick = watches.getTickCount();
     reader.addDelivery(delivery);
+    if (follower.getPosition().snapshotBound() == null) {
+      reader.markStateComplete();
+    }
     watches.addBufferedBytes(delivery.getSize());
     if (delivery.frame().plainBytes() == 0) {
       reader.flushAdvances();

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
@@ -18,9 +19,12 @@ import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a process buffers for readers that do not poll. */
 class ReaderMemoryTest {
@@ -49,6 +53,32 @@ class ReaderMemoryTest {
     watches.forEach(FeedReader::close);
     cluster.runFor(ofSeconds(1));
     assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void putsTheWholeStateIntoAWatchsFirstBatchWithoutFreeMemory(int pollTimeoutSeconds) {
+    SharedMemoryLimit memory = new SharedMemoryLimit(1 << 20);
+    memory.addUsage(1 << 20);
+    cluster.awaitResult(host.getApi().acquireLockAsync("{job}/state"));
+    cluster.awaitResult(host.getApi().putAsync("{job}/state", new byte[100_000]));
+    TenureClient client = connectClient(memory);
+
+    for (WatchOptions options :
+        List.of(WatchOptions.keyAndLock("{job}/state"), WatchOptions.prefix("{job}/"))) {
+      try (FeedReader watch = cluster.awaitResult(client.watchAsync(options))) {
+        cluster.runFor(ofSeconds(1));
+        assertThat(memory.getUsedBytes()).as("bytes before a poll").isLessThan((1 << 20) + 10_000);
+        Optional<FeedBatch> batch = Optional.empty();
+        for (int pollCount = 0; pollCount < 3 && batch.isEmpty(); pollCount++) {
+          batch = cluster.awaitResult(watch.pollAsync(ofSeconds(pollTimeoutSeconds)));
+          cluster.runFor(ofSeconds(1));
+        }
+        assertThat(batch.orElseThrow().changes())
+            .map(Change::kind)
+            .containsExactly(Change.Kind.LOCK_GRANT, Change.Kind.PUT);
+      }
+    }
   }
 
   @Test
