@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -338,12 +339,32 @@ final class ConsumerInstance {
         || cause instanceof StaleTokenException
         || cause instanceof LeaseNotFoundException) {
       LOG.warn("An instance of consumer {} joins again: {}", store.name, cause.getMessage());
+      List<Integer> partitions = getPartitions();
       var unused = leaveSession();
       delayCoordination();
-      return completedFuture(Optional.empty());
+      return cause instanceof UnavailableException || cause instanceof OutcomeUnknownException
+          ? failIfCutOff(partitions)
+          : completedFuture(Optional.empty());
     }
     nextCoordinationNanos = getNanos();
     return runThenLeave(CompletableFuture.failedFuture(cause));
+  }
+
+  /** Joining again would fail in the same way. See {@link ClientEngine#findCutOffFailure}. */
+  private CompletableFuture<Optional<PendingBatch>> failIfCutOff(List<Integer> ownedPartitions) {
+    CompletableFuture<Optional<PendingBatch>> result = new CompletableFuture<>();
+    engine
+        .getLoop()
+        .execute(
+            () ->
+                Stream.concat(
+                        Stream.of(client.getPartition(store.getDefinitionKey())),
+                        ownedPartitions.stream())
+                    .flatMap(partition -> engine.findCutOffFailure(partition).stream())
+                    .findFirst()
+                    .ifPresentOrElse(
+                        result::completeExceptionally, () -> result.complete(Optional.empty())));
+    return engine.publish(result);
   }
 
   /** Returns the outcome of {@code action} once the session has been left after it. */

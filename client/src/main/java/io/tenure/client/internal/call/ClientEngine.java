@@ -1,6 +1,7 @@
 package io.tenure.client.internal.call;
 
 import io.tenure.client.ClientOptions;
+import io.tenure.client.UnavailableException;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.link.LinkListener;
@@ -28,6 +29,7 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,22 @@ public final class ClientEngine {
   public @Nullable NodeLink findLink(int nodeId) {
     Address address = getRoutes().findAddress(nodeId);
     return address == null || stopped ? null : links.getLink(nodeId, address);
+  }
+
+  /**
+   * Call it after a call of a stream has timed out. It returns the failure that ends the stream if
+   * this is a server's caller, and the partition's primary is up but does not answer this server.
+   * Such a caller's calls are never forwarded, so it must move to another server.
+   */
+  public Optional<UnavailableException> findCutOffFailure(int partition) {
+    int primary = getRoutes().getPrimary(partition);
+    NodeLink link = links.findLink(primary);
+    return callerView && link != null && link.isSuspected() && getRoutes().isUp(primary)
+        ? Optional.of(
+            new UnavailableException(
+                "this server does not reach the primary of partition %d (%s); resume on another server"
+                    .formatted(partition, link.describeFailure())))
+        : Optional.empty();
   }
 
   public ClientOptions getOptions() {

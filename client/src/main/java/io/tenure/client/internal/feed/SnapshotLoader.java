@@ -194,9 +194,19 @@ final class SnapshotLoader {
 
   /** Scans after every name. The page's read index covers all writes that were acknowledged. */
   CompletableFuture<Result> fetchEmptyPage(int partition) {
-    return client.call(
-        partition,
-        new Operation.Scan(listPrefixes(partition).get(0), computeUpperBound(new byte[0]), 1));
+    return client
+        .call(
+            partition,
+            new Operation.Scan(listPrefixes(partition).get(0), computeUpperBound(new byte[0]), 1))
+        .whenComplete((result, failure) -> stopIfCutOff(partition, result));
+  }
+
+  private void stopIfCutOff(int partition, Result result) {
+    if (result.isTransient()) {
+      client
+          .findCutOffFailure(partition)
+          .ifPresent(cause -> client.getLoop().execute(() -> host.stop(cause)));
+    }
   }
 
   /** Returns bytes that follow every name with {@code prefix}: no UTF-8 text has the byte 0xFF. */
@@ -243,6 +253,7 @@ final class SnapshotLoader {
     } else if (result.isTransient()) {
       // The host's next tick fetches again.
       waiting.addLast(follower);
+      stopIfCutOff(follower.partition, result);
     } else {
       host.stop(Errors.toException(result));
     }

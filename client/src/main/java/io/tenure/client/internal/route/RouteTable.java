@@ -37,6 +37,8 @@ public final class RouteTable {
   /** The nodes that a redirect has shown in a later incarnation, which may have another address. */
   private final BitSet restartedNodeIds = new BitSet(0);
 
+  private final BitSet downNodeIds = new BitSet(0);
+
   private long version;
 
   /** Has only the partitions that have had a forced recovery. */
@@ -84,6 +86,11 @@ public final class RouteTable {
   /** Returns the address, or null if the node is unknown or removed. */
   public @Nullable Address findAddress(int nodeId) {
     return nodeId >= 0 && nodeId < addresses.length ? addresses[nodeId] : null;
+  }
+
+  /** Returns whether the map shows the node as up. */
+  public boolean isUp(int nodeId) {
+    return findAddress(nodeId) != null && !downNodeIds.get(nodeId);
   }
 
   /** Returns whether the node's address is known from its last incarnation that a route named. */
@@ -153,6 +160,7 @@ public final class RouteTable {
       restartedNodeIds.set(node.id(), node.incarnation() < addressIncarnations[node.id()]);
       addressIncarnations[node.id()] = (int) node.incarnation();
     }
+    downNodeIds.set(node.id(), !node.up());
     addresses[node.id()] = node.lifecycle() == NodeInfo.Lifecycle.REMOVED ? null : node.address();
   }
 
