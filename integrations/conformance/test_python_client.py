@@ -311,3 +311,27 @@ def test_consumer_shrinks_batch_that_outlasted_its_timeout(
         times.append(90)
     assert json.loads(server.requests[-1].body)["max_batch_changes"] == 5
     assert json.loads(server.requests[-1].body)["processing_timeout_ms"] == expected_timeout_ms
+
+
+def test_refusal_moves_only_its_call_to_the_next_endpoint(server):
+    server.responses += [create_error(429, "overloaded"), (200, {"version": 1})]
+    with (
+        socket.create_server(("127.0.0.1", 0)) as silent_server,
+        tenure.Client([server.url, f"http://127.0.0.1:{silent_server.getsockname()[1]}"]) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        refused_put = executor.submit(client.put, "refused", "")
+        with silent_server.accept()[0]:
+            client.put("other", "")
+            silent_server.setblocking(False)
+            with pytest.raises(BlockingIOError):
+                silent_server.accept()
+        refused_put.result()
+
+
+def test_calls_start_at_the_endpoint_that_served_a_retry(server):
+    server.responses += [create_error(503, "unavailable"), (200, {"version": 1})]
+    with tenure.Client([server.url, server.url.replace("127.0.0.1", "localhost")]) as client:
+        client.put("first", "")
+        client.put("second", "")
+    assert [request.headers["Host"].split(":")[0] for request in server.requests] == ["127.0.0.1", *["localhost"] * 2]

@@ -27,7 +27,7 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	endpoints         []string
-	endpointIndex     atomic.Int64 // Counts failovers.
+	endpointIndex     atomic.Int64 // Where calls start; each then counts up by itself.
 	clockOffsetMillis atomic.Int64 // The servers' wall clock minus this machine's.
 	header            http.Header
 	timeout           time.Duration
@@ -75,6 +75,9 @@ func NewClient(config Config) (*Client, error) {
 // lookupHost resolves an endpoint's name. Tests replace it.
 var lookupHost = net.DefaultResolver.LookupHost
 
+// addressOffsetKey is the context key of a request's pass through the endpoints.
+type addressOffsetKey struct{}
+
 // dialAddresses starts each pass through the endpoints at the next address of their names,
 // because that of a paused server accepts connections.
 func (c *Client) dialAddresses(ctx context.Context, network, hostAndPort string) (net.Conn, error) {
@@ -85,7 +88,7 @@ func (c *Client) dialAddresses(ctx context.Context, network, hostAndPort string)
 		return nil, err
 	}
 	addresses, err := lookupHost(ctx, host)
-	offset := int(c.endpointIndex.Load()) / len(c.endpoints)
+	offset, _ := ctx.Value(addressOffsetKey{}).(int)
 	dialer := net.Dialer{Timeout: max(time.Second, defaultAttemptTimeout/time.Duration(max(1, len(addresses))))}
 	for index := range addresses {
 		var connection net.Conn

@@ -195,3 +195,56 @@ func TestWaitWhoseOwnLeaseEndsReportsLockHeld(t *testing.T) {
 	_, err := client.AcquireLock(t.Context(), "name", LockOptions{Wait: time.Millisecond})
 	expectCode(t, err, "lock_held")
 }
+
+func connectToHandlers(t *testing.T, handlers ...http.HandlerFunc) *Client {
+	var endpoints []string
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		endpoints = append(endpoints, server.URL)
+	}
+	client, err := NewClient(Config{Endpoints: endpoints})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestRefusalMovesOnlyItsCallToTheNextEndpoint(t *testing.T) {
+	paths, resumed := make(chan string, 100), make(chan struct{})
+	client := connectToHandlers(t, func(writer http.ResponseWriter, r *http.Request) {
+		response := scriptedResponse{200, `{"version": 1}`}
+		if r.URL.Path == "/v1/keys/refused" {
+			response = createError(429, "overloaded")
+		}
+		writer.WriteHeader(response.status)
+		io.WriteString(writer, response.body)
+	}, func(writer http.ResponseWriter, r *http.Request) {
+		paths <- r.URL.Path
+		if r.URL.Path == "/v1/keys/refused" {
+			<-resumed
+		}
+		io.WriteString(writer, `{"version": 1}`)
+	})
+	refusedPutDone := make(chan struct{})
+	go func() {
+		client.Put(t.Context(), "refused", nil)
+		close(refusedPutDone)
+	}()
+	<-paths
+	client.Put(t.Context(), "during", nil)
+	close(resumed)
+	<-refusedPutDone
+	client.Put(t.Context(), "after", nil)
+	close(paths)
+	var laterPaths []string
+	for path := range paths {
+		if path != "/v1/keys/refused" {
+			laterPaths = append(laterPaths, path)
+		}
+	}
+	if !slices.Equal(laterPaths, []string{"/v1/keys/after"}) {
+		t.Fatalf("the second endpoint got %v; expected only the put after it had served the retry", laterPaths)
+	}
+}

@@ -44,7 +44,7 @@ type openedStream struct {
 
 // openStream blocks until the server has fixed the start, so that the result has every change requested afterwards.
 func openStream(ctx context.Context, r streamRequest) iter.Seq2[Batch, error] {
-	first := &openedStream{stream: &stream{streamRequest: r}}
+	first := &openedStream{stream: &stream{streamRequest: r, endpointIndex: r.client.endpointIndex.Load()}}
 	// A server has stored a new consumer's start before its first heartbeat.
 	heartbeatSuffices := r.isConsumer || r.parameters["cursor"] != nil
 	for {
@@ -61,7 +61,7 @@ func openStream(ctx context.Context, r streamRequest) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		s := unusedStream.Swap(nil)
 		if s == nil {
-			s = &openedStream{stream: &stream{streamRequest: r, cursor: lastCursor.Load().(string)}}
+			s = &openedStream{stream: &stream{streamRequest: r, cursor: lastCursor.Load().(string), endpointIndex: r.client.endpointIndex.Load()}}
 		}
 		defer runtime.KeepAlive(s)
 		defer s.disconnect()
@@ -96,11 +96,18 @@ func (s *stream) readBatch(ctx context.Context) (*Batch, error) {
 		}
 		// These two codes end one instance of a named consumer. The next request starts another.
 		resumable := isRetryable(err) || HasCode(err, "stale_token", "lease_not_found")
-		if !resumable || time.Now().After(deadline) || !s.client.failOver(ctx, s.endpointIndex, failureCount) {
+		if !resumable || time.Now().After(deadline) || !s.client.failOver(ctx, s.endpointIndex, failureCount, err) {
 			if ctx.Err() != nil {
 				err = ctx.Err()
 			}
 			return nil, err
+		}
+		// Calls may have found a serving endpoint while the stream was open.
+		startIndex := s.client.endpointIndex.Load()
+		if failureCount == 1 && (startIndex-s.endpointIndex)%int64(len(s.client.endpoints)) != 0 {
+			s.endpointIndex = startIndex
+		} else {
+			s.endpointIndex++
 		}
 	}
 }
@@ -145,7 +152,6 @@ func (s *stream) connect(ctx context.Context) error {
 	} else {
 		r.body = parameters.encodeJSON()
 	}
-	s.endpointIndex = s.client.endpointIndex.Load()
 	body, err := s.client.sendRequest(ctx, s.endpointIndex, r)
 	s.closeConnection = func() {
 		unregister()

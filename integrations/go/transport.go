@@ -145,13 +145,17 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 	defer cancel()
 	ambiguous := false
 	var previousErr error
+	firstIndex := c.endpointIndex.Load()
 	for failureCount := 1; ; failureCount++ {
-		index := c.endpointIndex.Load()
+		index := firstIndex + int64(failureCount-1)
 		var connectionCount atomic.Int32
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }}
 		err := c.attemptCall(httptrace.WithClientTrace(ctx, trace), index, r, result)
 		// A server records these results, so they also describe the earlier attempts.
 		if err == nil || HasCode(err, "not_found", "lease_not_found", "condition_failed", "lock_held", "stale_token") {
+			if failureCount > 1 {
+				c.endpointIndex.Store(index)
+			}
 			return err
 		}
 		// net/http itself repeats a request on another connection if a reused one fails.
@@ -172,7 +176,7 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 			}
 		}
 		// After a pause or a suspend, the clock shows the deadline before the context's timer fires.
-		if isRetryable(err) && !(ambiguous && r.sendOnce) && c.failOver(ctx, index, failureCount) && readClock() < deadline {
+		if isRetryable(err) && !(ambiguous && r.sendOnce) && c.failOver(ctx, index, failureCount, err) && readClock() < deadline {
 			previousErr = err
 			r.uploadTime = time.Duration(len(r.body)) * time.Second / minUploadBytesPerSecond
 			continue
@@ -218,6 +222,7 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 		return nil, err
 	}
 	endpoint := c.endpoints[index%int64(len(c.endpoints))]
+	ctx = context.WithValue(ctx, addressOffsetKey{}, int(index)/len(c.endpoints))
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, endpoint+r.target, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, wrapError("invalid_argument", err)
@@ -242,12 +247,15 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 	return nil, decodeError(response.StatusCode, content)
 }
 
-// failOver selects the next endpoint, backs off each time that all have failed, and reports whether ctx is still active.
-func (c *Client) failOver(ctx context.Context, failedIndex int64, failureCount int) bool {
+// failOver moves later calls off an endpoint that has not answered, backs off each time that all have failed, and reports
+// whether ctx is still active. An endpoint that refuses one call may serve the others, while the next is unresponsive.
+func (c *Client) failOver(ctx context.Context, failedIndex int64, failureCount int, err error) bool {
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return false
 	}
-	c.endpointIndex.CompareAndSwap(failedIndex, failedIndex+1)
+	if failure := new(Error); !errors.As(err, &failure) || failure.unanswered {
+		c.endpointIndex.CompareAndSwap(failedIndex, failedIndex+1)
+	}
 	// Behind a load balancer, they may lead to the failed server.
 	c.transport.CloseIdleConnections()
 	if failureCount%len(c.endpoints) == 0 {

@@ -57,23 +57,24 @@ class Client:
         payload = None if body is None else json.dumps(body).encode()
         deadline = read_clock() + CALL_TIMEOUT_SECONDS
         failure = ""
+        endpoint_index = self._endpoint_index  # One call's refusal must not move the others.
         while read_clock() < deadline:
-            endpoint_index = self._endpoint_index
             try:
                 with closing(self._open_connection(self._endpoints[endpoint_index])) as connection:
                     connection.request(method, path, payload, headers)
                     response = connection.getresponse()
                     result: JsonObject = json.load(response)
-                if response.status == 200:
-                    return result
                 if response.status not in RETRIED_STATUSES:
+                    self._endpoint_index = endpoint_index
+                    if response.status == 200:
+                        return result
                     raise TenureError(result["error"], result["message"])
                 failure = result["message"]
             except ssl.SSLCertVerificationError as error:
                 raise TenureError("not_authenticated", str(error)) from error
             except (OSError, http.client.HTTPException) as error:
                 failure = f"{self._endpoints[endpoint_index]}: {error}"
-            self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
+            endpoint_index = (endpoint_index + 1) % len(self._endpoints)
             time.sleep(RETRY_DELAY_SECONDS)
         raise TenureError("outcome_unknown", f"{method} {path} did not complete: {failure}")
 

@@ -160,7 +160,7 @@ class Transport:
         self._ssl_context = ssl_context
         self._timeout = timeout
         self._session = ProcessLocal(Session(), Session)
-        # Counts failovers. Each pass through the URLs starts at the next address of their names.
+        # Where calls start. Each pass through the URLs starts at the next address of their names.
         self._endpoint_index = 0
         self._server_clock_offset_ms = 0
         self._closed = False
@@ -197,10 +197,11 @@ class Transport:
         ambiguous = False
         failure_count = 0
         error = TenureError("unavailable", "the timeout expired before the first attempt")
+        index = self._endpoint_index
         while (time_left := deadline - read_clock()) > 0:
             # A request on an idle connection that the server has closed would have an unknown outcome.
-            index, connection = self._take_connection(reuse=not send_once)
-            connected = False
+            connection = self._take_connection(index, reuse=not send_once)
+            connected = answered = False
             try:
                 self._connect(index, connection, min(time_left, attempt_timeout))
                 time_left = deadline - read_clock()
@@ -218,7 +219,7 @@ class Transport:
                 error = TenureError("unavailable", f"{self._get_url(index).netloc}: {cause!r}{previous}")
                 ambiguous |= connected
             except TenureError as cause:
-                error = cause
+                error, answered = cause, True
                 ambiguous |= error.code in AMBIGUOUS_CODES
                 if error.server_time_ms is not None:
                     self._server_clock_offset_ms = error.server_time_ms - read_wall_milliseconds()
@@ -229,16 +230,17 @@ class Transport:
                 abort_connection(connection)
                 raise
             else:
-                self._return_connection(index, connection)
+                self._return_connection(index, connection, retried=failure_count > 0)
                 return fields
             if error.code in RECORDED_CODES or error.lease:
-                self._return_connection(index, connection)
+                self._return_connection(index, connection, retried=failure_count > 0)
                 raise error
             abort_connection(connection)
             if error.code not in RETRYABLE_CODES or (ambiguous and send_once):
                 break
             failure_count += 1
-            self._fail_over(index, failure_count)
+            self._fail_over(index, failure_count, answered=answered)
+            index += 1
         if ambiguous and not repeatable:
             raise create_unknown_outcome(error)
         raise error
@@ -247,9 +249,11 @@ class Transport:
         """Yields each batch with its cursor, and None for a heartbeat. After a failure or a fork, it resumes there."""
         failure_count = 0
         deadline = 0.0
+        index = self._endpoint_index
         while True:
             process_id = os.getpid()
-            index, connection = self._take_connection()
+            connection = self._take_connection(index)
+            answered = False
             target, body = (add_query(path, parameters), None) if method == "GET" else (path, parameters)
             try:
                 with closing(connection):
@@ -283,7 +287,7 @@ class Transport:
             except (OSError, HTTPException) as cause:
                 error = TenureError("unavailable", f"{self._get_url(index).netloc}: {cause!r}")
             except TenureError as cause:
-                error = cause
+                error, answered = cause, True
             if failure_count == 0:
                 deadline = read_clock() + self._timeout
             # These two codes end one instance of a named consumer. The next request starts another.
@@ -291,7 +295,10 @@ class Transport:
             if not resumable or read_clock() >= deadline:
                 raise error
             failure_count += 1
-            self._fail_over(index, failure_count)
+            self._fail_over(index, failure_count, answered=answered)
+            # Calls may have found a serving endpoint while the stream was open.
+            start_index = self._endpoint_index
+            index = start_index if failure_count == 1 and (start_index - index) % len(self._urls) else index + 1
 
     def is_closed(self) -> bool:
         return self._closed
@@ -300,16 +307,15 @@ class Transport:
         if self._closed:
             raise TenureError("closed", "the client is closed")
 
-    def _take_connection(self, *, reuse: bool = True) -> tuple[int, HTTPConnection]:
+    def _take_connection(self, index: int, *, reuse: bool = True) -> HTTPConnection:
         session = self._session.get()
         with session.mutex:
-            index = self._endpoint_index
-            if reuse and session.idle_connections:
-                return index, session.idle_connections.pop()
+            if reuse and index == self._endpoint_index and session.idle_connections:
+                return session.idle_connections.pop()
         url = self._get_url(index)
         if url.scheme == "https":
-            return index, HTTPSConnection(url.netloc, context=self._ssl_context)
-        return index, HTTPConnection(url.netloc)
+            return HTTPSConnection(url.netloc, context=self._ssl_context)
+        return HTTPConnection(url.netloc)
 
     def _get_url(self, index: int) -> SplitResult:
         return self._urls[index % len(self._urls)]
@@ -329,20 +335,27 @@ class Transport:
         connection.request(method, target, encode_body(body), headers)
         return connection.getresponse()
 
-    def _return_connection(self, index: int, connection: HTTPConnection) -> None:
+    def _return_connection(self, index: int, connection: HTTPConnection, *, retried: bool) -> None:
+        """Keeps the connection of a served call. Later calls start at the endpoint that served a retry."""
         session = self._session.get()
         with session.mutex:
+            if retried and index != self._endpoint_index:
+                self._endpoint_index = index
+                session.close_idle_connections()
             reusable = index == self._endpoint_index and not self._closed
             if reusable and len(session.idle_connections) < MAX_IDLE_CONNECTIONS:
                 session.idle_connections.append(connection)
             else:
                 connection.close()
 
-    def _fail_over(self, failed_index: int, failure_count: int) -> None:
-        """Selects the next endpoint, and backs off each time that all have failed."""
+    def _fail_over(self, failed_index: int, failure_count: int, *, answered: bool) -> None:
+        """Moves later calls off an endpoint that has not answered, and backs off each time that all have failed.
+
+        An endpoint that refuses one call may serve the others, while the next is unresponsive.
+        """
         session = self._session.get()
         with session.mutex:
-            if self._endpoint_index == failed_index:
+            if not answered and self._endpoint_index == failed_index:
                 self._endpoint_index = failed_index + 1
                 session.close_idle_connections()
         if failure_count % len(self._urls) == 0:
