@@ -196,6 +196,35 @@ final class ManagerServiceTest {
   }
 
   @Test
+  void keepsPrimariesOfNodesThatReachNewLeaderLate() {
+    group.leader.process.kill();
+    group.electLeader(1);
+    for (ModelNode node : List.of(nodeA, nodeB)) {
+      simulation.getNetwork().blockLink(node.machine, group.leader.process.getMachine());
+      simulation.getNetwork().blockLink(node.machine, group.managers.get(2).process.getMachine());
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().heal();
+
+    assertMapStaysAt(initialVersion);
+    assertThat(nodes).allMatch(node -> node.link.isAttached());
+  }
+
+  @Test
+  void replacesPrimariesOfManyNodesThatNeverReachNewLeader() {
+    group.leader.process.kill();
+    group.electLeader(1);
+    for (ModelNode node : List.of(nodeA, nodeB)) {
+      group.managers.forEach(
+          manager -> simulation.getNetwork().blockLink(node.machine, manager.process.getMachine()));
+    }
+
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(countPrimaries(getMap(), nodeA) + countPrimaries(getMap(), nodeB)).isZero();
+  }
+
+  @Test
   void replacesUnlinkedPrimaryThatMissedChangeOfEarlierLeader() {
     PartitionConfig config =
         getConfigs(getMap()).stream()

@@ -49,6 +49,7 @@ final class PartitionRecovery {
    */
   private final long[] changeNanos;
 
+  private final long startNanos;
   private long manyUnlinkedNanos;
 
   PartitionRecovery(
@@ -66,6 +67,7 @@ final class PartitionRecovery {
     this.publisher = publisher;
     this.queue = queue;
     this.changeNanos = new long[state.getPartitionCount()];
+    this.startNanos = nowNanos;
     Arrays.fill(changeNanos, nowNanos);
   }
 
@@ -238,6 +240,8 @@ final class PartitionRecovery {
     // A node that receives nothing stops sending within one silence timeout.
     boolean mayHaveMissedChange =
         nowNanos - lastChangeNanos < silenceNanos + LinkTiming.getSilenceTimeoutNanos(0);
+    // An earlier leader has changed few partitions that recently, and all nodes are reconnecting.
+    mayHaveMissedChange &= lastChangeNanos > startNanos || silenceNanos / 2 >= unlinkedTimeoutNanos;
     // After a cut of the leader, the last node to reconnect gets twice the timeout.
     boolean expired =
         Math.min(silenceNanos, (nowNanos - manyUnlinkedNanos) / 2) >= unlinkedTimeoutNanos;
