@@ -40,10 +40,6 @@ public final class DiskLoad {
     return logs.getStore().isReserveLow();
   }
 
-  public long getReserveBytes() {
-    return logs.getStore().getDiskUsage().reserveBytes();
-  }
-
   /** Returns whether so much waits for the disk that further records from peers must be dropped. */
   public boolean isDiskBehind() {
     return logs.getUnsyncedBytes() > maxQueuedBytes

@@ -86,11 +86,6 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
   }
 
   @Override
-  public long getReserveBytes() {
-    return diskLoad.getReserveBytes();
-  }
-
-  @Override
   public void awaitDisk(Runnable task) {
     peers.awaitDisk(task);
   }

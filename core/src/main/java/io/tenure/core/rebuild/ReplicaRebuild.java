@@ -116,6 +116,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
+  public boolean tryReserveReplay(long byteCount, long totalBytes, boolean lastResort) {
+    return transfers.getSnapshotSpace().tryReserveReplay(byteCount, totalBytes, lastResort);
+  }
+
+  @Override
   public void cancelSnapshotDownload() {
     if (snapshotDownload != null) {
       snapshotDownload.cancel();

@@ -68,7 +68,7 @@ final class SnapshotDownload extends Download {
     admitted = admitted || log.getLastIndex() == 0 || space.tryStartReplacement(this);
     boolean mayWrite = admitted || isUrgent();
     if ((mayWrite && space.tryReserveBytes(byteCount, isUrgent()))
-        || (isUrgent() && stagedBytes + byteCount <= space.getSmallSnapshotBytes())) {
+        || (isUrgent() && space.tryReserveLastBytes(this, byteCount, stagedBytes + byteCount))) {
       stagedBytes += byteCount;
       task.run();
     } else if (!mayWrite) {

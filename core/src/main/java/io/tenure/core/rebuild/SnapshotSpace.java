@@ -6,8 +6,12 @@ import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a node's staged snapshots from spending its disk reserve (R16). */
+/**
+ * Keeps a node's staged snapshots and urgent replays, taken together, from spending its disk
+ * reserve (R16).
+ */
 final class SnapshotSpace {
   /** A write may be missing from {@link DiskUsage} for this long. */
   private static final long MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -17,12 +21,22 @@ final class SnapshotSpace {
 
   private static final long SHORTAGE_NANOS = 3 * TIMEOUT_NANOS;
 
+  /** A record is written to the journal, the archive and the state, and then compacted. */
+  private static final int REPLAY_AMPLIFICATION = 4;
+
+  /** A replay of this size fits in the journal's pre-written segment. */
+  private static final long MIN_REPLAY_BYTES = 64 << 10;
+
   private final EventLoop loop;
   private final ReplicaLogs logs;
 
   /** The downloads that are staged beside an outdated copy. */
   private final List<Download> replacements = new ArrayList<>();
 
+  /** The one download that may take half of the last free space, and the size of that half. */
+  private @Nullable Download largeDownload;
+
+  private long largeDownloadBytes;
   private long shortageEndNanos = Long.MIN_VALUE;
   private long periodStartNanos;
   private long periodBytes;
@@ -65,12 +79,53 @@ final class SnapshotSpace {
   }
 
   /**
-   * Returns the size up to which an urgent snapshot is stored even in the last quarter of the
-   * reserve: half of the free space, and at least 1 MiB.
+   * Returns whether an urgent {@code download} may grow by {@code byteCount} to {@code totalBytes}
+   * even in the last quarter of the reserve, and counts the bytes if so. One download at a time may
+   * take half of the free space, and at least 1 MiB. All others together take less than the rest.
    */
-  long getSmallSnapshotBytes() {
+  boolean tryReserveLastBytes(Download download, int byteCount, long totalBytes) {
     DiskUsage usage = logs.getStore().getDiskUsage();
-    return Math.max(1 << 20, (usage.spareBytes() + usage.reserveBytes()) / 2);
+    long halfBytes = Math.max(0, usage.spareBytes() + usage.reserveBytes() - getRecentBytes()) / 2;
+    if (totalBytes > halfBytes / DownloadScheduler.MAX_DOWNLOADS_WITH_URGENT / 2) {
+      if (largeDownload == null || largeDownload.isEnded()) {
+        largeDownload = download;
+        largeDownloadBytes = 1 << 20;
+      }
+      if (!largeDownload.equals(download)) {
+        return false;
+      }
+      largeDownloadBytes = Math.max(largeDownloadBytes, halfBytes);
+      if (totalBytes > largeDownloadBytes) {
+        return false;
+      }
+    }
+    periodBytes += byteCount;
+    return true;
+  }
+
+  /** Implements {@link io.tenure.core.replication.ReplicaTransfer#tryReserveReplay}. */
+  boolean tryReserveReplay(long byteCount, long totalBytes, boolean lastResort) {
+    DiskUsage usage = logs.getStore().getDiskUsage();
+    long freeBytes = usage.freeBytes() - getRecentBytes();
+    long storedBytes = REPLAY_AMPLIFICATION * byteCount;
+    long limitBytes = Math.min(usage.reserveBytes() / 16, freeBytes / REPLAY_AMPLIFICATION / 2);
+    if (totalBytes > Math.max(MIN_REPLAY_BYTES, limitBytes)
+        && !(lastResort && freeBytes - storedBytes >= usage.reserveBytes() / 16)) {
+      return false;
+    }
+    periodBytes += storedBytes;
+    return true;
+  }
+
+  /** Returns the reserved bytes that {@link DiskUsage} may not show yet. */
+  private long getRecentBytes() {
+    long elapsedNanos = loop.getNanos() - periodStartNanos;
+    if (elapsedNanos >= MEASUREMENT_NANOS) {
+      previousPeriodBytes = elapsedNanos < 3 * MEASUREMENT_NANOS ? periodBytes : 0;
+      periodBytes = 0;
+      periodStartNanos = loop.getNanos();
+    }
+    return previousPeriodBytes + periodBytes;
   }
 
   /**
@@ -78,16 +133,10 @@ final class SnapshotSpace {
    * {@code urgent} download leaves only a quarter of it, for the node's other partitions.
    */
   boolean tryReserveBytes(int byteCount, boolean urgent) {
-    long elapsedNanos = loop.getNanos() - periodStartNanos;
-    if (elapsedNanos >= MEASUREMENT_NANOS) {
-      previousPeriodBytes = elapsedNanos < 3 * MEASUREMENT_NANOS ? periodBytes : 0;
-      periodBytes = 0;
-      periodStartNanos = loop.getNanos();
-    }
+    long recentBytes = getRecentBytes();
     DiskUsage usage = logs.getStore().getDiskUsage();
     long usableBytes = usage.spareBytes() + (urgent ? usage.reserveBytes() / 4 * 3 : 0);
-    if ((!urgent && logs.getStore().isNearlyFull())
-        || usableBytes < previousPeriodBytes + periodBytes + byteCount) {
+    if ((!urgent && logs.getStore().isNearlyFull()) || usableBytes < recentBytes + byteCount) {
       return false;
     }
     periodBytes += byteCount;

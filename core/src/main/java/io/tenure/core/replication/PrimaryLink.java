@@ -25,8 +25,6 @@ public interface PrimaryLink {
   /** Returns whether half of that reserve is spent. */
   boolean isReserveLow();
 
-  long getReserveBytes();
-
   /** Runs {@code task} once the disk has caught up. */
   void awaitDisk(Runnable task);
 

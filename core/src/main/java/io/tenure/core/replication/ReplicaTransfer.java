@@ -29,6 +29,14 @@ public interface ReplicaTransfer {
 
   void cancelSnapshotDownload();
 
+  /**
+   * Returns whether a nearly full disk has room for {@code byteCount} more bytes of missed records,
+   * which make {@code totalBytes}, and counts them against all partitions if so.
+   *
+   * @param lastResort whether no snapshot fits, so that only a sixteenth of the reserve stays free
+   */
+  boolean tryReserveReplay(long byteCount, long totalBytes, boolean lastResort);
+
   /** Starts to delete the replica, and returns false if it is empty already. */
   boolean deleteData();
 

@@ -32,11 +32,6 @@ final class ReserveGuard {
   /** The requests to discard are spread over this time, so that they end once there is space. */
   private static final long MAX_DISCARD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /**
-   * A learner that a partition waits for spends at most this part of the reserve on old records.
-   */
-  private static final int REPLAY_DIVISOR = 16;
-
   /** The effects that can add to the retained memory. A put may attach its key to a lease. */
   private static final Set<EffectKind> RETAINED_KINDS =
       Set.of(EffectKind.PUT, EffectKind.LEASE_GRANT, EffectKind.LOCK_GRANT, EffectKind.WAITER_ADD);
@@ -134,11 +129,11 @@ final class ReserveGuard {
       replayedBytes = 0;
       return true;
     }
-    replayedBytes += append.records().stream().mapToLong(LogRecord::getSize).sum();
-    if (longReplayAllowed
-        || append.records().isEmpty()
-        || replayedBytes <= link.getReserveBytes() / REPLAY_DIVISOR
-        || replica.getLog().getCommitIndex() >= append.commitIndex()) {
+    long byteCount = append.records().stream().mapToLong(LogRecord::getSize).sum();
+    replayedBytes += byteCount;
+    if (append.records().isEmpty()
+        || replica.getLog().getCommitIndex() >= append.commitIndex()
+        || replica.getTransfer().tryReserveReplay(byteCount, replayedBytes, longReplayAllowed)) {
       return true;
     }
     return requestUrgentSnapshot(link, append);

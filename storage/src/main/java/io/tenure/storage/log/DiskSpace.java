@@ -124,7 +124,8 @@ final class DiskSpace {
     return new DiskUsage(
         Math.max(0, stateTotalBytes - stateFreeBytes),
         stateFreeBytes - compactionBytes - stateReserveBytes,
-        stateReserveBytes);
+        stateReserveBytes,
+        Math.min(freeBytes, stateFreeBytes));
   }
 
   boolean isNearlyFull() {

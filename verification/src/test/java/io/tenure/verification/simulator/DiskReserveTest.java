@@ -128,11 +128,75 @@ class DiskReserveTest {
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
   }
 
+  /** A state of 12 MB does not fit in 7 MiB, so the partition stays blocked. */
+  @Test
+  void neededNodeLeavesSpaceIfNeitherSnapshotNorMissedRecordsFit() {
+    suspendFullNodeAndMissRecords(/* keyCount= */ 120);
+    secondaries.getLast().kill();
+
+    for (int count = 0; count < 3_000; count++) {
+      cluster.runFor(Duration.ofMillis(20));
+      assertThat(getFreeBytes()).isGreaterThan(RESERVE_BYTES / 32);
+    }
+  }
+
+  @Test
+  void neededNodeReplaysMissedRecordsIfOnlyTheyFit() {
+    putRandomValues(/* putCount= */ 120, /* keyCount= */ 120);
+    fullNode.setFreeBytes(RESERVE_BYTES * 45 / 100);
+    cluster.runFor(Duration.ofSeconds(2));
+    putRandomValues(/* putCount= */ 15, /* keyCount= */ 15);
+    secondaries.getLast().kill();
+
+    cluster.runUntil(
+        () -> cluster.getConfig(0).inSync().contains(fullNode.getMember()), Duration.ofSeconds(30));
+
+    assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
+    assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "1000000000"})
+  void neededReplicasOfManyPartitionsShareTheFreeSpace(long retentionBytes) {
+    int partitionCount = 16;
+    SimulatedCluster large =
+        SimulatedCluster.startCluster(
+            1,
+            spec -> {
+              spec.partitionCount = partitionCount;
+              spec.nodeSettings.diskReserveBytes = RESERVE_BYTES;
+              spec.nodeSettings.journalSegmentBytes = 256 << 10;
+              spec.nodeSettings.retentionBytes = retentionBytes;
+            });
+    SimulatedNode full = large.getNodes().getLast();
+    full.setFreeBytes(RESERVE_BYTES * 24 / 100);
+    large.runFor(SETTLE_TIME);
+    TenureClient writer = large.connectClient().getApi();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 9 * partitionCount; index++) {
+      byte[] value = new byte[100_000];
+      random.nextBytes(value);
+      large.awaitResult(writer.putAsync(large.findHashTag(index % partitionCount) + index, value));
+    }
+    large.runFor(SETTLE_TIME);
+    large.getNodes().getFirst().kill();
+
+    for (int count = 0; count < 1_000; count++) {
+      large.runFor(Duration.ofMillis(5));
+      assertThat(full.getDisk().getTotalBytes() - full.getDisk().getUsedBytes())
+          .isGreaterThan(RESERVE_BYTES / 64);
+    }
+  }
+
   private void suspendFullNodeAndMissRecords(int keyCount) {
     fullNode.setFreeBytes(RESERVE_BYTES * 45 / 100);
     cluster.runFor(SETTLE_TIME);
+    putRandomValues(/* putCount= */ 120, keyCount);
+  }
+
+  private void putRandomValues(int putCount, int keyCount) {
     SplittableRandom random = new SplittableRandom(1);
-    for (int index = 0; index < 120; index++) {
+    for (int index = 0; index < putCount; index++) {
       byte[] value = new byte[100_000];
       random.nextBytes(value);
       cluster.awaitResult(client.putAsync("key-" + index % keyCount, value));
