@@ -20,6 +20,7 @@ import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.Secondary;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.log.LogPosition;
@@ -207,13 +208,25 @@ public final class Replicas implements CommittedLogs {
       if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
         report.addStalledPartitions(partition);
       }
+      if (config != null && isHistoryShortened(config)) {
+        report.addShortenedHistoryPartitions(partition);
+      }
       switch (replica.getTransfer().reviewHistory()) {
         case COMPLETE -> {}
         case MISSING -> report.addMissingHistoryPartitions(partition);
         case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);
       }
     }
-    manager.reportReplicas(report.build());
+    manager.reportReplicas(report.setRetentionMillis(node.settings().retention.toMillis()).build());
+  }
+
+  /** Returns whether {@code retention_bytes}, or an earlier, lower limit, has deleted history. */
+  private boolean isHistoryShortened(PartitionConfig config) {
+    LogStore store = logs.getStore();
+    int partition = config.partition();
+    return store.getFirstIndex(partition) > config.generationIndex() + 1
+        && !store.mayLackHistory(partition)
+        && store.getMissingHistoryAge(partition).compareTo(node.settings().retention) < 0;
   }
 
   /** Makes every primary hand over. */

@@ -206,6 +206,7 @@ public final class NodeProcess extends ServerProcess {
     RedundancyRequest request =
         RedundancyRequest.newBuilder()
             .setNodeName(config.name())
+            .setRetentionMillis(config.settings().retention.toMillis())
             .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
             .build();
     NettyEventLoop loop = runtime.getLoop();

@@ -57,15 +57,21 @@ final class RedundancyCheck {
   }
 
   /**
-   * A replica also reports its history as complete after deletions for {@code retention_bytes}.
-   * That limit is for a whole node, so even an equal one can leave another node with more.
+   * A replica also reports its history as complete after deletions for {@code retention_bytes} or
+   * an earlier {@code retention}. Even under equal limits, another node can then have more.
    */
   private boolean hasWholeHistory(
       Member member, PartitionConfig config, RedundancyRequest request) {
-    Map<String, String> settings =
-        Objects.requireNonNull(links.findSession(member.nodeId())).report.getSettingsMap();
-    return links.getHistoryState(member.nodeId(), config.partition()) == HistoryState.COMPLETE
-        && settings.getOrDefault("retention_bytes", "0").equals("0")
+    NodeSession session = Objects.requireNonNull(links.findSession(member.nodeId()));
+    if (links.getHistoryState(member.nodeId(), config.partition()) != HistoryState.COMPLETE
+        || session.replicas.getShortenedHistoryPartitionsList().contains(config.partition())) {
+      return false;
+    }
+    if (session.replicas.getRetentionMillis() > 0 && request.getRetentionMillis() > 0) {
+      return session.replicas.getRetentionMillis() >= request.getRetentionMillis();
+    }
+    Map<String, String> settings = session.report.getSettingsMap();
+    return settings.getOrDefault("retention_bytes", "0").equals("0")
         && Objects.equals(settings.get("retention"), request.getSettingsMap().get("retention"));
   }
 }
