@@ -12,6 +12,6 @@ With both scripts the longest time without a renewal was then below 1 s.
 
 **Cost.** A blocked partition whose snapshot does not fit waits 10 s longer. A snapshot drops the replica's own history.
 
-**Limit.** If neither fits and the partition stays blocked, the replay still fills the disk. Each partition has its own sixteenth, so more than eight with long logs can too.
+**Limit.** Several partitions, or the fallback, still filled the disk until [a later fix](short_restart_fills_disk_of_suspended_replica.md).
 
-**Tests.** `DiskReserveTest.neededNodeResumesFromSnapshotIfMissedRecordsDoNotFit` and `shortStallLeavesSuspendedNodeSomeOfItsReserve`. The fallback to the log has no test.
+**Tests.** `DiskReserveTest.neededNodeResumesFromSnapshotIfMissedRecordsDoNotFit` and `shortStallLeavesSuspendedNodeSomeOfItsReserve`.

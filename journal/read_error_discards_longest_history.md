@@ -9,6 +9,6 @@ The third had a read error for 15 s and moved its stores aside, so a cursor expi
 
 **Cost.** With `retention_bytes`, a node with a bad sector waits for the operator.
 
-**Limit.** For one `retention` after a limit was raised or removed, a peer can still have less than it reports. The records then remain in the damaged copy.
+**Limit.** For one `retention` after a limit was raised or removed, a peer could still have less than it reported. [A later fix](rebuild_confirmed_by_settings.md) covers that and the cost.
 
 **Test.** `ManagerServiceTest.confirmsRedundancyOnlyOfEvictedNodeWhosePeersHaveItsHistory`.
