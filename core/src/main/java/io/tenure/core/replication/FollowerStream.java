@@ -70,8 +70,14 @@ public final class FollowerStream {
   private long nextSampleRequestNanos = Long.MIN_VALUE;
   private @Nullable Acknowledgement lastAcknowledgement;
 
-  /** The last answer on any connection. */
+  /** The last prompt answer on any connection, or else the first answer. */
   private @Nullable Acknowledgement clockSample;
+
+  /** The records up to this index are older than the append that {@link #clockSample} echoes. */
+  private long clockSampleIndex;
+
+  /** The missed time that has been reported for {@link #clockSample}. */
+  private long reportedMissedMicros;
 
   /** Whether the follower has acknowledged a matching log in this round. */
   private boolean matched;
@@ -246,10 +252,7 @@ public final class FollowerStream {
     } else if (acknowledgement.timeMicros() > primary.getTimeMicros()) {
       clock.requestReplacement();
     }
-    if (clockSample != null) {
-      primary.detectMissedTime(clockSample, acknowledgement);
-    }
-    clockSample = acknowledgement;
+    updateClockSample(acknowledgement);
     if (acknowledgement.status() == Acknowledgement.Status.RESEND) {
       startRound();
       mode = Mode.STREAMING;
@@ -273,6 +276,25 @@ public final class FollowerStream {
         sendRecords();
       }
       link.startWaitingReads();
+    }
+  }
+
+  /** A delayed answer proves only a part of a freeze, so it must not displace an older sample. */
+  private void updateClockSample(Acknowledgement acknowledgement) {
+    if (clockSample != null) {
+      reportedMissedMicros =
+          primary.detectMissedTime(
+              clockSample, clockSampleIndex, acknowledgement, reportedMissedMicros);
+    }
+    if (clockSample == null
+        || primary.getTimeMicros() - acknowledgement.appendTimeMicros()
+            < Primary.MIN_MISSED_MICROS) {
+      clockSample = acknowledgement;
+      reportedMissedMicros = 0;
+      // The index in a request to resend can come from a snapshot that is newer than any append.
+      if (acknowledgement.status() != Acknowledgement.Status.RESEND) {
+        clockSampleIndex = acknowledgement.index();
+      }
     }
   }
 

@@ -35,7 +35,7 @@ public final class Primary implements PrimaryLog {
   private static final long MIN_REPORTED_JUMP_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
 
   /** Less is within P3's bound. */
-  private static final long MIN_MISSED_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+  static final long MIN_MISSED_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
   private final NodeContext node;
   private final Primaries primaries;
@@ -197,14 +197,20 @@ public final class Primary implements PrimaryLog {
   /**
    * Compares the clock with the time that has passed between two answers of one follower. That
    * follower read its node clock after the sample in {@code earlier} was sent (R11).
+   *
+   * @return the missed time if it notably exceeds {@code reportedMicros}, and otherwise that value
    */
-  void detectMissedTime(Acknowledgement earlier, Acknowledgement later) {
+  long detectMissedTime(
+      Acknowledgement earlier, long sampleIndex, Acknowledgement later, long reportedMicros) {
     long provenMicros =
         earlier.appendTimeMicros()
             + Limits.discountDrift((later.clockNanos() - earlier.clockNanos()) / 1000);
-    if (missedTimeListener != null && provenMicros - getTimeMicros() >= MIN_MISSED_MICROS) {
-      missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), provenMicros);
+    long missedMicros = provenMicros - getTimeMicros();
+    if (missedTimeListener == null || missedMicros - reportedMicros < MIN_MISSED_MICROS) {
+      return reportedMicros;
     }
+    missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), sampleIndex, provenMicros);
+    return missedMicros;
   }
 
   /** Adopts a member's partition time if it is later (R11). */

@@ -33,9 +33,9 @@ public interface PrimaryLog {
     /**
      * Reports that the clock would show at least {@code provenMicros} now, had it kept running
      * since it showed {@code sampleMicros}. That says nothing about a deadline set or stated since
-     * then.
+     * then. The records up to {@code sampleIndex} had been appended by then.
      */
-    void onTimeMissed(long sampleMicros, long provenMicros);
+    void onTimeMissed(long sampleMicros, long sampleIndex, long provenMicros);
   }
 
   /**

@@ -141,7 +141,7 @@ final class ClaimEvaluator {
             row.copyValue(),
             row.getVersion(),
             row.leaseId(),
-            row.getRemainingTtlMillis(state.getTimeMicros())),
+            row.getRemainingTtlMillis(state.getTtlTimeMicros(row))),
         grant);
   }
 

@@ -53,13 +53,14 @@ final class KeyReader {
                 row.getVersion(),
                 readIndex,
                 Origins.toLeaseId(row.leaseId()),
-                row.getRemainingTtlMillis(state.getTimeMicros()))
+                row.getRemainingTtlMillis(state.getTtlTimeMicros(row)))
             : new Result.NotFound(readIndex);
     responder.sendObservedResult(call, readIndex, result);
   }
 
   /** Also returns true if an uncommitted record has ended the row's lease. */
   private boolean isExpired(Row row, long timeMicros) {
-    return row.isTtlExpired(timeMicros) || state.leases.mayHaveEnded(row.leaseId(), timeMicros);
+    return row.isTtlExpired(state.getTtlTimeMicros(row))
+        || state.leases.mayHaveEnded(row.leaseId(), timeMicros);
   }
 }

@@ -49,6 +49,7 @@ final class KeyScanner {
     // The state that the view had.
     long readIndex;
     long appliedTimeMicros;
+    ProvenTime.Leads leads = ProvenTime.Leads.NONE;
     boolean mayHaveDueLease;
     Set<Long> changedDueLeaseIds = Set.of();
 
@@ -116,6 +117,7 @@ final class KeyScanner {
               state.leases.getFirstDeadlineMicros() <= scanCall.arrivalMicros
                   || !page.changedDueLeaseIds.isEmpty();
           long timeMicros = Math.max(scanCall.arrivalMicros, state.readClock());
+          page.leads = state.readLeads();
           committed.readStoredState(
               scanner,
               view -> readPage(view, committed.keyspace, scanCall, timeMicros, page),
@@ -212,7 +214,8 @@ final class KeyScanner {
         page.skippedBytes += key.length + value.length;
         return true;
       }
-      if (row.isTtlExpired(scanCall.arrivalMicros)) {
+      long leadMicros = page.leads.getLeadMicros(row);
+      if (row.isTtlExpired(scanCall.arrivalMicros + leadMicros)) {
         page.dueKeys.add(new Key(key));
       } else {
         byte[] rowValue = row.copyValue();
@@ -229,7 +232,7 @@ final class KeyScanner {
                 rowValue,
                 row.getVersion(),
                 row.leaseId(),
-                row.getRemainingTtlMillis(timeMicros)));
+                row.getRemainingTtlMillis(timeMicros + leadMicros)));
       }
       page.byteCount += key.length + value.length + ROW_OVERHEAD_BYTES;
       return true;

@@ -7,6 +7,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.core.state.rows.KeyAccess;
+import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * not depend on the number of keys.
  *
  * <p>The index lags behind the dirty rows, so each entry is checked against the key's latest row.
+ *
+ * <p>Each {@link ProvenTime} has a further sweeper, which runs ahead of partition time by its lead.
  */
 final class KeySweeper {
   private static final int PAGE_KEYS = ExpiryPacer.TURN_EFFECTS;
@@ -46,6 +49,7 @@ final class KeySweeper {
   private final Keyspace keyspace;
   private final ExpiryPacer pacer;
   private final DeadlineTimer timer;
+  private final @Nullable ProvenTime provenTime;
 
   /**
    * A lower bound on the committed index entries that no sweep covers, or null if there are none.
@@ -58,6 +62,15 @@ final class KeySweeper {
   private boolean stopped;
 
   KeySweeper(StateResources resources, SpeculativeState state, PrimaryLog log) {
+    this(resources, state, log, null);
+  }
+
+  KeySweeper(
+      StateResources resources,
+      SpeculativeState state,
+      PrimaryLog log,
+      @Nullable ProvenTime provenTime) {
+    this.provenTime = provenTime;
     this.state = state;
     this.header = state.committed.header;
     this.keyspace = state.committed.keyspace;
@@ -82,7 +95,8 @@ final class KeySweeper {
   void expireDueKeys(List<Key> keys) {
     Set<Key> dueKeys = null;
     for (Key key : keys) {
-      if (state.getLatestRow(key).isTtlExpired(state.getTimeMicros())) {
+      Row row = state.getLatestRow(key);
+      if (row.isTtlExpired(state.getTtlTimeMicros(row))) {
         dueKeys = dueKeys == null ? new LinkedHashSet<>() : dueKeys;
         dueKeys.add(key);
       }
@@ -120,9 +134,20 @@ final class KeySweeper {
   }
 
   private void scheduleSweep() {
-    if (!sweeping) {
-      timer.scheduleBy(Math.max(getCursorMicros(), earliestSweepMicros));
+    if (!sweeping && cursor != null && !isObsolete()) {
+      timer.scheduleBy(Math.max(getCursorMicros() - getLeadMicros(), earliestSweepMicros));
     }
+  }
+
+  private long getLeadMicros() {
+    return provenTime == null ? 0 : Math.max(0, state.readLeads().getLeadMicros(provenTime));
+  }
+
+  /** Returns whether this sweeper's proven time can end no further key before the clock does. */
+  boolean isObsolete() {
+    return provenTime != null
+        && !sweeping
+        && (getLeadMicros() == 0 || getCursorMicros() >= provenTime.deadlineLimitMicros());
   }
 
   private void requestSweep() {
@@ -135,8 +160,8 @@ final class KeySweeper {
       turn.endTurn();
       return;
     }
-    long timeMicros = state.readClock();
-    earliestSweepMicros = timeMicros + SWEEP_INTERVAL_MICROS;
+    earliestSweepMicros = state.readClock() + SWEEP_INTERVAL_MICROS;
+    long timeMicros = state.getTimeMicros() + getLeadMicros();
     byte[] fromKey = Objects.requireNonNull(cursor);
     cursor = null;
     long unwrittenMicros =
@@ -205,7 +230,7 @@ final class KeySweeper {
         Math.min(
             getCursorMicros(),
             state.getLastIndex() == header.appliedIndex ? timeMicros : header.appliedTimeMicros);
-    if (sweptMicros - reportedSweptMicros >= CLEANUP_INTERVAL_MICROS) {
+    if (provenTime == null && sweptMicros - reportedSweptMicros >= CLEANUP_INTERVAL_MICROS) {
       reportedSweptMicros = sweptMicros;
       state.appendExpiryRecord(sweptMicros);
     }

@@ -9,24 +9,32 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Expires the leases whose periods have provably passed, although the partition clock missed a
- * freeze (R11). The clock itself cannot jump, because later deadlines were set by it. See
+ * Expires the leases and keys whose periods have provably passed, although the partition clock
+ * missed a freeze (R11). The clock itself cannot jump, because later deadlines were set by it. See
  * journal/lease_ends_late_although_replica_kept_time.md.
  */
 final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
+  private final StateResources resources;
+  private final PrimaryLog log;
   private final EventLoop loop;
   private final ExpiryPacer pacer;
   private final SpeculativeState state;
   private final LeaseLifecycle lifecycle;
   private final List<Sweep> sweeps = new ArrayList<>(0);
+  private final Map<ProvenTime, KeySweeper> keySweepers = new LinkedHashMap<>();
 
-  MissedTimeSweeper(StateResources resources, SpeculativeState state, LeaseLifecycle lifecycle) {
+  MissedTimeSweeper(
+      StateResources resources, SpeculativeState state, LeaseLifecycle lifecycle, PrimaryLog log) {
+    this.resources = resources;
+    this.log = log;
     this.loop = resources.loop;
     this.pacer = resources.leaseExpiry;
     this.state = state;
@@ -34,10 +42,27 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
   }
 
   @Override
-  public void onTimeMissed(long sampleMicros, long provenMicros) {
+  public void onTimeMissed(long sampleMicros, long sampleIndex, long provenMicros) {
     Sweep sweep = new Sweep(sampleMicros, provenMicros);
     sweeps.add(sweep);
     sweep.scheduleTurn();
+    startKeySweeper(
+        new ProvenTime(
+            sampleIndex,
+            provenMicros - loop.getNanos() / 1000 - 1,
+            state.committed.header.deadlineLimitMicros));
+  }
+
+  private void startKeySweeper(ProvenTime provenTime) {
+    keySweepers.values().stream().filter(KeySweeper::isObsolete).forEach(KeySweeper::stopSweeping);
+    keySweepers.values().removeIf(KeySweeper::isObsolete);
+    if (provenTime.deadlineLimitMicros() > log.getTimeMicros()
+        && !keySweepers.containsKey(provenTime)) {
+      List<ProvenTime> provenTimes = new ArrayList<>(keySweepers.keySet());
+      provenTimes.add(provenTime);
+      state.setProvenTimes(provenTimes);
+      keySweepers.put(provenTime, new KeySweeper(resources, state, log, provenTime));
+    }
   }
 
   /**
@@ -63,6 +88,7 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
   void stopSweeping() {
     sweeps.forEach(Sweep::cancel);
     sweeps.clear();
+    keySweepers.values().forEach(KeySweeper::stopSweeping);
   }
 
   /** The leases that one proof covers, in order of deadline. */

@@ -62,7 +62,7 @@ public final class PrimaryState {
     evaluator = new WriteEvaluator(state, lifecycle, resources.sha256);
     sweeper = new KeySweeper(resources, state, log);
     leaseSweeper = new LeaseSweeper(resources, state, lifecycle, log);
-    missedTimeSweeper = new MissedTimeSweeper(resources, state, lifecycle);
+    missedTimeSweeper = new MissedTimeSweeper(resources, state, lifecycle, log);
     log.setMissedTimeListener(missedTimeSweeper);
     sessionSweeper = new SessionSweeper(resources.loop, state, log);
     keyReader = new KeyReader(state, responder, lifecycle, sweeper);

@@ -91,6 +91,7 @@ final class SpeculativeState {
   private final List<Effect> effects = new ArrayList<>();
   private Consumer<Effect> effectListener = _ -> {};
   private long timeMicros;
+  private List<ProvenTime> provenTimes = List.of();
   private long lastLeaseChangeIndex;
   private long fencedIndex;
 
@@ -119,6 +120,22 @@ final class SpeculativeState {
 
   long getTimeMicros() {
     return timeMicros;
+  }
+
+  /** Returns the time by which the TTL of {@code row} is judged, as of the last clock reading. */
+  long getTtlTimeMicros(Row row) {
+    return timeMicros + readLeads().getLeadMicros(row);
+  }
+
+  ProvenTime.Leads readLeads() {
+    // The node's clock is read first, so that no lead is overstated.
+    return provenTimes.isEmpty()
+        ? ProvenTime.Leads.NONE
+        : new ProvenTime.Leads(provenTimes, loop.getNanos() / 1000 - log.getTimeMicros() - 1);
+  }
+
+  void setProvenTimes(List<ProvenTime> provenTimes) {
+    this.provenTimes = List.copyOf(provenTimes);
   }
 
   long getLastIndex() {

@@ -4,15 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
 import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
+import io.tenure.verification.simulator.ClusterObserver;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R11: A and B are frozen, while the evicted C keeps running. */
@@ -22,6 +37,7 @@ class MissedTimeTest extends ScriptedPartition {
 
   private final LeaseTimeline timeline = LeaseTimeline.observeLeases(cluster);
   private final Lock oldLock = acquireLock("old");
+  private final KeyTimeline keys = cluster.getMonitor().addObserver(new KeyTimeline());
 
   @Test
   void endsOlderLeaseOnTimeAndNewerOneNotEarly() {
@@ -90,23 +106,178 @@ class MissedTimeTest extends ScriptedPartition {
     }
   }
 
+  @Test
+  void endsOlderKeyOnTimeAndNewerOneNotEarly() {
+    keys.putKey("old", PERIOD);
+    keys.putKey("overwritten", PERIOD);
+    freezeMembers();
+    keys.putKey("new", PERIOD.minus(FREEZE.multipliedBy(2)));
+    keys.putKey("overwritten", PERIOD.minus(FREEZE.multipliedBy(2)));
+
+    cluster.healNetwork();
+
+    keys.assertAllExpireOnTime();
+  }
+
+  @Test
+  void showsProvenTimeLeftOfKeyInGetAndScan() {
+    keys.putKey("old", PERIOD);
+    long endNanos = cluster.getNanos() + PERIOD.toNanos();
+    freezeMembers();
+    cluster.healNetwork();
+    cluster.awaitHealthy();
+
+    long expectedMillis = (endNanos - cluster.getNanos()) / 1_000_000;
+    Result.Found found = (Result.Found) submitOperation(new Operation.Get(toBytes("old")));
+    assertThat(found.remainingTtlMillis()).isBetween(expectedMillis - 100, expectedMillis + 100);
+    assertThat(scanKeys("old").getFirst().remainingTtlMillis())
+        .isBetween(expectedMillis - 100, expectedMillis + 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsNoKeyThatIsDueByProvenTime(boolean scans) {
+    // The sweep of the first key delays that of the second by the sweep interval.
+    keys.putKey("first", PERIOD);
+    keys.putKey("second", PERIOD.plusMillis(50));
+    long dueNanos = cluster.getNanos() + PERIOD.plusMillis(50).toNanos() * 1002 / 1000;
+    freezeMembers();
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofNanos(dueNanos - cluster.getNanos()));
+
+    if (scans) {
+      assertThat(scanKeys("second")).isEmpty();
+    } else {
+      assertThat(cluster.awaitResult(client.getAsync("second"))).isEmpty();
+    }
+  }
+
+  @Test
+  void provesFreezeAfterAnswerThatWasDelayedForAsLong() {
+    commitWrite();
+    FrameRules.Rule appends = evictNodeC();
+    commitWrite();
+    FrameRules.Rule answers =
+        rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
+    cluster.getManagers().forEach(SimulatedHost::kill);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::freeze);
+    cluster.runFor(FREEZE);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::unfreeze);
+    appends.remove();
+    cluster.runFor(FREEZE);
+
+    answers.remove();
+    commitWrite();
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+    timeline.assertExpiredOnTime(oldLock, PERIOD);
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  /** The simulator's invariants bound only the partition clock, which does lose this time. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void endsEveryLeaseAndKeyOnTimeAfterRandomFreeze(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Duration freeze = Duration.ofMillis(random.nextInt(600, 12_000));
+    Map<Lock, Duration> periods = new LinkedHashMap<>(Map.of(oldLock, PERIOD));
+    Runnable startPeriods =
+        () -> {
+          for (int count = random.nextInt(1, 8); count > 0; count--) {
+            // No period ends before the evicted replica is back.
+            Duration period = freeze.plusMillis(random.nextInt(8_000, 20_000));
+            String name = "random-" + periods.size();
+            periods.put(acquireLock(name, period), period);
+            keys.putKey(name, period);
+            cluster.runFor(Duration.ofMillis(random.nextInt(100)));
+          }
+        };
+    startPeriods.run();
+    freezeMembers(freeze);
+    // They could replace the primary, whose successor has no sample from before the freeze.
+    cluster.getManagers().forEach(SimulatedHost::kill);
+    startPeriods.run();
+    cluster.runFor(Duration.ofMillis(random.nextInt(2_000)));
+    cluster.healNetwork();
+    startPeriods.run();
+
+    keys.assertAllExpireOnTime();
+    cluster.runUntil(() -> timeline.getExpiredLeaseIds().size() == periods.size());
+    periods.forEach(timeline::assertExpiredOnTime);
+  }
+
+  /** Records in true time when the TTL of each key started, and when its expiry committed. */
+  private final class KeyTimeline implements ClusterObserver {
+    final Map<String, Long> expiryNanos = new HashMap<>();
+    private final Map<String, Long> startNanos = new HashMap<>();
+    private final Map<String, Duration> ttls = new HashMap<>();
+
+    void putKey(String key, Duration ttl) {
+      startNanos.put(key, cluster.getNanos());
+      ttls.put(key, ttl);
+      cluster.awaitResult(client.putAsync(key, "value", PutOptions.defaults().ttl(ttl)));
+    }
+
+    @Override
+    public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
+      for (Effect effect : effects) {
+        if (effect.kind() == EffectKind.KEY_EXPIRE) {
+          expiryNanos.put(new String(effect.key(), StandardCharsets.UTF_8), cluster.getNanos());
+        }
+      }
+    }
+
+    void assertAllExpireOnTime() {
+      cluster.runUntil(() -> expiryNanos.size() == ttls.size());
+      ttls.forEach(
+          (key, ttl) ->
+              assertThat(Duration.ofNanos(expiryNanos.get(key) - startNanos.get(key)))
+                  .as("lifetime of %s", key)
+                  .isBetween(
+                      ttl.minus(ttl.dividedBy(1000)),
+                      ttl.plus(ttl.dividedBy(500)).plusMillis(500)));
+    }
+  }
+
+  private List<ScanRow> scanKeys(String prefix) {
+    Operation scan = new Operation.Scan(toBytes(prefix), new byte[0], 10);
+    return ((Result.KeyPage)
+            cluster.awaitResult(OperationClient.of(client).submitOperation(0, scan, null)))
+        .rows();
+  }
+
+  private static byte[] toBytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
   private Result submitOperation(Operation operation) {
     return cluster.awaitResult(OperationClient.of(client).submitOperation(operation, null));
   }
 
   private Lock acquireLock(String name) {
+    return acquireLock(name, PERIOD);
+  }
+
+  private Lock acquireLock(String name, Duration period) {
     return cluster.awaitResult(
-        client.acquireLockAsync(name, LockOptions.ttl(PERIOD).withoutRenewal()));
+        client.acquireLockAsync(name, LockOptions.ttl(period).withoutRenewal()));
   }
 
   private void freezeMembers() {
+    freezeMembers(FREEZE);
+  }
+
+  private void freezeMembers(Duration duration) {
     commitWrite();
     List<SimulatedNode> members = List.of(nodeA, nodeB);
     cluster.partitionNetwork(members, List.of(nodeC));
     evictNodeC().remove();
     commitWrite();
     members.forEach(SimulatedNode::freeze);
-    cluster.runFor(FREEZE);
+    cluster.runFor(duration);
     members.forEach(SimulatedNode::unfreeze);
     commitWrite();
     assertThat(cluster.getPrimary(0)).isEqualTo(nodeA);

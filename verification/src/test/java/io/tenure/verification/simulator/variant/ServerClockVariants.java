@@ -33,8 +33,16 @@ final class ServerClockVariants {
                 "MissedTimeTest.endsOlderLeaseOnTimeAndNewerOneNotEarly")
             .replaceSource(
                 "core.replication.Primary",
-                "missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), provenMicros);",
+                "missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), sampleIndex,"
+                    + " provenMicros);",
                 "raiseTime(provenMicros);"),
+        new BrokenVariant(
+                "Missed time ends a key that was written since",
+                "MissedTimeTest.endsOlderKeyOnTimeAndNewerOneNotEarly")
+            .replaceSource(
+                "core.state.serving.ProvenTime",
+                "row.getVersion() <= provenTimes.get(i).lastIndex",
+                "true"),
         new BrokenVariant(
                 "Missed time ends a lease whose time left was stated since",
                 "MissedTimeTest.keepsLeaseForTheTimeThatAReplyStatedAfterTheFreeze")
