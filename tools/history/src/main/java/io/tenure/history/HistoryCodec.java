@@ -36,7 +36,8 @@ final class HistoryCodec {
     WRITES_ENDED,
     POWER_OUTAGE,
     NODE_FREEZE,
-    PRIMARY_LAG
+    PRIMARY_LAG,
+    CLOCK_LAG
   }
 
   private HistoryCodec() {}
@@ -147,6 +148,14 @@ final class HistoryCodec {
         out.writeLong(freeze.endNanos());
         out.writeList(freeze.partitions(), (partition, writer) -> writer.writeVarInt(partition));
       }
+      case HistoryEvent.ClockLag lag -> {
+        out.writeEnum(Tag.CLOCK_LAG);
+        out.writeVarInt(lag.partition());
+        out.writeLong(lag.startNanos());
+        out.writeLong(lag.endNanos());
+        out.writeLong(lag.lagNanos());
+        out.writeLong(lag.lostNanos());
+      }
       case HistoryEvent.PrimaryLag lag -> {
         out.writeEnum(Tag.PRIMARY_LAG);
         out.writeString(lag.key());
@@ -233,6 +242,9 @@ final class HistoryCodec {
       case NODE_FREEZE ->
           new HistoryEvent.NodeFreeze(
               in.readLong(), in.readLong(), in.readList(ByteReader::readVarInt));
+      case CLOCK_LAG ->
+          new HistoryEvent.ClockLag(
+              in.readVarInt(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
       case PRIMARY_LAG ->
           new HistoryEvent.PrimaryLag(
               in.readString(), in.readVarLong(), in.readLong(), in.readLong());

@@ -227,4 +227,12 @@ public sealed interface HistoryEvent {
    */
   record PrimaryLag(String key, long leaseId, long timeNanos, long lagNanos)
       implements HistoryEvent {}
+
+  /**
+   * Freezes kept the time of a partition's primary behind by at most {@code lagNanos} from {@code
+   * startNanos} to {@code endNanos}. Of that, {@code lostNanos} was not regained from any member
+   * (R11).
+   */
+  record ClockLag(int partition, long startNanos, long endNanos, long lagNanos, long lostNanos)
+      implements HistoryEvent {}
 }

@@ -56,6 +56,7 @@ class HistoryDirectoryTest {
           new FeedDigest(3, 7, 1, 12, 5, -3),
           new HistoryEvent.PowerOutage(2, 3),
           new HistoryEvent.NodeFreeze(4, 5, List.of(0, 300)),
+          new HistoryEvent.ClockLag(300, 4, 5, 7, 6),
           new HistoryEvent.PrimaryLag("key", 6, 7, 8),
           new WritesEnded(16));
 

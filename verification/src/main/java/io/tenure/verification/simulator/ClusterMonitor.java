@@ -43,6 +43,11 @@ public final class ClusterMonitor {
     return observer;
   }
 
+  /** Returns the first observer of {@code type}, which must exist. */
+  public <T extends ClusterObserver> T getObserver(Class<T> type) {
+    return observers.stream().filter(type::isInstance).map(type::cast).findFirst().orElseThrow();
+  }
+
   ClusterMap getMap() {
     return map;
   }

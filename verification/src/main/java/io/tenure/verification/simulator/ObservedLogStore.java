@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Keeps a node's {@link LogMirror}s current, and reports the calls to its log store. */
 final class ObservedLogStore implements LogStore {
@@ -27,9 +28,15 @@ final class ObservedLogStore implements LogStore {
   private final ClusterMonitor monitor;
   private final Map<Integer, Long> checkpointedIndexes = new TreeMap<>();
   private final ArrayDeque<UnsyncedRecord> unsyncedRecords = new ArrayDeque<>();
+  private final LongSupplier archiveBytes;
   private boolean hasEarlierReservation;
 
-  ObservedLogStore(LogStore store, SimulatedNode node, SimulatedCluster cluster) {
+  /** Each partition's checkpoint when the archive on disk last exceeded {@code retention_bytes}. */
+  private final Map<Integer, Long> oversizedIndexes = new TreeMap<>();
+
+  ObservedLogStore(
+      LogStore store, SimulatedNode node, SimulatedCluster cluster, LongSupplier archiveBytes) {
+    this.archiveBytes = archiveBytes;
     this.store = store;
     this.node = node;
     this.cluster = cluster;
@@ -63,6 +70,7 @@ final class ObservedLogStore implements LogStore {
   public void truncate(int partition, long fromIndex) {
     monitor.notifyObservers(observer -> observer.onTruncating(node, partition, fromIndex));
     node.getLog(partition).truncate(fromIndex);
+    checkArchiveSize();
     store.truncate(partition, fromIndex);
   }
 
@@ -71,6 +79,7 @@ final class ObservedLogStore implements LogStore {
     node.getLog(partition).reset(base.index(), base.index(), base.index());
     node.getLog(partition).setDroppedIndex(0);
     monitor.notifyObservers(observer -> observer.onLogReplaced(node, partition));
+    checkArchiveSize();
     store.reset(partition, base, onDurable);
   }
 
@@ -125,6 +134,7 @@ final class ObservedLogStore implements LogStore {
   @Override
   public long reserveEarliestIndex(int partition) {
     long earliestIndex = Math.max(getFirstIndex(partition), store.reserveEarliestIndex(partition));
+    checkArchiveSize();
     if (hasEarlierReservation && mayBeDue(partition, earliestIndex - 1)) {
       monitor.getCommittedLog(partition).recordEarliestIndex(earliestIndex);
     }
@@ -132,13 +142,22 @@ final class ObservedLogStore implements LogStore {
     return earliestIndex;
   }
 
-  /** Judges by the settings and by true time, less 1% for drift, and not by the store's answer. */
+  /** Runs before every call that can release a file that is pinned, and so shrink the archive. */
+  private void checkArchiveSize() {
+    long limitBytes = cluster.getSpec().nodeSettings.retentionBytes;
+    if (hasEarlierReservation && limitBytes > 0 && archiveBytes.getAsLong() > limitBytes) {
+      checkpointedIndexes.forEach(
+          (partition, index) -> oversizedIndexes.merge(partition, index, Math::max));
+    }
+  }
+
+  /** Judges by the disk and by true time, less 1% for drift, and not by the store's answer. */
   private boolean mayBeDue(int partition, long index) {
     CommittedLog log = monitor.getCommittedLog(partition);
     LogRecord record = log.findRecord(index);
     NodeSettings settings = cluster.getSpec().nodeSettings;
     return record != null
-        && (settings.retentionBytes > 0
+        && (index <= oversizedIndexes.getOrDefault(partition, 0L)
             || cluster.getNanos() - log.getCreationNanos(record)
                 >= settings.retention.toNanos() / 100 * 99);
   }
@@ -203,11 +222,13 @@ final class ObservedLogStore implements LogStore {
   @Override
   public void markCheckpointed(int partition, long index) {
     checkpointedIndexes.put(partition, index);
+    checkArchiveSize();
     store.markCheckpointed(partition, index);
   }
 
   @Override
   public void holdRecords(int partition, long afterIndex) {
+    checkArchiveSize();
     store.holdRecords(partition, afterIndex);
   }
 

@@ -7,6 +7,7 @@ import io.tenure.core.store.RecoveredLog;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.DiskFile;
 import io.tenure.runtime.StateStore;
 import io.tenure.server.process.NodeStorage;
 import io.tenure.simulation.MemoryStateStore;
@@ -100,7 +101,7 @@ final class SimulatedNodeStorage implements NodeStorage {
     for (int partition : List.copyOf(logsByPartition.keySet())) {
       cluster.getMonitor().notifyObservers(observer -> observer.onLogReplaced(node, partition));
     }
-    logStore = new ObservedLogStore(store, node, cluster);
+    logStore = new ObservedLogStore(store, node, cluster, this::measureArchiveBytes);
     return logStore;
   }
 
@@ -137,6 +138,20 @@ final class SimulatedNodeStorage implements NodeStorage {
 
   void flipRandomBit() {
     flippedBits |= storeId != null && getLogDirectory().flipRandomBit();
+  }
+
+  private long measureArchiveBytes() {
+    long byteCount = 0;
+    for (String name : getLogDirectory().listFiles()) {
+      if (name.startsWith("archive-")) {
+        try (DiskFile file = getLogDirectory().openFile(name)) {
+          byteCount += file.getSize();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return byteCount;
   }
 
   void flipArchiveBit() {

@@ -38,6 +38,7 @@ final class IndexedHistory {
   final List<PowerOutage> outages = new ArrayList<>();
   final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
   final List<HistoryEvent.PrimaryLag> primaryLags = new ArrayList<>();
+  private final List<HistoryEvent.ClockLag> clockLags = new ArrayList<>();
   long originNanos = NEVER;
   private long writesEndNanos = -NEVER;
   private final Map<Long, LeaseHistory> leases = new HashMap<>();
@@ -91,6 +92,22 @@ final class IndexedHistory {
         .mapToLong(
             freeze -> Math.max(0, Math.min(timeNanos, freeze.endNanos()) - freeze.startNanos()))
         .sum();
+  }
+
+  /**
+   * Returns the most of the time from {@code startNanos} to {@code endNanos} that the primary of
+   * the key or lock {@code name} lacks at {@code endNanos}, because of freezes in that interval.
+   */
+  long sumMissedNanos(String name, long startNanos, long endNanos) {
+    int partition = getPartition(name);
+    long lagNanos =
+        clockLags.stream()
+            .filter(lag -> partition < 0 || lag.partition() == partition)
+            .filter(lag -> lag.startNanos() < endNanos && lag.endNanos() > startNanos)
+            .mapToLong(lag -> endNanos <= lag.endNanos() ? lag.lagNanos() : lag.lostNanos())
+            .sum();
+    return Math.clamp(
+        sumFrozenNanos(name, endNanos) - sumFrozenNanos(name, startNanos), 0, lagNanos);
   }
 
   /** Returns a read of {@code key} that started after all writes had ended. */
@@ -165,6 +182,7 @@ final class IndexedHistory {
       case PowerOutage outage -> outages.add(outage);
       case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);
       case HistoryEvent.PrimaryLag lag -> primaryLags.add(lag);
+      case HistoryEvent.ClockLag lag -> clockLags.add(lag);
     }
   }
 

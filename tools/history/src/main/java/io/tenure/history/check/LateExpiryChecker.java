@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A lock that is no longer renewed, or a key with a TTL or lease, ends within its period plus 500
  * ms and 0.2%. The period counts from the latest time at which its last renewal can have been
- * logged, and only time excused by {@link Availability} is subtracted.
+ * logged, and only time excused by {@link Availability} or a {@link HistoryEvent.ClockLag} is
+ * subtracted.
  */
 final class LateExpiryChecker extends Checker {
   private static final long SKEW_MILLIS = 500;
@@ -184,10 +185,7 @@ final class LateExpiryChecker extends Checker {
                       : history.getTimeline(name);
               RecordBounds start = timeline.getEarliestProof(period.index());
               long frozenNanos =
-                  Math.max(
-                      0,
-                      history.sumFrozenNanos(name, witness.timeNanos())
-                          - history.sumFrozenNanos(name, start.endNanos()));
+                  history.sumMissedNanos(name, start.endNanos(), witness.timeNanos());
               long elapsedMillis =
                   TimeUnit.NANOSECONDS.toMillis(
                       availability.measureAvailableNanos(

@@ -597,7 +597,41 @@ class HistoryChecksTest {
           history.addPut(OTHER_KEY, 14_900, 14_901, 99);
           history.addEvent(
               new HistoryEvent.NodeFreeze(toNanos(1_000), toNanos(6_000), List.of(faulty ? 1 : 0)));
+          history.addEvent(createClockLag(7_000, 5_000));
         });
+  }
+
+  @Test
+  void exemptsNoFreezeOfSecondaryAlone() {
+    assertDetects(
+        "no late expiry",
+        (history, faulty) -> {
+          addLockThatIsLateByFreeze(history);
+          if (!faulty) {
+            history.addEvent(createClockLag(7_000, 5_000));
+          }
+        });
+  }
+
+  @Test
+  void exemptsRegainedTimeOnlyWhilePrimaryLacksIt() {
+    assertDetects(
+        "no late expiry",
+        (history, faulty) -> {
+          addLockThatIsLateByFreeze(history);
+          history.addEvent(createClockLag(faulty ? 14_000 : 15_000, 0));
+        });
+  }
+
+  private static void addLockThatIsLateByFreeze(HistoryBuilder history) {
+    addAbandonedLock(history, 15_000);
+    history.addPut(OTHER_KEY, 14_900, 14_901, 99);
+    history.addEvent(new HistoryEvent.NodeFreeze(toNanos(1_000), toNanos(6_000), List.of(0)));
+  }
+
+  private static HistoryEvent createClockLag(long endMillis, long lostMillis) {
+    return new HistoryEvent.ClockLag(
+        0, toNanos(1_000), toNanos(endMillis), toNanos(5_000), toNanos(lostMillis));
   }
 
   @Test

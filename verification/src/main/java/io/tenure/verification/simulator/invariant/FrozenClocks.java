@@ -1,14 +1,17 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.history.HistoryEvent.ClockLag;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +30,11 @@ final class FrozenClocks {
 
   private final SimulatedCluster cluster;
   private final int partition;
-  private final Set<LogPosition> laggingRecords = new HashSet<>();
+
+  /** The records of a lagging primary, each with {@link #getMaxLagNanos} at its creation. */
+  private final Map<LogPosition, Long> lagNanosByRecord = new HashMap<>();
+
+  private final List<ClockLag> endedLags = new ArrayList<>();
 
   /** The members that lack no time, or null if that is all of them. */
   private @Nullable Set<Member> currentMembers;
@@ -45,6 +52,11 @@ final class FrozenClocks {
   private long lastFreezeNanos;
   private long lostNanos;
 
+  // These describe the time since currentMembers was last null.
+  private long firstFreezeNanos;
+  private long earlierLostNanos;
+  private boolean hasPrimaryLagged;
+
   FrozenClocks(SimulatedCluster cluster, int partition) {
     this.cluster = cluster;
     this.partition = partition;
@@ -55,13 +67,37 @@ final class FrozenClocks {
     return lostNanos;
   }
 
-  /** Returns whether the time of {@code record} may be behind that of another member. */
-  boolean isLagging(LogRecord record) {
-    return laggingRecords.contains(record.getPosition());
+  /** Returns an upper bound of the time that the partition's clock lacked in {@code record}. */
+  long getMaxLagNanos(LogRecord record) {
+    return Math.max(lostNanos, lagNanosByRecord.getOrDefault(record.getPosition(), 0L));
+  }
+
+  /** Returns an upper bound of the time that {@code member} lacks now. */
+  long getMaxLagNanos(Member member) {
+    return isLagging(member) ? Math.max(lostNanos, earlierLostNanos + sumFrozenNanos()) : lostNanos;
+  }
+
+  /** Returns the intervals in which a primary may have lacked time. The last may be endless. */
+  List<ClockLag> listLags() {
+    List<ClockLag> lags = new ArrayList<>(endedLags);
+    if (currentMembers != null && hasPrimaryLagged) {
+      lags.add(createLag(Long.MAX_VALUE));
+    }
+    return lags;
+  }
+
+  private ClockLag createLag(long endNanos) {
+    long lagNanos = sumFrozenNanos();
+    return new ClockLag(
+        partition,
+        firstFreezeNanos,
+        endNanos,
+        lagNanos,
+        Math.min(lagNanos, lostNanos - earlierLostNanos));
   }
 
   /** Returns whether the present time of {@code member} may be behind that of another. */
-  boolean isLagging(Member member) {
+  private boolean isLagging(Member member) {
     return currentMembers != null && !currentMembers.contains(member);
   }
 
@@ -74,10 +110,14 @@ final class FrozenClocks {
     if (currentMembers == null) {
       currentMembers = new HashSet<>(cluster.getConfig(partition).inSync());
       settledFrozenNanos.clear();
+      firstFreezeNanos = cluster.getNanos();
+      earlierLostNanos = lostNanos;
+      hasPrimaryLagged = false;
     }
     settledFrozenNanos.putIfAbsent(node, node.getMachine().getFrozenNanos());
     currentMembers.removeIf(member -> cluster.getNode(member.nodeId()).equals(node));
     lastFreezeNanos = cluster.getNanos();
+    hasPrimaryLagged |= isLagging(cluster.getConfig(partition).primary());
   }
 
   void recordPromotion(PartitionConfig config) {
@@ -85,6 +125,7 @@ final class FrozenClocks {
       promotionMembers = new HashSet<>(config.inSync());
     }
     promotionMembers.retainAll(config.inSync());
+    hasPrimaryLagged |= isLagging(config.primary());
   }
 
   /** Once its primary's epoch has started, a replica joins with the primary's time (R11). */
@@ -99,7 +140,8 @@ final class FrozenClocks {
 
   void recordCreation(SimulatedNode primary, LogRecord record) {
     if (isLagging(primary.getMember())) {
-      laggingRecords.add(record.getPosition());
+      lagNanosByRecord.put(record.getPosition(), getMaxLagNanos(primary.getMember()));
+      hasPrimaryLagged = true;
     }
   }
 
@@ -124,7 +166,10 @@ final class FrozenClocks {
         || config.inSync().stream().anyMatch(this::isFrozen)) {
       return;
     }
-    if (!isLagging(record)) {
+    if (!lagNanosByRecord.containsKey(record.getPosition())) {
+      if (hasPrimaryLagged) {
+        endedLags.add(createLag(cluster.getNanos()));
+      }
       currentMembers = null;
       return;
     }

@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.history.HistoryEvent.ClockLag;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Whether a primary is available to record the expiry is left to the liveness phase and the
  * history checker.
  */
-final class LeasesExpireOnTime extends Invariant {
+public final class LeasesExpireOnTime extends Invariant {
   private static final long MAX_SKEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long ROUNDING_NANOS = TimeUnit.MICROSECONDS.toNanos(10);
 
@@ -35,6 +36,9 @@ final class LeasesExpireOnTime extends Invariant {
    * @param earliestEndNanos when the fastest clock uses up the time that was left at the commit
    * @param lostNanos {@link FrozenClocks#getLostNanos} at the start
    * @param unsharedNanos how much of an {@link EpochGain} the other members may have lacked
+   * @param primaryEpoch that of the record that started the period
+   * @param frozenNanos for how long that primary was frozen between its epoch's start and the
+   *     commit
    */
   private record Period(
       long startNanos,
@@ -42,15 +46,26 @@ final class LeasesExpireOnTime extends Invariant {
       long deadlineMicros,
       long earliestEndNanos,
       long lostNanos,
-      long unsharedNanos) {}
+      long unsharedNanos,
+      long primaryEpoch,
+      long frozenNanos) {
+    /** The members' time replaces the primary's only in a promotion, or after its freeze. */
+    long getAllowedUnsharedNanos(LogRecord record) {
+      return record.getPrimaryEpoch() > primaryEpoch
+          ? unsharedNanos
+          : Math.min(unsharedNanos, frozenNanos);
+    }
+  }
 
   /**
    * The time that a new primary adopted after it had created its epoch-start record. Its members
    * get it only with a later record.
    *
    * @param sharedAtNanos when the first later record committed, or {@code Long.MAX_VALUE}
+   * @param earlierFrozenNanos the frozen time of the primary's machine when the epoch started
    */
-  private record EpochGain(long gainNanos, long sharedAtNanos) {}
+  private record EpochGain(
+      long gainNanos, long sharedAtNanos, SimulatedNode primary, long earlierFrozenNanos) {}
 
   private final Map<Integer, EpochGain> epochGains = new HashMap<>();
 
@@ -85,6 +100,11 @@ final class LeasesExpireOnTime extends Invariant {
         IntStream.range(0, cluster.getSpec().partitionCount)
             .mapToObj(partition -> new FrozenClocks(cluster, partition))
             .toList();
+  }
+
+  /** Returns the intervals in which freezes may have kept a primary's time behind. */
+  public List<ClockLag> listClockLags() {
+    return frozenClocks.stream().flatMap(clocks -> clocks.listLags().stream()).toList();
   }
 
   @Override
@@ -225,18 +245,32 @@ final class LeasesExpireOnTime extends Invariant {
                 clocks.getLostNanos(),
                 creationNanos < gain.sharedAtNanos
                     ? Math.clamp(gain.gainNanos, 0, cluster.getNanos() - creationNanos)
-                    : 0));
+                    : 0,
+                record.getPrimaryEpoch(),
+                gain.primary.getMachine().getFrozenNanos() - gain.earlierFrozenNanos));
       }
     }
   }
 
   private EpochGain updateEpochGain(int partition, LogRecord record, long creationNanos) {
-    EpochGain gain = epochGains.getOrDefault(partition, new EpochGain(0, 0));
+    SimulatedNode primary = Objects.requireNonNull(committingNode);
+    long frozenNanos = primary.getMachine().getFrozenNanos();
+    EpochGain gain = epochGains.getOrDefault(partition, new EpochGain(0, 0, primary, frozenNanos));
     if (record.getKind() == LogRecord.Kind.EPOCH_START) {
       long advanceNanos = 1000 * (getCommitTimeMicros(partition) - record.getTimeMicros());
-      gain = new EpochGain(advanceNanos - (cluster.getNanos() - creationNanos), Long.MAX_VALUE);
+      gain =
+          new EpochGain(
+              advanceNanos - (cluster.getNanos() - creationNanos),
+              Long.MAX_VALUE,
+              primary,
+              frozenNanos);
     } else {
-      gain = new EpochGain(gain.gainNanos, Math.min(gain.sharedAtNanos, cluster.getNanos()));
+      gain =
+          new EpochGain(
+              gain.gainNanos,
+              Math.min(gain.sharedAtNanos, cluster.getNanos()),
+              gain.primary,
+              gain.earlierFrozenNanos);
     }
     epochGains.put(partition, gain);
     return gain;
@@ -266,14 +300,15 @@ final class LeasesExpireOnTime extends Invariant {
         (period.deadlineMicros
                 - (atCommit ? getCommitTimeMicros(partition) : record.getTimeMicros()))
             * 1000;
+    long lagNanos =
+        atCommit
+            ? clocks.getMaxLagNanos(Objects.requireNonNull(committingNode).getMember())
+            : clocks.getMaxLagNanos(record);
     if (leftNanos > 0
-        && !(atCommit
-            ? clocks.isLagging(Objects.requireNonNull(committingNode).getMember())
-            : clocks.isLagging(record))
-        && elapsedNanos + leftNanos - (clocks.getLostNanos() - period.lostNanos)
+        && elapsedNanos + leftNanos - (lagNanos - period.lostNanos)
             > period.durationNanos * (1 + 2 * MAX_CLOCK_DRIFT)
                 + MAX_SKEW_NANOS
-                + period.unsharedNanos) {
+                + period.getAllowedUnsharedNanos(record)) {
       checkCondition(
           powerLossNanos.getOrDefault(partition, -1L) > period.startNanos,
           "partition %d: lease %d with a period of %d ms has %d ms left at %s, %d ms after its"

@@ -9,6 +9,7 @@ import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.invariant.LeasesExpireOnTime;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -53,9 +54,17 @@ final class OutageRecorder implements ClusterObserver {
     }
   }
 
-  /** Records each node's last freeze. Call it once, after the faults have ended. */
+  /**
+   * Records each node's last freeze, and the lags from all freezes. Call it once, after the faults
+   * have ended.
+   */
   void recordLastFreezes() {
     lastFreezes.values().forEach(this::recordFreeze);
+    cluster
+        .getMonitor()
+        .getObserver(LeasesExpireOnTime.class)
+        .listClockLags()
+        .forEach(history::append);
   }
 
   private void recordFreeze(FreezeStart freeze) {
