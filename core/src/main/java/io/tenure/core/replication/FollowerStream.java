@@ -253,6 +253,9 @@ public final class FollowerStream {
       clock.requestReplacement();
     }
     updateClockSample(acknowledgement);
+    if (acknowledgement.timeProof() != null) {
+      primary.acceptTimeProof(acknowledgement.timeProof());
+    }
     if (acknowledgement.status() == Acknowledgement.Status.RESEND) {
       startRound();
       mode = Mode.STREAMING;

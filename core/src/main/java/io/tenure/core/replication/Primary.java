@@ -9,6 +9,7 @@ import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordMetadata;
 import io.tenure.protocol.map.Member;
@@ -54,6 +55,7 @@ public final class Primary implements PrimaryLog {
   private @Nullable MissedTimeListener missedTimeListener;
   private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
+  private LogPosition inheritedPosition = LogPosition.ORIGIN;
   private long startNanos;
   private long lastRound;
   private long stallNanos;
@@ -211,6 +213,19 @@ public final class Primary implements PrimaryLog {
     }
     missedTimeListener.onTimeMissed(earlier.appendTimeMicros(), sampleIndex, provenMicros);
     return missedMicros;
+  }
+
+  /** Applies {@code proof} to the records that this log is known to share with its primary's. */
+  void acceptTimeProof(Acknowledgement.TimeProof proof) {
+    if (missedTimeListener == null || proof.provenMicros() - getTimeMicros() < MIN_MISSED_MICROS) {
+      return;
+    }
+    if (proof.primaryEpoch() == membership.getConfig().primaryEpoch()) {
+      missedTimeListener.onTtlTimeProven(proof.index(), proof.provenMicros());
+    } else if (proof.primaryEpoch() == inheritedPosition.primaryEpoch()) {
+      missedTimeListener.onTtlTimeProven(
+          Math.min(proof.index(), inheritedPosition.index()), proof.provenMicros());
+    }
   }
 
   /** Adopts a member's partition time if it is later (R11). */
@@ -431,6 +446,7 @@ public final class Primary implements PrimaryLog {
 
   private void startEpoch() {
     if (!closed) {
+      inheritedPosition = log.getLastPosition();
       epochStartIndex = Math.max(log.getLastIndex(), getBaseIndex()) + 1;
       appendRecord(
           LogRecord.createEpochStart(

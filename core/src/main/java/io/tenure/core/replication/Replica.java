@@ -34,6 +34,7 @@ public final class Replica implements ReplicaLog.Listener {
   private final Primaries primaries;
   private final ProgressListener listener;
   private final ReplicaLog log;
+  private final AppendSample appendSample = new AppendSample();
   private final ReplicaTransfer transfer;
   private final ReserveGuard reserveGuard;
   private final int partition;
@@ -280,7 +281,12 @@ public final class Replica implements ReplicaLog.Listener {
         log.getClock().getTimeMicros(nowNanos),
         nowNanos,
         replacementCount,
-        appendTimeMicros);
+        appendTimeMicros,
+        appendSample.createProof(log.getClock().getTimeMicros(nowNanos), nowNanos));
+  }
+
+  AppendSample getAppendSample() {
+    return appendSample;
   }
 
   ProgressListener getListener() {

@@ -159,6 +159,7 @@ public final class Secondary {
     long nowNanos = node.loop().getNanos();
     boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
     appendTimeMicros = append.timeMicros();
+    replica.getAppendSample().recordAppend(append, nowNanos);
     if (append.timeOrder() == Append.TimeOrder.RAISE) {
       listedCommitIndex = append.commitIndex();
     }

@@ -36,6 +36,12 @@ public interface PrimaryLog {
      * then. The records up to {@code sampleIndex} had been appended by then.
      */
     void onTimeMissed(long sampleMicros, long sampleIndex, long provenMicros);
+
+    /**
+     * Reports the same for the TTLs of the records up to {@code lastIndex}, possibly many times. It
+     * holds for no lease, because an earlier primary may have stated its time left since.
+     */
+    void onTtlTimeProven(long lastIndex, long provenMicros);
   }
 
   /**

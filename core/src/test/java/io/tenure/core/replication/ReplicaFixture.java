@@ -165,7 +165,8 @@ final class ReplicaFixture {
             timeMicros,
             0,
             replacementCountsByNodeId.getOrDefault(nodeId, 0L),
-            append.timeMicros()));
+            append.timeMicros(),
+            null));
   }
 
   /** Delivers an append of node 1. */

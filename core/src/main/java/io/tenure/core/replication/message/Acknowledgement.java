@@ -4,6 +4,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's answer. {@code epoch} and {@code primaryEpoch} are the highest it has seen, so a
@@ -13,6 +14,8 @@ import io.tenure.runtime.Message;
  * @param clockNanos the follower's node clock at that time
  * @param replacementCount how many {@link Append.TimeOrder#REPLACE} orders this round has brought
  * @param appendTimeMicros the primary's time in the last append that the follower has received
+ * @param timeProof null unless the follower's partition time has missed a freeze. It is encoded
+ *     last and only if present, so an earlier version ignores it.
  */
 public record Acknowledgement(
     int partition,
@@ -24,7 +27,8 @@ public record Acknowledgement(
     long timeMicros,
     long clockNanos,
     long replacementCount,
-    long appendTimeMicros)
+    long appendTimeMicros,
+    @Nullable TimeProof timeProof)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -37,6 +41,12 @@ public record Acknowledgement(
     /** The follower needs the records after the index, which is its commit index. */
     RESEND
   }
+
+  /**
+   * The primary of {@code primaryEpoch} had the records up to {@code index}, and its clock would
+   * show at least {@code provenMicros} had it kept running since then (R11).
+   */
+  public record TimeProof(long primaryEpoch, long index, long provenMicros) {}
 
   /** Returns the follower's partition time at a later reading of its node clock. */
   public long extrapolateTimeMicros(long laterClockNanos) {
@@ -60,6 +70,11 @@ public record Acknowledgement(
     writer.writeLong(clockNanos);
     writer.writeVarLong(replacementCount);
     writer.writeVarLong(appendTimeMicros);
+    if (timeProof != null) {
+      writer.writeVarLong(timeProof.primaryEpoch);
+      writer.writeVarLong(timeProof.index);
+      writer.writeVarLong(timeProof.provenMicros);
+    }
   }
 
   public static Acknowledgement decode(ByteReader reader) {
@@ -73,6 +88,9 @@ public record Acknowledgement(
         reader.readVarLong(),
         reader.readLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.getRemaining() == 0
+            ? null
+            : new TimeProof(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
   }
 }

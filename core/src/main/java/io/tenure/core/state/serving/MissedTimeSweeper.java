@@ -9,6 +9,7 @@ import io.tenure.runtime.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * journal/lease_ends_late_although_replica_kept_time.md.
  */
 final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
+  /** A repeated proof starts another sweep only if it gains this much. */
+  private static final long MIN_GAIN_MICROS = 100_000;
+
   private final StateResources resources;
   private final PrimaryLog log;
   private final EventLoop loop;
@@ -30,6 +34,7 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
   private final LeaseLifecycle lifecycle;
   private final List<Sweep> sweeps = new ArrayList<>(0);
   private final Map<ProvenTime, KeySweeper> keySweepers = new LinkedHashMap<>();
+  private final Map<Long, Long> offsetMicrosByIndex = new HashMap<>();
 
   MissedTimeSweeper(
       StateResources resources, SpeculativeState state, LeaseLifecycle lifecycle, PrimaryLog log) {
@@ -46,18 +51,24 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
     Sweep sweep = new Sweep(sampleMicros, provenMicros);
     sweeps.add(sweep);
     sweep.scheduleTurn();
-    startKeySweeper(
-        new ProvenTime(
-            sampleIndex,
-            provenMicros - loop.getNanos() / 1000 - 1,
-            state.committed.header.deadlineLimitMicros));
+    onTtlTimeProven(sampleIndex, provenMicros);
+  }
+
+  @Override
+  public void onTtlTimeProven(long lastIndex, long provenMicros) {
+    long offsetMicros = provenMicros - loop.getNanos() / 1000 - 1;
+    Long knownMicros = offsetMicrosByIndex.get(lastIndex);
+    if (knownMicros == null || offsetMicros - knownMicros >= MIN_GAIN_MICROS) {
+      offsetMicrosByIndex.put(lastIndex, offsetMicros);
+      startKeySweeper(
+          new ProvenTime(lastIndex, offsetMicros, state.committed.header.deadlineLimitMicros));
+    }
   }
 
   private void startKeySweeper(ProvenTime provenTime) {
     keySweepers.values().stream().filter(KeySweeper::isObsolete).forEach(KeySweeper::stopSweeping);
     keySweepers.values().removeIf(KeySweeper::isObsolete);
-    if (provenTime.deadlineLimitMicros() > log.getTimeMicros()
-        && !keySweepers.containsKey(provenTime)) {
+    if (provenTime.deadlineLimitMicros() > log.getTimeMicros()) {
       List<ProvenTime> provenTimes = new ArrayList<>(keySweepers.keySet());
       provenTimes.add(provenTime);
       state.setProvenTimes(provenTimes);

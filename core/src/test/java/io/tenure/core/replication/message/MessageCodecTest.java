@@ -76,7 +76,22 @@ class MessageCodecTest {
                 true),
             Append::decode),
         new Example(
-            new Acknowledgement(4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98),
+            new Acknowledgement(
+                4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98, null),
+            Acknowledgement::decode),
+        new Example(
+            new Acknowledgement(
+                1,
+                9,
+                7,
+                300,
+                Acknowledgement.Status.SYNCED,
+                11,
+                99,
+                -5,
+                2,
+                98,
+                new Acknowledgement.TimeProof(6, 10, 500)),
             Acknowledgement::decode),
         new Example(new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE), Pong::decode),
         new Example(new DigestReport(1, 2, -3), DigestReport::decode),

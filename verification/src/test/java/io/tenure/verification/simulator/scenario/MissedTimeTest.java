@@ -15,6 +15,7 @@ import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
 import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.nio.charset.StandardCharsets;
@@ -116,6 +117,51 @@ class MissedTimeTest extends ScriptedPartition {
 
     cluster.healNetwork();
 
+    keys.assertAllExpireOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsKeysOnTimeUnderNextPrimary(boolean proven) {
+    keys.putKey("old", PERIOD);
+    freezeMembers();
+    keys.putKey("new", PERIOD.minus(FREEZE.multipliedBy(2)));
+    if (proven) {
+      cluster.healNetwork();
+      cluster.awaitHealthy();
+    }
+
+    promoteNode(nodeB);
+    cluster.runUntil(() -> nodeB.isServing(0));
+    cluster.healNetwork();
+
+    keys.assertAllExpireOnTime();
+  }
+
+  @Test
+  void appliesNoProofToKeyThatReplacedUncommittedRecord() {
+    commitWrite();
+    holdAppends(nodeA, nodeB);
+    SimulatedClient lostCaller = cluster.connectClient();
+    long lostIndex = getCommitIndex() + 5;
+    for (int count = 0; count < 5; count++) {
+      var _ = lostCaller.getApi().putAsync("lost", "value");
+    }
+    awaitSync(nodeC, lostIndex);
+    lostCaller.kill();
+    cluster.partitionNetwork(List.of(nodeA, nodeB), List.of(nodeC));
+    cluster.commitChanges(createEvictionOfNodeC());
+    nodeA.kill();
+    nodeB.freeze();
+    cluster.runFor(FREEZE);
+    nodeB.unfreeze();
+    cluster.runUntil(() -> getConfig().primary().equals(nodeB.getMember()));
+    cluster.healNetwork();
+    cluster.runUntil(() -> nodeB.isServing(0));
+
+    keys.putKey("new", PERIOD);
+
+    assertThat(getCommitIndex()).isLessThanOrEqualTo(lostIndex);
     keys.assertAllExpireOnTime();
   }
 

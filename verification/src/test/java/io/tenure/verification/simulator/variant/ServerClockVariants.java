@@ -44,6 +44,13 @@ final class ServerClockVariants {
                 "row.getVersion() <= provenTimes.get(i).lastIndex",
                 "true"),
         new BrokenVariant(
+                "Missed time ends a key at the index of a truncated record",
+                "MissedTimeTest.appliesNoProofToKeyThatReplacedUncommittedRecord")
+            .replaceSource(
+                "core.replication.Primary",
+                "Math.min(proof.index(), inheritedPosition.index())",
+                "proof.index()"),
+        new BrokenVariant(
                 "Missed time ends a lease whose time left was stated since",
                 "MissedTimeTest.keepsLeaseForTheTimeThatAReplyStatedAfterTheFreeze")
             .replaceSource(
