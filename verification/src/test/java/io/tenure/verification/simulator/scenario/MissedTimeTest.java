@@ -151,17 +151,17 @@ class MissedTimeTest extends ScriptedPartition {
     lostCaller.kill();
     cluster.partitionNetwork(List.of(nodeA, nodeB), List.of(nodeC));
     cluster.commitChanges(createEvictionOfNodeC());
-    nodeA.kill();
-    nodeB.freeze();
-    cluster.runFor(FREEZE);
-    nodeB.unfreeze();
-    cluster.runUntil(() -> getConfig().primary().equals(nodeB.getMember()));
-    cluster.healNetwork();
+    promoteNode(nodeB);
     cluster.runUntil(() -> nodeB.isServing(0));
-
+    cluster.getManagers().forEach(SimulatedHost::kill);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::freeze);
+    cluster.runFor(FREEZE);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::unfreeze);
     keys.putKey("new", PERIOD);
-
     assertThat(getCommitIndex()).isLessThanOrEqualTo(lostIndex);
+
+    cluster.healNetwork();
+
     keys.assertAllExpireOnTime();
   }
 
