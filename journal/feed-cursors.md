@@ -70,3 +70,8 @@ The simulated reader rolled its output back together with its cursor, as only a 
 same filter, and its check accepted any start at or below the discarded history. No check compared ids between a snapshot and the log.
 `MirrorEqualsScan` keeps the output across crashes and compares it with the store. Random seeds never overrun a node's window, and the
 fan-out test had only one stuck reader.
+
+## A replica that is not current reports missing history
+
+`HistoryChecks.answerRequest` answers `HISTORY_MISSING` before it checks that its replica is current. I read that for a false `CURSOR_EXPIRED`, and found none. The answer describes only that replica, and carries its configuration.
+A reader expires a cursor only when every in-sync member of the newest such configuration, and every other candidate, has given that answer. With the opposite order a learner would stay unresolved, so a cursor that has expired would time out as unavailable.

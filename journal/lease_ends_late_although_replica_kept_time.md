@@ -27,9 +27,11 @@ I also considered raising the clock if no deadline was set since the eviction. E
 | Case | Why |
 | --- | --- |
 | The evicted replica is still cut off, or has restarted | The members cannot tell the freeze from none. No safe fix exists for the first |
-| Another primary takes over, or the members lost power | The sample and the times of the replies are in the old primary's memory. Keeping them needs a record for replies that now have none |
-| A key's TTL | Reads compare its deadline with the partition clock, and the keys are on disk in deadline order, so the earlier ones cannot be listed at once. `known/ttl_ends_late_although_replica_kept_time` shows it |
+| Another primary takes over, or the members lost power | The times of the replies are in the old primary's memory. Keeping them needs a record for replies that now have none. `reserves/lock_ends_late_after_freeze_and_failover` shows it |
+
+Losing those times at a failover ends no lease early. A new primary uses only its own samples for leases, and they are younger than every reply of its predecessors. A primary that is suspended keeps the times.
+Keys' TTLs have [a fix of their own](ttl_ends_late_although_replica_kept_time.md).
 
 The simulator's allowances for freezes are unchanged. They bound the partition clock, which this fix does not move.
 
-**Tests.** `MissedTimeTest`, with two broken variants.
+**Tests.** `MissedTimeTest`, with two broken variants for leases.

@@ -25,18 +25,24 @@ Seeds 15,020,000 to 15,021,199 passed with the last two; 19 of them gave up reco
 | `PlacementPlannerTest`, a drain | An earlier handover | The rule changed on purpose, and the test has both bounds: no handover in 1 s, and all within 11 s |
 | `AmplificationTest` | `UNAVAILABLE` instead of `OVERLOADED` | The partition is stalled in that test. It now also bounds the memory in use, and requires its release |
 
+## Restored after a second review
+
+A model reviewer who wrote none of these changes checked the tables above, and found that these still excused too much.
+
+| Check | It excused | It now allows |
+| --- | --- | --- |
+| `LeasesExpireOnTime.checkNotLate` | Any lateness in the records of a lagging primary | The frozen time of the partition's replicas since they last all had the time, up to the record's creation |
+| `EpochGain` | The adopted time, also under a primary that never fails | That time after a later promotion. Before one, no more of it than that primary was frozen between its epoch's start and the lease's commit, because it then regains only its members' time |
+| `LateExpiryChecker` | The freeze of any replica | The time that `FrozenClocks` counts as lost. A witness from before a frozen primary has regained its time also gets that lag. A secondary's freeze counts only if it is promoted meanwhile |
+| `FeedMatchesLog`, for a start from `earliest` | Whatever the store said it had deferred under `retention_bytes` | After an earlier such start, records that are past the retention in true time, or that were checkpointed when the archive files on the simulated disk exceeded the limit |
+
+SEEDS
+
 ## Still weaker
 
-A model reviewer who wrote none of these changes checked the tables above, and found that these still excuse too much. All concern late expiry after a freeze, which is the safe direction.
-
-| Check | What it can miss | Proposed repair |
+| Check | What it can miss | Why |
 | --- | --- | --- |
-| `LeasesExpireOnTime.checkNotLate` skips the records of a lagging primary | Lateness of any size while commits after a freeze take over 250 ms | Check them, allowing the frozen time |
-| `EpochGain` | A lease that is late by the adopted time under a primary that never fails | Allow that time only after a later promotion |
-| `FrozenClocks.missesCommit` and `recordJoins` | Lateness although an evicted replica kept the time. Only `MissedTimeTest` checks [that fix](lease_ends_late_although_replica_kept_time.md) | Narrow them to TTLs and to replicas that never reach the primary |
-| `LateExpiryChecker` | A TTL, or a sweep after a deadline, that is late by one secondary's freeze. I had argued that `LeasesExpireOnTime` covers it, but that sees neither | Subtract only the time that `FrozenClocks` counts as lost |
-
-The reviewer also found a new excuse. `FeedMatchesLog` let a start from `earliest` omit whatever the store said it had deferred. `ObservedLogStore` now accepts that only after an earlier
-such start, and for records that are past the retention in true time. In runs with `retention_bytes` it still trusts the store's size.
+| `FrozenClocks.missesCommit` and `recordJoins` | Lateness in a campaign although an evicted replica kept the time | They bound the partition clock, which does lose that time. Whether one lease can make up for it depends on every reply about it. `MissedTimeTest.endsEveryLeaseAndKeyOnTimeAfterRandomFreeze` checks both bounds of leases and TTLs in true time instead, under no other fault |
+| `FeedMatchesLog` under `retention_bytes` | A store that is over its limit, and omits more checkpointed files than it must | The check does not know which file holds a record |
 
 Two more cases have no strict test yet: the earlier trigger of `stale_route_gives_unknown_outcome`, whose script now shows the remaining one, and the recovery of 70 partitions within the default timeout.
