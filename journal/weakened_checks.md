@@ -36,7 +36,7 @@ A model reviewer who wrote none of these changes checked the tables above, and f
 | `LateExpiryChecker` | The freeze of any replica | The time that `FrozenClocks` counts as lost. A witness from before a frozen primary has regained its time also gets that lag. A secondary's freeze counts only if it is promoted meanwhile |
 | `FeedMatchesLog`, for a start from `earliest` | Whatever the store said it had deferred under `retention_bytes` | After an earlier such start, records that are past the retention in true time, or that were checkpointed when the archive files on the simulated disk exceeded the limit |
 
-SEEDS
+Seeds 15,121,000 to 15,121,299 and 15,122,000 to 15,122,899 passed, in a copy of the simulator that freezes servers far more often. The checks found nothing in the product.
 
 ## Still weaker
 
