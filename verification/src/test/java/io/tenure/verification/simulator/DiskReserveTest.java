@@ -128,10 +128,11 @@ class DiskReserveTest {
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
   }
 
-  /** A state of 12 MB does not fit in 7 MiB, so the partition stays blocked. */
+  /** A state of 12 MB does not fit in 4 MB, so the partition stays blocked. */
   @Test
   void neededNodeLeavesSpaceIfNeitherSnapshotNorMissedRecordsFit() {
     suspendFullNodeAndMissRecords(/* keyCount= */ 120);
+    fullNode.setFreeBytes(RESERVE_BYTES * 24 / 100);
     secondaries.getLast().kill();
 
     for (int count = 0; count < 3_000; count++) {
@@ -142,17 +143,38 @@ class DiskReserveTest {
 
   @Test
   void neededNodeReplaysMissedRecordsIfOnlyTheyFit() {
-    putRandomValues(/* putCount= */ 120, /* keyCount= */ 120);
-    fullNode.setFreeBytes(RESERVE_BYTES * 45 / 100);
-    cluster.runFor(Duration.ofSeconds(2));
-    putRandomValues(/* putCount= */ 15, /* keyCount= */ 15);
-    secondaries.getLast().kill();
-
-    cluster.runUntil(
-        () -> cluster.getConfig(0).inSync().contains(fullNode.getMember()), Duration.ofSeconds(30));
+    joinByReplayAfterSnapshotTimeout();
 
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
     assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
+  }
+
+  @Test
+  void refusedRequestToDiscardDoesNotOutlastTheJoin() {
+    joinByReplayAfterSnapshotTimeout();
+    fullNode.setFreeBytes(1L << 40);
+    secondaries.getLast().start();
+    cluster.runFor(SETTLE_TIME);
+    cluster.awaitHealthy();
+
+    assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
+  }
+
+  private void joinByReplayAfterSnapshotTimeout() {
+    putRandomValues(/* putCount= */ 120, /* keyCount= */ 120);
+    // The later rounds take the space that the deletion of history has freed.
+    for (int round = 0; round < 3; round++) {
+      fullNode.setFreeBytes(RESERVE_BYTES * 24 / 100);
+      cluster.runFor(SETTLE_TIME);
+    }
+    putRandomValues(/* putCount= */ 6, /* keyCount= */ 6);
+    cluster.runUntil(() -> !cluster.getConfig(0).inSync().contains(fullNode.getMember()));
+    secondaries.getLast().kill();
+    cluster.runFor(SETTLE_TIME.dividedBy(2));
+    assertThat(cluster.getConfig(0).inSync()).doesNotContain(fullNode.getMember());
+
+    cluster.runUntil(
+        () -> cluster.getConfig(0).inSync().contains(fullNode.getMember()), Duration.ofSeconds(30));
   }
 
   @ParameterizedTest
