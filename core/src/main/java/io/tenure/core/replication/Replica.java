@@ -144,9 +144,18 @@ public final class Replica implements ReplicaLog.Listener {
     }
   }
 
-  /** Asks the primary to order the deletion of this replica, under the rule for a damaged one. */
+  /**
+   * Asks the primary to order the deletion of this replica, under the rule for a damaged one. The
+   * primary forgets a request that it cannot grant at once.
+   */
   public void requestDiscard() {
-    sendDivergence(Divergence.DAMAGED);
+    if (secondary != null) {
+      secondary
+          .getLink()
+          .send(
+              new DigestReport(
+                  partition, DigestReport.DIVERGENT_INDEX, DigestReport.DISCARD_DIGEST));
+    }
   }
 
   private void sendDivergence(Divergence reported) {

@@ -86,7 +86,10 @@ final class Scrub {
   }
 
   void addDigest(Member member, DigestReport report) {
-    if (report.index() == DigestReport.DIVERGENT_INDEX) {
+    if (report.index() == DigestReport.DIVERGENT_INDEX
+        && report.digest() == DigestReport.DISCARD_DIGEST) {
+      handleDiscardRequest(member);
+    } else if (report.index() == DigestReport.DIVERGENT_INDEX) {
       markDivergent(
           member,
           report.digest() == DigestReport.OUTVOTED_DIGEST
@@ -103,6 +106,16 @@ final class Scrub {
         retryNanos = MIN_RETRY_NANOS;
         compareDigests();
       }
+    }
+  }
+
+  private void handleDiscardRequest(Member member) {
+    FollowerStream learner = membership.findStream(member);
+    if (learner != null
+        && learner.getLastAcknowledgement() != null
+        && !membership.hasPendingProposal()
+        && membership.canDiscard(learner)) {
+      learner.orderDiscard();
     }
   }
 

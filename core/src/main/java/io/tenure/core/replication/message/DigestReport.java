@@ -21,6 +21,9 @@ public record DigestReport(int partition, long index, long digest, int sourceNod
   /** With {@link #DIVERGENT_INDEX}, the {@code digest} of a replica that a scrub has outvoted. */
   public static final long OUTVOTED_DIGEST = 1;
 
+  /** With {@link #DIVERGENT_INDEX}, the {@code digest} of an intact learner that lacks space. */
+  public static final long DISCARD_DIGEST = 2;
+
   public DigestReport(int partition, long index, long digest) {
     this(partition, index, digest, PartitionConfig.NO_NODE);
   }
