@@ -192,7 +192,9 @@ final class TransactionChecker {
               .formatted(lease.id));
     }
     long holdoffMicros = state.committed.header.lockHoldoffEndMicros - state.getTimeMicros();
-    if (holdoffMicros > 0) {
+    // An earlier instance of a consumer checks its locks twice a second, and its commits are
+    // fenced.
+    if (holdoffMicros > 0 && Keys.findConsumerName(acquire.name()) == null) {
       return new Result.Failure(
           ErrorCode.UNAVAILABLE,
           "partition %d grants no lock for another %d s, until leases from before its forced recovery have expired"

@@ -11,6 +11,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
+import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.HashMap;
@@ -142,6 +143,30 @@ class FeedRecoveryTest extends FeedScenario {
   }
 
   @Test
+  void runsConsumerWhileOtherLocksWaitForLostLeases() {
+    ConsumerOptions options =
+        ConsumerOptions.of(snapshot.snapshotIfExpired()).ttl(Duration.ofHours(1));
+    putOrders(2);
+    FeedConsumer earlier =
+        cluster.awaitResult(new Consumers(client).openInstanceAsync("billing", options));
+    assertThat(cluster.awaitResult(earlier.pollAsync(POLL_TIMEOUT))).hasSize(2);
+    cluster.runFor(Duration.ofSeconds(2));
+    recoverFrom(evictPrimary(), /* holdersStopped= */ false);
+    cluster.awaitHealthy();
+
+    FeedConsumer later =
+        cluster.awaitResult(
+            new Consumers(cluster.connectClient().getApi()).openInstanceAsync("billing", options));
+    assertThat(cluster.awaitResult(later.pollAsync(POLL_TIMEOUT))).isNotEmpty();
+
+    assertCode(client.acquireLockAsync("lock"), TenureException.Code.UNAVAILABLE);
+    earlier.acknowledge();
+    assertCode(earlier.commitAsync(), TenureException.Code.STALE_TOKEN);
+    assertThat(cluster.awaitResult(earlier.pollAsync(POLL_TIMEOUT))).isEmpty();
+    assertThat(earlier.getPartitions()).isEmpty();
+  }
+
+  @Test
   void refusesLostConsumerForClientWhoseMapPredatesTheRecovery() {
     TenureClient idleClient = cluster.connectClient().getApi();
     SimulatedNode survivor = evictPrimary();
@@ -180,12 +205,16 @@ class FeedRecoveryTest extends FeedScenario {
   }
 
   private void recoverFrom(SimulatedNode survivor) {
+    recoverFrom(survivor, /* holdersStopped= */ true);
+  }
+
+  private void recoverFrom(SimulatedNode survivor, boolean holdersStopped) {
     List<SimulatedNode> lostNodes =
         cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
     lostNodes.forEach(SimulatedNode::kill);
     lostNodes.forEach(SimulatedNode::wipeDisk);
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
-    cluster.awaitResult(cluster.getOperator().recoverPartition(0, /* holdersStopped= */ true));
+    cluster.awaitResult(cluster.getOperator().recoverPartition(0, holdersStopped));
   }
 }
