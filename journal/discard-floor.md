@@ -20,5 +20,5 @@ Answering `OUTCOME_UNKNOWN` directly would fail the first write of a client whos
   it waits up to 2 s for the missing refusals, such as a former primary's redirects, and then reports `OUTCOME_UNKNOWN`.
 - Before a call, a sample older than 30 s is replaced by a probe. It costs one round trip after an idle time, and replaces the probe every 10 s.
 
-One case remains: a client whose route is more than 90 s out of date, and whose attempt at the former primary is lost, gets `OUTCOME_UNKNOWN` although nothing
-was applied. Removing it needs a floor and an origin per epoch.
+One case remained: a client whose route is more than 90 s out of date, and whose attempt at the former primary is lost, gets `OUTCOME_UNKNOWN` although nothing
+was applied. A write now [confirms an old map first](stale_route_gives_unknown_outcome.md).

@@ -45,4 +45,4 @@ Seeds 15,121,000 to 15,121,299 and 15,122,000 to 15,122,899 passed, in a copy of
 | `FrozenClocks.missesCommit` and `recordJoins` | Lateness in a campaign although an evicted replica kept the time | They bound the partition clock, which does lose that time. Whether one lease can make up for it depends on every reply about it. `MissedTimeTest.endsEveryLeaseAndKeyOnTimeAfterRandomFreeze` checks both bounds of leases and TTLs in true time instead, under no other fault |
 | `FeedMatchesLog` under `retention_bytes` | A store that is over its limit, and omits more checkpointed files than it must | The check does not know which file holds a record |
 
-Two more cases have no strict test yet: the earlier trigger of `stale_route_gives_unknown_outcome`, whose script now shows the remaining one, and the recovery of 70 partitions within the default timeout.
+`StaleRouteTest` has the earlier trigger of `stale_route_gives_unknown_outcome`. One more case has no strict test yet: the recovery of 70 partitions within the default timeout.

@@ -84,8 +84,11 @@ final class ClientSession implements ConnectionHandler {
       case FrameTypes.MAP_REQUEST -> mapRequests.addRequest(connection, MapRequest.decode(body));
       case FrameTypes.ROUTE_WATCH ->
           routeWatches.addWatch(connection, queue.caller.buffers(), RouteWatch.decode(body));
-      case FrameTypes.CLOCK_PROBE ->
-          connection.send(new ClockProbe(ClockProbe.decode(body).clientNanos(), loop.getNanos()));
+      case FrameTypes.CLOCK_PROBE -> {
+        ClockProbe probe = ClockProbe.decode(body);
+        mapRequests.sendNewerRoutes(connection, probe.knownMapVersion());
+        connection.send(new ClockProbe(probe.clientNanos(), loop.getNanos()));
+      }
       case FrameTypes.WATCH_OPEN, FrameTypes.WATCH_CLOSE -> getWatches().handleFrame(type, body);
       case FrameTypes.ADMIN -> handleAdminRequest(AdminMessage.decode(body));
       case DISCARDED_FRAME -> handleDiscardedFrame(body);

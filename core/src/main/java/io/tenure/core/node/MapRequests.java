@@ -28,6 +28,13 @@ final class MapRequests {
     }
   }
 
+  /** Does nothing if {@code knownVersion} is 0 or current. */
+  void sendNewerRoutes(Connection connection, long knownVersion) {
+    if (knownVersion > 0 && knownVersion < map.getVersion()) {
+      addRequest(connection, new MapRequest(knownVersion, /* routesOnly= */ true));
+    }
+  }
+
   void retryRequest(Connection connection) {
     MapRequest request = requests.get(connection);
     if (request != null) {

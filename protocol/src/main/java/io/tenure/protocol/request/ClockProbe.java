@@ -7,8 +7,16 @@ import io.tenure.runtime.Message;
 
 /**
  * A client's liveness probe. The node returns it with {@code nodeNanos} set to its monotonic clock.
+ *
+ * @param knownMapVersion unless it is 0, a node with a newer map first sends the routes that have
+ *     changed since. Unlike a {@code MapRequest}, it waits for no later map
  */
-public record ClockProbe(long clientNanos, long nodeNanos) implements Message {
+public record ClockProbe(long clientNanos, long nodeNanos, long knownMapVersion)
+    implements Message {
+  public ClockProbe(long clientNanos, long nodeNanos) {
+    this(clientNanos, nodeNanos, 0);
+  }
+
   @Override
   public int getType() {
     return FrameTypes.CLOCK_PROBE;
@@ -18,9 +26,13 @@ public record ClockProbe(long clientNanos, long nodeNanos) implements Message {
   public void encode(ByteWriter writer) {
     writer.writeLong(clientNanos);
     writer.writeLong(nodeNanos);
+    if (knownMapVersion > 0) {
+      writer.writeVarLong(knownMapVersion);
+    }
   }
 
   public static ClockProbe decode(ByteReader reader) {
-    return new ClockProbe(reader.readLong(), reader.readLong());
+    return new ClockProbe(
+        reader.readLong(), reader.readLong(), reader.getRemaining() > 0 ? reader.readVarLong() : 0);
   }
 }

@@ -401,6 +401,16 @@ public final class ClientEngine {
     }
 
     @Override
+    public long findUnconfirmedMapVersion(long nowNanos) {
+      return getDispatcher().getWatcher().findUnconfirmedVersion(nowNanos);
+    }
+
+    @Override
+    public void onMapConfirmed(long nowNanos) {
+      getDispatcher().getWatcher().markConfirmed(nowNanos);
+    }
+
+    @Override
     public void onMapUpdate(Link link, RouteUpdate update) {
       counters.mapFetches.incrementAndGet();
       if (dispatcher != null) {

@@ -289,8 +289,12 @@ public abstract class Link implements ConnectionHandler {
     if (welcome != null && !probePending) {
       probePending = true;
       probeNanos = nowNanos;
-      sendFrame(new ClockProbe(nowNanos, 0));
+      sendFrame(createProbe(nowNanos));
     }
+  }
+
+  ClockProbe createProbe(long nowNanos) {
+    return new ClockProbe(nowNanos, 0);
   }
 
   void sendFrame(Message message) {

@@ -14,6 +14,12 @@ public interface LinkListener {
 
   void onResponse(NodeLink link, Response response);
 
+  /** Returns the version of the client's map if a node must confirm it before a write, or 0. */
+  long findUnconfirmedMapVersion(long nowNanos);
+
+  /** Reports that a node has sent its newer routes, or has none. */
+  void onMapConfirmed(long nowNanos);
+
   void onMapUpdate(Link link, RouteUpdate update);
 
   void onRouteNotice(RouteNotice notice);

@@ -6,6 +6,7 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
+import io.tenure.protocol.request.ClockProbe;
 import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.request.Operation;
@@ -51,6 +52,13 @@ public final class NodeLink extends Link {
   private @Nullable NodeClock clock;
   private boolean ready;
   private boolean awaitingSample;
+
+  /** Whether a write waits for a probe that confirms the map. */
+  private boolean awaitingMap;
+
+  /** The map version in the last probe, or 0. */
+  private long probeMapVersion;
+
   private boolean downSinceLastFrame;
   private long firstUnansweredNanos = NEVER;
   private int retainCount;
@@ -129,7 +137,11 @@ public final class NodeLink extends Link {
     call.link = this;
     call.receivedBytesAtSend = pool.getReceivedBytes();
     boolean open = openConnection(nowNanos, call.priority == Call.Priority.URGENT);
-    if (open && ready && needsFreshSample(call, nowNanos)) {
+    awaitingMap |=
+        call.write
+            && !call.isRenewal()
+            && pool.getListener().findUnconfirmedMapVersion(nowNanos) > 0;
+    if (open && ready && (awaitingMap || needsFreshSample(call, nowNanos))) {
       awaitingSample = true;
       sendProbe(nowNanos);
     }
@@ -317,10 +329,22 @@ public final class NodeLink extends Link {
       }
     } else {
       Objects.requireNonNull(clock).addSample(peerNanos, requestNanos, nowNanos);
+      if (probeMapVersion > 0) {
+        pool.getListener().onMapConfirmed(nowNanos);
+      }
     }
-    if (!canSendCalls()) {
+    awaitingMap = awaitingMap && pool.getListener().findUnconfirmedMapVersion(nowNanos) > 0;
+    if (awaitingMap) {
+      sendProbe(loop.getNanos());
+    } else if (!canSendCalls()) {
       startSending();
     }
+  }
+
+  @Override
+  ClockProbe createProbe(long nowNanos) {
+    probeMapVersion = awaitingMap ? pool.getListener().findUnconfirmedMapVersion(nowNanos) : 0;
+    return new ClockProbe(nowNanos, 0, probeMapVersion);
   }
 
   @Override
@@ -328,6 +352,7 @@ public final class NodeLink extends Link {
     clock = null;
     ready = false;
     awaitingSample = false;
+    awaitingMap = false;
     watchesByPartition = Map.of();
     reads.handleDisconnect();
     writes.handleDisconnect();

@@ -22,11 +22,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Learns of new primaries. A stalled partition is watched by itself, at its secondaries. Deltas of
  * the whole map are fetched rarely and from random nodes, because thousands of clients that fetch
- * every version overload the cluster. Nothing is requested while calls succeed.
+ * every version overload the cluster. While calls succeed, only a write confirms the map, once a
+ * minute.
  */
 public final class MapWatcher {
   /** Spreads the clients' fetches of one delta. */
   private static final long MAX_REFRESH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /**
+   * With the longest call timeout, this is the retention of request ids. An attempt on an older
+   * route that gets no answer could have an origin below the discard floor (R10).
+   */
+  private static final long MAX_UNCONFIRMED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final EventLoop loop;
   private final RouteTable routes;
@@ -44,11 +51,22 @@ public final class MapWatcher {
   private boolean fallbackPolled;
   private boolean refreshScheduled;
   private @Nullable Link refreshLink;
+  private long confirmedNanos;
 
   public MapWatcher(EventLoop loop, RouteTable routes, NodeLinks links) {
     this.loop = loop;
     this.routes = routes;
     this.links = links;
+    confirmedNanos = loop.getNanos();
+  }
+
+  /** Returns the map's version if a node must confirm it before a write, or 0. */
+  public long findUnconfirmedVersion(long nowNanos) {
+    return nowNanos - confirmedNanos > MAX_UNCONFIRMED_NANOS ? routes.getVersion() : 0;
+  }
+
+  public void markConfirmed(long nowNanos) {
+    confirmedNanos = nowNanos;
   }
 
   /**

@@ -95,7 +95,9 @@ class DiscardFloorTest {
     primary.pause();
     cluster.runUntil(() -> !cluster.getPrimary(0).equals(primary) && cluster.isServing(0));
     primary.resume();
+    host.freeze(); // A client whose clock runs confirms its map before the writes.
     raiseDiscardFloor();
+    host.unfreeze();
 
     List<CompletableFuture<Long>> puts = new ArrayList<>();
     for (int index = 0; index < 100; index++) {

@@ -100,7 +100,7 @@ final class OrderVariants {
                 "DiscardFloorTest.retriesFirstWriteAfterLongIdleTimeWhoseConnectionFails")
             .replaceSource(
                 "client.internal.link.NodeLink",
-                "ready && needsFreshSample(call, nowNanos)",
+                "ready && (awaitingMap || needsFreshSample(call, nowNanos))",
                 "false"),
         new BrokenVariant(
                 "Refused call keeps its origin",
