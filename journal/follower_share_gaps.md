@@ -12,9 +12,13 @@ One principal took locks in two partitions, each from a new connection. Another 
 
 **Rejected.** Comparing the principal's whole memory with the share would let one caller stop all others of its principal, which without authentication is everybody.
 
+Deriving that quarter from the primary's own capacity needed no new field in the pong, but refused the whole principal as soon as a secondary with a far smaller heap stated any share.
+
+**Cost.** An optional field in the pong.
+
 **Limit.** Each further primary still gives that principal a ninth of what is left.
 
-**Test.** `SecondaryMemoryTest.leavesOtherPrincipalsAShareWhenOneKeepsOpeningConnections`.
+**Test.** `SecondaryMemoryTest.leavesOtherPrincipalsAShareWhenOneKeepsOpeningConnections` and `servesSmallCallersOfALargePrincipalBesideASmallSecondary`.
 
 ## `evicted_replica_limits_callers_for_expired_locks`
 

@@ -57,17 +57,17 @@ public final class MemoryAccount {
     return pool.createRefusal(this, subject);
   }
 
-  /** Returns whether {@code byteCount} fits a peer's {@link MemoryPool#computePeerShareBytes}. */
-  public boolean canChargePeer(long byteCount, long peerShareBytes) {
-    return usedBytes + byteCount <= pool.computeCallerShareBytes(this, peerShareBytes);
+  /** Returns what the other callers of this account's principal hold. */
+  public long getOtherCallersBytes() {
+    return principal.usedBytes - usedBytes;
   }
 
-  /** Returns the refusal for a failed {@link #canChargePeer}. */
-  public Result.Failure createPeerRefusal(String subject, long peerShareBytes) {
+  /** Returns the refusal of a caller that exceeds a {@link MemoryPool#computePeerShareBytes}. */
+  public Result.Failure createPeerRefusal(String subject, long shareBytes) {
     return pool.createRefusal(
         this,
         subject,
-        pool.computeCallerShareBytes(this, peerShareBytes)
-            + " on another replica of the partition");
+        "%d (its principal holds %d) on another replica of the partition"
+            .formatted(shareBytes, principal.usedBytes));
   }
 }

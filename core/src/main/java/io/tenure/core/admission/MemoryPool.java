@@ -66,7 +66,7 @@ public final class MemoryPool {
   /** The accounts of one principal that hold memory. */
   static final class PrincipalShare {
     private final List<MemoryAccount> accounts = new ArrayList<>();
-    private long usedBytes;
+    long usedBytes;
     private long callerLevelBytes;
     private long updateCount;
   }
@@ -108,14 +108,9 @@ public final class MemoryPool {
         : UNLIMITED_SHARE;
   }
 
-  /**
-   * Returns a caller's part of {@code peerShareBytes}. What its principal's other callers hold
-   * counts too, or new connections could take the share until it is zero for every principal.
-   */
-  long computeCallerShareBytes(MemoryAccount account, long peerShareBytes) {
-    long reserveBytes = (limitBytes - pressureBytes) / PEER_SHARE_DIVISOR / PEER_RESERVE_DIVISOR;
-    long otherCallersBytes = account.principal.usedBytes - account.usedBytes;
-    return Math.max(0, peerShareBytes - Math.min(reserveBytes, otherCallersBytes));
+  /** Returns the part of the peer share that a principal with more than that share cannot use. */
+  public long computePeerReserveBytes() {
+    return (limitBytes - pressureBytes) / PEER_SHARE_DIVISOR / PEER_RESERVE_DIVISOR;
   }
 
   /** Returns whether a learner must not add to this pool, lest it exhaust the heap. */

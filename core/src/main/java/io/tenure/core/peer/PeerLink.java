@@ -81,6 +81,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private boolean diskNearlyFull;
   private boolean reserveLow;
   private long retainedShareBytes = MemoryPool.UNLIMITED_SHARE;
+  private long retainedReserveBytes;
 
   /** The next sample of {@link #delay} is the first ping above this sequence. */
   private long sampledPingSequence;
@@ -167,8 +168,10 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   }
 
   @Override
-  public long getRetainedShareBytes() {
-    return established ? retainedShareBytes : MemoryPool.UNLIMITED_SHARE;
+  public long getRetainedShareBytes(long otherCallersBytes) {
+    return established
+        ? Math.max(0, retainedShareBytes - Math.min(retainedReserveBytes, otherCallersBytes))
+        : MemoryPool.UNLIMITED_SHARE;
   }
 
   /** Returns whether the peer has spent half of its disk's reserve. */
@@ -401,6 +404,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     diskNearlyFull = pong.diskNearlyFull();
     reserveLow = pong.reserveLow();
     retainedShareBytes = pong.retainedShareBytes();
+    retainedReserveBytes = pong.retainedReserveBytes();
     long nowNanos = node.loop().getNanos();
     long roundTripNanos = nowNanos - pong.ping().sentNanos();
     sampleDelay(pong, nowNanos);

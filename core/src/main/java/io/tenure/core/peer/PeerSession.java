@@ -132,7 +132,8 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
             diskLoad.isNearlyFull(),
             nowNanos,
             diskLoad.isReserveLow(),
-            node.admission().memory().getRetained().computePeerShareBytes()));
+            node.admission().memory().getRetained().computePeerShareBytes(),
+            node.admission().memory().getRetained().computePeerReserveBytes()));
   }
 
   private void recordActivity() {

@@ -30,8 +30,13 @@ public interface FollowerLink {
 
   boolean isDiskNearlyFull();
 
-  /** Returns how much retained memory the follower allows each caller of this node. */
-  long getRetainedShareBytes();
+  /**
+   * Returns how much retained memory the follower allows a caller of this node.
+   *
+   * @param otherCallersBytes what the other callers of its principal hold. That counts too, or new
+   *     connections could take the share until it is zero for every principal.
+   */
+  long getRetainedShareBytes(long otherCallersBytes);
 
   long getFailureTimeoutNanos();
 

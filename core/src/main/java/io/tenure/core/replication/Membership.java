@@ -97,10 +97,10 @@ public final class Membership {
    * Returns the least {@link FollowerLink#getRetainedShareBytes} of the required members. A learner
    * may hold locks that have long expired, and protects its heap itself.
    */
-  long getFollowerShareBytes() {
+  long getFollowerShareBytes(long otherCallersBytes) {
     long shareBytes = MemoryPool.UNLIMITED_SHARE;
     for (FollowerStream stream : requiredStreams) {
-      shareBytes = Math.min(shareBytes, stream.getLink().getRetainedShareBytes());
+      shareBytes = Math.min(shareBytes, stream.getLink().getRetainedShareBytes(otherCallersBytes));
     }
     return shareBytes;
   }

@@ -273,8 +273,8 @@ public final class Primary implements PrimaryLog {
   }
 
   @Override
-  public long getFollowerShareBytes() {
-    return getMembership().getFollowerShareBytes();
+  public long getFollowerShareBytes(long otherCallersBytes) {
+    return getMembership().getFollowerShareBytes(otherCallersBytes);
   }
 
   boolean isCommitQueueOverflowing() {

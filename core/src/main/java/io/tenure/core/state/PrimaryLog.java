@@ -66,7 +66,7 @@ public interface PrimaryLog {
   @Nullable ErrorCode checkAdmission();
 
   /** Returns the retained bytes above which a caller may add no more, for the followers' sake. */
-  long getFollowerShareBytes();
+  long getFollowerShareBytes(long otherCallersBytes);
 
   /**
    * Returns whether a reply that observed the log up to {@code observedIndex} may be sent now (R8,

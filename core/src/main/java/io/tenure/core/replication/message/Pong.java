@@ -15,6 +15,8 @@ import io.tenure.runtime.Message;
  * @param reserveLow whether half of the disk's reserve is spent; it may be omitted if false
  * @param retainedShareBytes the sender's {@link MemoryPool#computePeerShareBytes} of retained
  *     memory; it is omitted if unlimited
+ * @param retainedReserveBytes the sender's {@link MemoryPool#computePeerReserveBytes}; it is
+ *     omitted with the share, and 0 if absent
  */
 public record Pong(
     Ping ping,
@@ -23,7 +25,8 @@ public record Pong(
     boolean diskNearlyFull,
     long clockNanos,
     boolean reserveLow,
-    long retainedShareBytes)
+    long retainedShareBytes,
+    long retainedReserveBytes)
     implements Message {
   @Override
   public int getType() {
@@ -40,6 +43,7 @@ public record Pong(
     if (retainedShareBytes != MemoryPool.UNLIMITED_SHARE) {
       writer.writeBoolean(reserveLow);
       writer.writeVarLong(retainedShareBytes);
+      writer.writeVarLong(retainedReserveBytes);
     } else if (reserveLow) {
       writer.writeBoolean(true);
     }
@@ -53,6 +57,7 @@ public record Pong(
         reader.readBoolean(),
         reader.readLong(),
         reader.getRemaining() > 0 && reader.readBoolean(),
-        reader.getRemaining() > 0 ? reader.readVarLong() : MemoryPool.UNLIMITED_SHARE);
+        reader.getRemaining() > 0 ? reader.readVarLong() : MemoryPool.UNLIMITED_SHARE,
+        reader.getRemaining() > 0 ? reader.readVarLong() : 0);
   }
 }

@@ -245,7 +245,9 @@ final class WriteAdmission {
   }
 
   private boolean exceedsFollowerShare(ClientCall call) {
-    return !call.getCaller().retained().canChargePeer(WRITE_BYTES, log.getFollowerShareBytes());
+    MemoryAccount account = call.getCaller().retained();
+    return account.getUsedBytes() + WRITE_BYTES
+        > log.getFollowerShareBytes(account.getOtherCallersBytes());
   }
 
   /** Only a record expires sessions, so a write that may do so does not count. */
@@ -308,7 +310,8 @@ final class WriteAdmission {
     resources.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
     MemoryAccount account = call.getCaller().retained();
     return exceedsFollowerShare(call)
-        ? account.createPeerRefusal(subject, log.getFollowerShareBytes())
+        ? account.createPeerRefusal(
+            subject, log.getFollowerShareBytes(account.getOtherCallersBytes()))
         : account.createRefusal(subject);
   }
 

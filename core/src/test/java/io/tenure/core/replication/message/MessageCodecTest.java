@@ -93,7 +93,8 @@ class MessageCodecTest {
                 98,
                 new Acknowledgement.TimeProof(6, 10, 500)),
             Acknowledgement::decode),
-        new Example(new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE), Pong::decode),
+        new Example(
+            new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE, 0), Pong::decode),
         new Example(new DigestReport(1, 2, -3), DigestReport::decode),
         new Example(
             new TransferRequest(TransferRequest.Content.HISTORY, 1, 2, 3, true),

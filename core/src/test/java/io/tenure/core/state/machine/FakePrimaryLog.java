@@ -99,7 +99,7 @@ final class FakePrimaryLog implements PrimaryLog {
   }
 
   @Override
-  public long getFollowerShareBytes() {
+  public long getFollowerShareBytes(long otherCallersBytes) {
     return Long.MAX_VALUE;
   }
 

@@ -68,6 +68,23 @@ class SecondaryMemoryTest {
   }
 
   @Test
+  void servesSmallCallersOfALargePrincipalBesideASmallSecondary() {
+    SimulatedNode node = cluster.getSecondaries(0).getFirst();
+    cluster.getSpec().nodeSettings.callerMemoryBytes = 1 << 20;
+    node.restart();
+    cluster.runFor(ofSeconds(5));
+    cluster.awaitHealthy();
+    MemoryBudget memory = node.getAdmission().memory();
+    long capacityBytes = memory.getRetained().getCapacityBytes();
+    assertThat(capacityBytes).isLessThan(1 << 20);
+    memory.getOwnCaller().retained().charge(capacityBytes * 3 / 4);
+    cluster.getPrimary(0).getAdmission().memory().createCaller("", 0).retained().charge(1 << 20);
+    cluster.runFor(ofSeconds(2));
+
+    cluster.awaitResult(acquireLock(cluster.connectClient().getApi(), "small"));
+  }
+
+  @Test
   void ignoresTheShareOfAnEvictedReplica() {
     SimulatedNode node = cluster.getSecondaries(0).getFirst();
     TenureClient client = cluster.connectClient().getApi();
