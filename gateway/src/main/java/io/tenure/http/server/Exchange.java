@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request and the means to answer it. Used by its handler's thread. */
@@ -53,6 +54,7 @@ public final class Exchange {
   private final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
   private byte[] body = new byte[0];
   private volatile boolean streaming;
+  private final AtomicLong reservedBytes = new AtomicLong();
   private boolean longRequest;
   private int status;
 
@@ -238,6 +240,24 @@ public final class Exchange {
     return connection.getServer().getBudget().hasRoom(principal.getName(), byteCount);
   }
 
+  /**
+   * Charges a value that this request has read until its response is encoded, or throws if there is
+   * no room. Thread-safe.
+   */
+  public void reserveValue(int byteCount) {
+    BufferBudget budget = connection.getServer().getBudget();
+    budget.checkRoom(principal.getName(), byteCount);
+    budget.addBytes(principal.getName(), byteCount);
+    reservedBytes.addAndGet(byteCount);
+  }
+
+  private void releaseValues() {
+    long byteCount = reservedBytes.getAndSet(0);
+    if (byteCount > 0) {
+      connection.getServer().getBudget().addBytes(principal.getName(), -byteCount);
+    }
+  }
+
   public void sendJson(JsonNode json) {
     sendSuccess(Responses.createJson(200, json));
   }
@@ -270,6 +290,7 @@ public final class Exchange {
 
   /** Only a read can be refused this late. */
   private void sendSuccess(LastHttpContent response) {
+    releaseValues();
     if (route.method().equals("GET") && route.access() != Route.Access.OPEN) {
       connection
           .getServer()
@@ -294,6 +315,7 @@ public final class Exchange {
         connection.sendResponse(principal.getName(), Responses.createError(failure));
       }
     }
+    releaseValues();
     if (longRequest) {
       connection.getServer().getLongRequests().removeRequest(this);
     }

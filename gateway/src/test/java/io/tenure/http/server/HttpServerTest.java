@@ -47,6 +47,16 @@ class HttpServerTest {
                   exchange.sendEventBytes("{}".getBytes(StandardCharsets.UTF_8));
                   exchange.getDisconnection().join();
                 }),
+            Route.create(
+                "GET",
+                "/value",
+                exchange -> {
+                  exchange.reserveValue((int) BufferBudget.MAX_BYTES + 1);
+                  requestStarted.complete(true);
+                  answerAllowed.join();
+                  exchange.sendJson(
+                      Json.createObject().put("value", "x".repeat(BufferBudget.EXEMPT_BYTES)));
+                }),
             Route.create("PUT", "/fast", exchange -> exchange.sendJson(Json.createObject())),
             Route.create(
                 "GET",
@@ -84,6 +94,17 @@ class HttpServerTest {
     assertThat(longestIdle.getInputStream().read()).isEqualTo(-1);
     answerAllowed.complete(true);
     assertThat(readResponse(busy)).contains("200 OK");
+  }
+
+  @Test
+  void countsAValueUntilItsResponseIsEncoded() throws Exception {
+    Socket first = sendRequest("/value");
+    requestStarted.get();
+    assertThat(readResponse(sendRequest("/value"))).startsWith("HTTP/1.1 429");
+
+    answerAllowed.complete(true);
+    assertThat(readResponse(first)).startsWith("HTTP/1.1 200");
+    assertThat(readResponse(sendRequest("/value"))).startsWith("HTTP/1.1 200");
   }
 
   @Test
