@@ -5,7 +5,7 @@ Found by a model tester of the clients. One of two gateways was paused, and the 
 **Cause.** All calls shared one endpoint index, which every retryable error advanced. It left the healthy endpoint at once and the silent one after a timeout, so each attempt of a renewal went to the silent one.
 
 **Fix.** Each call goes through the endpoints by itself. The shared index only says where calls start. It leaves an endpoint that has not answered, and moves to one that has served a retry.
-A stream's first reconnection goes to the start endpoint if that is another. The example worker's HTTP client had the same mistake.
+A stream's first reconnection goes to the start endpoint if calls have moved that. The example worker's HTTP client had the same mistake.
 
 **Cost.** Calls start at an endpoint that refuses them all, until one has been served by another.
 

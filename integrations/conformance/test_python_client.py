@@ -335,3 +335,12 @@ def test_calls_start_at_the_endpoint_that_served_a_retry(server):
         client.put("first", "")
         client.put("second", "")
     assert [request.headers["Host"].split(":")[0] for request in server.requests] == ["127.0.0.1", *["localhost"] * 2]
+
+
+def test_stream_that_fails_after_each_heartbeat_tries_every_endpoint(server):
+    failure = ':\n\nevent: failure\ndata: {"error": "unavailable", "message": "scripted"}\n\n'
+    server.responses += [(200, failure), (200, failure), (200, END_EVENT)]
+    hosts = ["127.0.0.1", "localhost", "127.1"]
+    with tenure.Client([server.url.replace("127.0.0.1", host) for host in hosts]) as client:
+        assert list(client.read_feed(cursor="start")) == []
+    assert [request.headers["Host"].split(":")[0] for request in server.requests] == hosts

@@ -248,3 +248,23 @@ func TestRefusalMovesOnlyItsCallToTheNextEndpoint(t *testing.T) {
 		t.Fatalf("the second endpoint got %v; expected only the put after it had served the retry", laterPaths)
 	}
 }
+
+func TestStreamThatFailsAfterEachHeartbeatTriesEveryEndpoint(t *testing.T) {
+	failingRequestCount := 0
+	sendFailure := func(writer http.ResponseWriter, _ *http.Request) {
+		if failingRequestCount++; failingRequestCount > 2 {
+			io.WriteString(writer, "event: end\ndata: {}\n\n")
+		} else {
+			io.WriteString(writer, ":\n\nevent: failure\ndata: {\"error\": \"unavailable\", \"message\": \"scripted\"}\n\n")
+		}
+	}
+	client := connectToHandlers(t, sendFailure, sendFailure, func(writer http.ResponseWriter, _ *http.Request) {
+		io.WriteString(writer, "event: end\ndata: {}\n\n")
+	})
+	for _, err := range client.ReadFeed(t.Context(), FeedOptions{Cursor: "start"}) {
+		t.Fatalf("the stream yielded a batch or the error %v; expected its end", err)
+	}
+	if failingRequestCount != 2 {
+		t.Fatalf("the failing endpoints got %d requests; expected 2", failingRequestCount)
+	}
+}

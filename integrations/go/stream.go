@@ -31,8 +31,14 @@ type stream struct {
 	streamRequest
 	cursor          string // That of the last batch, which overrides the start in parameters.
 	endpointIndex   int64
+	startIndex      int64 // The client's endpointIndex at the last failure or the opening.
 	reader          *bufio.Reader // nil without a connection.
 	closeConnection func()
+}
+
+func createStream(r streamRequest, cursor string) *stream {
+	startIndex := r.client.endpointIndex.Load()
+	return &stream{streamRequest: r, cursor: cursor, endpointIndex: startIndex, startIndex: startIndex}
 }
 
 // openedStream is a stream with the result of its first read.
@@ -44,7 +50,7 @@ type openedStream struct {
 
 // openStream blocks until the server has fixed the start, so that the result has every change requested afterwards.
 func openStream(ctx context.Context, r streamRequest) iter.Seq2[Batch, error] {
-	first := &openedStream{stream: &stream{streamRequest: r, endpointIndex: r.client.endpointIndex.Load()}}
+	first := &openedStream{stream: createStream(r, "")}
 	// A server has stored a new consumer's start before its first heartbeat.
 	heartbeatSuffices := r.isConsumer || r.parameters["cursor"] != nil
 	for {
@@ -61,7 +67,7 @@ func openStream(ctx context.Context, r streamRequest) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		s := unusedStream.Swap(nil)
 		if s == nil {
-			s = &openedStream{stream: &stream{streamRequest: r, cursor: lastCursor.Load().(string), endpointIndex: r.client.endpointIndex.Load()}}
+			s = &openedStream{stream: createStream(r, lastCursor.Load().(string))}
 		}
 		defer runtime.KeepAlive(s)
 		defer s.disconnect()
@@ -104,11 +110,12 @@ func (s *stream) readBatch(ctx context.Context) (*Batch, error) {
 		}
 		// Calls may have found a serving endpoint while the stream was open.
 		startIndex := s.client.endpointIndex.Load()
-		if failureCount == 1 && (startIndex-s.endpointIndex)%int64(len(s.client.endpoints)) != 0 {
+		if failureCount == 1 && startIndex != s.startIndex && (startIndex-s.endpointIndex)%int64(len(s.client.endpoints)) != 0 {
 			s.endpointIndex = startIndex
 		} else {
 			s.endpointIndex++
 		}
+		s.startIndex = startIndex
 	}
 }
 

@@ -249,7 +249,7 @@ class Transport:
         """Yields each batch with its cursor, and None for a heartbeat. After a failure or a fork, it resumes there."""
         failure_count = 0
         deadline = 0.0
-        index = self._endpoint_index
+        index = start_index = self._endpoint_index
         while True:
             process_id = os.getpid()
             connection = self._take_connection(index)
@@ -297,8 +297,9 @@ class Transport:
             failure_count += 1
             self._fail_over(index, failure_count, answered=answered)
             # Calls may have found a serving endpoint while the stream was open.
-            start_index = self._endpoint_index
-            index = start_index if failure_count == 1 and (start_index - index) % len(self._urls) else index + 1
+            previous_start_index, start_index = start_index, self._endpoint_index
+            has_moved = start_index != previous_start_index and (start_index - index) % len(self._urls)
+            index = start_index if failure_count == 1 and has_moved else index + 1
 
     def is_closed(self) -> bool:
         return self._closed
