@@ -9,10 +9,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +26,8 @@ import java.util.stream.Stream;
 final class KillPipes implements AutoCloseable {
   /** The watchdog can only inherit pipes, so their number is fixed at its start. */
   private static final int DESCENDANT_PIPE_COUNT = 64;
+
+  private static final int MAX_LISTING_COUNT = 10;
 
   private final long ownPid = ProcessHandle.current().pid();
 
@@ -61,10 +66,38 @@ final class KillPipes implements AutoCloseable {
    * a group of its own session, so every later member of this one's group is its descendant.
    */
   static boolean isAloneInSession() {
-    long pid = ProcessHandle.current().pid();
-    return Libc.getSessionId(pid) == pid
-        && ProcessHandle.allProcesses()
-            .noneMatch(other -> other.pid() != pid && Libc.getSessionId(other.pid()) == pid);
+    return isAloneInSession(
+        ProcessHandle.current().pid(),
+        () -> ProcessHandle.allProcesses().map(ProcessHandle::pid).toList(),
+        Libc::getSessionId);
+  }
+
+  /**
+   * A listed process that has exited may have left a child in the session, so the listing is then
+   * repeated. {@code sessionReader} returns -1 for such a process.
+   */
+  static boolean isAloneInSession(
+      long pid, Supplier<List<Long>> pidLister, LongToIntFunction sessionReader) {
+    if (sessionReader.applyAsInt(pid) != pid) {
+      return false;
+    }
+    Set<Long> checkedPids = new HashSet<>(List.of(pid));
+    for (int listingCount = 0; listingCount < MAX_LISTING_COUNT; listingCount++) {
+      boolean hasExitedProcess = false;
+      for (long otherPid : pidLister.get()) {
+        if (checkedPids.add(otherPid)) {
+          int sessionId = sessionReader.applyAsInt(otherPid);
+          if (sessionId == pid) {
+            return false;
+          }
+          hasExitedProcess |= sessionId < 0;
+        }
+      }
+      if (!hasExitedProcess) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Targets this process's group. It must have been {@link #isAloneInSession}. */
