@@ -126,6 +126,14 @@ public final class ReplicaLog {
     applyRecords(syncedIndex);
   }
 
+  /** Gives up the time that only a saved sample proves. */
+  public void lowerTimeToLastRecord(long nowNanos) {
+    if (clock.getTimeMicros(nowNanos) > 0) {
+      replaceTime(0, nowNanos);
+      raiseTimeToLastRecord(nowNanos);
+    }
+  }
+
   /** Starts the clock if necessary, and raises it to the time of the last record. */
   public void raiseTimeToLastRecord(long nowNanos) {
     clock.raiseTime(

@@ -54,6 +54,14 @@ public interface ManagerLink {
      */
     void onRegistered(Member self, ClusterMap map);
 
+    /**
+     * Reports that the store is an old copy, or that the node has run on another one since (R19).
+     * What the listener writes to the journal is synced with the new incarnation.
+     *
+     * @param intactIncarnations the listed incarnations whose data the store still holds
+     */
+    default void onStoreOutdated(int nodeId, List<Long> intactIncarnations, ClusterMap map) {}
+
     /** Reports an update that has just been applied to the map. */
     void onMapUpdated(MapUpdate update);
 

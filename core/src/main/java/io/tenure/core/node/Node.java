@@ -6,6 +6,7 @@ import io.tenure.core.feed.FeedService;
 import io.tenure.core.feed.WatchService;
 import io.tenure.core.log.Checkpointer;
 import io.tenure.core.log.LogReplay;
+import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.state.ClientCall;
@@ -19,6 +20,7 @@ import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ProcessLimits;
 import java.io.IOException;
@@ -191,6 +193,18 @@ public final class Node {
   }
 
   private final class ManagerListener implements ManagerLink.Listener {
+    /** The listed member may have lowered its time, and joined, after this store saved it (R11). */
+    @Override
+    public void onStoreOutdated(int nodeId, List<Long> intactIncarnations, ClusterMap map) {
+      for (ReplicaLog log : logs.listLogs()) {
+        PartitionConfig config = map.findConfig(log.getPartition());
+        Member listed = config == null ? null : config.findInSync(nodeId);
+        if (listed == null || !intactIncarnations.contains(listed.incarnation())) {
+          log.lowerTimeToLastRecord(context.loop().getNanos());
+        }
+      }
+    }
+
     @Override
     public void onRegistered(Member self, ClusterMap map) {
       LOGGER.info("Registered as node {} with incarnation {}", self.nodeId(), self.incarnation());

@@ -31,6 +31,16 @@ public final class StoreRules {
     return findRaisedStoreIndex(report) >= 0;
   }
 
+  /**
+   * Returns the incarnation that has written the journal of {@code node}'s present store, unless
+   * that store is an old copy or the node has run on another one since.
+   */
+  public static long getMinJournalIncarnation(NodeRecord node) {
+    return node.getStoresList().subList(0, node.getStoresCount() - 1).stream()
+        .flatMap(store -> store.getIncarnationsList().stream())
+        .reduce(node.getLossIncarnation(), Math::max);
+  }
+
   void applyCounter(CounterReport report) {
     int storeIndex = findRaisedStoreIndex(report);
     if (storeIndex >= 0) {

@@ -2,8 +2,10 @@ package io.tenure.core.manager.leader;
 
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.cluster.StoreRules;
 import io.tenure.core.manager.proto.AttachReply;
 import io.tenure.core.manager.proto.LinkMessage;
+import io.tenure.core.manager.proto.NodeRecord;
 import io.tenure.protocol.map.MapUpdateCache;
 import io.tenure.runtime.EventLoop;
 import java.util.Iterator;
@@ -134,9 +136,12 @@ final class MapPublisher {
     }
     if (session.attachPending && session.member != null) {
       session.attachPending = false;
+      NodeRecord node = state.getNode(session.member.nodeId());
       AttachReply.Builder reply =
           AttachReply.newBuilder()
               .setMember(ManagerMessages.toMemberId(session.member))
+              .setMinJournalIncarnation(StoreRules.getMinJournalIncarnation(node))
+              .addAllIntactIncarnations(node.getStoresList().getLast().getIncarnationsList())
               .setAcceptsRevocationsHash(true);
       session.offerRevocations(state.getRevocations(), reply::setRevocations);
       session.sendMessage(LinkMessage.newBuilder().setAttachReply(reply));

@@ -336,7 +336,7 @@ public final class NetworkManagerLink implements ManagerLink {
           acceptRevocations(reply.getRevocations());
         }
         leaderAcceptsHash = reply.getAcceptsRevocationsHash();
-        completeAttach(ManagerMessages.toMember(reply.getMember()));
+        completeAttach(reply);
       }
       case BASE_INCARNATION -> sendAttachRequest(reply.getBaseIncarnation());
       case CONFLICT, CLONE_CONFLICT -> {
@@ -359,7 +359,8 @@ public final class NetworkManagerLink implements ManagerLink {
     }
   }
 
-  private void completeAttach(Member member) {
+  private void completeAttach(AttachReply reply) {
+    Member member = ManagerMessages.toMember(reply.getMember());
     if (map == null) {
       throw new MalformedDataException("attach reply arrived before the map");
     }
@@ -369,6 +370,10 @@ public final class NetworkManagerLink implements ManagerLink {
     sentReplicaReport = null;
     if (self == null) {
       self = member;
+      if (logStore.getSyncedCounter().incarnation() < reply.getMinJournalIncarnation()) {
+        Objects.requireNonNull(listener)
+            .onStoreOutdated(member.nodeId(), reply.getIntactIncarnationsList(), map);
+      }
       logStore.startIncarnation(member.incarnation());
       logStore.requestSync(() -> completeRegistration(member));
     }

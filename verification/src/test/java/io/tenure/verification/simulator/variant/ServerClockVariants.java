@@ -29,6 +29,11 @@ final class ServerClockVariants {
                 "requests.findRetainedSession(",
                 "requests.findSession("),
         new BrokenVariant(
+                "An old disk copy keeps its time",
+                "OldDiskClockTest.keepsLeaseWhenCopyFromBeforeFreezeReturns")
+            .replaceSource(
+                "core.node.Node", "log.lowerTimeToLastRecord(context.loop().getNanos());", ""),
+        new BrokenVariant(
                 "Missed time raises the clock",
                 "MissedTimeTest.endsOlderLeaseOnTimeAndNewerOneNotEarly")
             .replaceSource(

@@ -1,0 +1,94 @@
+package io.tenure.verification.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.LockOptions;
+import io.tenure.verification.simulator.SimulatedHost;
+import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.SimulatedServer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** R11, R19: C returns on a store whose time includes an outage that the partition has missed. */
+class OldDiskClockTest extends ScriptedPartition {
+  private static final Duration PERIOD = Duration.ofSeconds(30);
+
+  private final LeaseTimeline timeline = LeaseTimeline.observeLeases(cluster);
+
+  @Test
+  void keepsLeaseWhenCopyFromBeforeFreezeReturns() {
+    assertLeaseSurvives(nodeC::takeBackup, this::freezeMembers, () -> {});
+  }
+
+  @Test
+  void keepsLeaseWhenCopyFromBeforePowerOutageReturns() {
+    assertLeaseSurvives(
+        nodeC::takeBackup,
+        () -> {
+          stopNodes(nodeA, nodeB);
+          cluster.runFor(PERIOD);
+          startNodes(nodeA, nodeB);
+          cluster.runUntil(() -> cluster.isServing(0));
+        },
+        () -> {});
+  }
+
+  @Test
+  void keepsLeaseWhenVolumeReturnsAfterNodeJoinedWithoutIt() {
+    assertLeaseSurvives(
+        nodeC::unmountVolume,
+        this::freezeMembers,
+        () -> {
+          cluster.runFor(Duration.ofSeconds(2));
+          declareLost(nodeC);
+        });
+  }
+
+  @Test
+  void keepsLeaseWhenCopyIsRestartedAgain() {
+    assertLeaseSurvives(
+        nodeC::takeBackup,
+        this::freezeMembers,
+        () -> {
+          cluster.runFor(Duration.ofSeconds(1));
+          nodeC.kill();
+          startNodes(nodeC);
+        });
+  }
+
+  private void freezeMembers() {
+    List<SimulatedHost> hosts = new ArrayList<>(List.of(nodeA, nodeB));
+    hosts.addAll(cluster.getManagers());
+    hosts.forEach(SimulatedHost::freeze);
+    cluster.runFor(PERIOD);
+    hosts.forEach(SimulatedHost::unfreeze);
+  }
+
+  private void assertLeaseSurvives(
+      Supplier<SimulatedServer.Backup> saveStore, Runnable outage, Runnable afterReturn) {
+    commitWrite();
+    cluster.runFor(Duration.ofSeconds(2));
+    nodeC.kill();
+    SimulatedServer.Backup store = saveStore.get();
+    cluster.runUntil(() -> getConfig().inSync().size() == 2);
+    outage.run();
+    startNodes(nodeC);
+    cluster.awaitHealthy();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.awaitResult(client.acquireLockAsync("lock", LockOptions.ttl(PERIOD).withoutRenewal()));
+    long grantNanos = cluster.getNanos();
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    store.restoreDisk();
+    startNodes(nodeC);
+    afterReturn.run();
+    startNodes(nodeA, nodeB);
+
+    cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+    assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
+        .isBetween(PERIOD.minusMillis(100), PERIOD.plusMillis(600));
+  }
+}
