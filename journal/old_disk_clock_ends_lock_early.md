@@ -14,6 +14,9 @@ It also misses a copy that is itself promoted.
 
 **Cost.** An outdated store no longer proves the time since its last record. Managers of an earlier version send neither field, so the fix needs upgraded managers and nodes.
 
+The simulator had relied on that time. In seed 15,124,179 an old copy was promoted, the only intact member had lost power, and a lease was 1 s late. `LeasesExpireOnTime` and the recorded outages now treat
+a promoted old copy like a promoted replica that lost power. The invariant still excuses nothing if an intact member that kept power resumes with it.
+
 **What remains.** A copy that is so recent that R19 cannot detect it keeps its time. The node must have lowered its time and joined within that interval of at most 2 s. I did not try to show that.
 
 **Tests.** `OldDiskClockTest`, with a broken variant. Three of its four cases fail without the fix. With a power outage instead of the freeze, the committed epoch-start record already replaces the copy's time.

@@ -132,7 +132,9 @@ public final class LeasesExpireOnTime extends Invariant {
           config.partition(),
           new Restart(
               Map.copyOf(times),
-              cluster.getPrimary(config.partition()).getLastPowerLossNanos(),
+              isPromotedOnOutdatedStore(cluster, previous, config)
+                  ? cluster.getNanos()
+                  : cluster.getPrimary(config.partition()).getLastPowerLossNanos(),
               new HashSet<>(listNodeIds(config))),
           (first, next) ->
               new Restart(
@@ -176,6 +178,13 @@ public final class LeasesExpireOnTime extends Invariant {
       }
     }
     powerLossNanos.merge(partition, restart.powerLossNanos, Math::max);
+  }
+
+  /** Such a store gives up its time, so it proves no more than one that has lost power (R11). */
+  public static boolean isPromotedOnOutdatedStore(
+      SimulatedCluster cluster, PartitionConfig previous, PartitionConfig config) {
+    Member listed = previous.findInSync(config.primary().nodeId());
+    return listed != null && cluster.getNode(listed.nodeId()).hasLostData(listed);
   }
 
   private static List<Integer> listNodeIds(PartitionConfig config) {

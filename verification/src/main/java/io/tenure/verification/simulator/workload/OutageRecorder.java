@@ -16,8 +16,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the time that P3 excuses: a replica that R7 promotes after power loss can prove none
- * since its last record, and a frozen node counts none.
+ * Records the time that P3 excuses: a replica that R7 promotes after power loss or on an old disk
+ * can prove none since its last record, and a frozen node counts none.
  */
 final class OutageRecorder implements ClusterObserver {
   private record FreezeStart(
@@ -89,7 +89,8 @@ final class OutageRecorder implements ClusterObserver {
     LogRecord lastRecord = log.findLastRecord();
     if (previous != null
         && !previous.inSync().contains(config.primary())
-        && powerLossNanos >= 0
+        && (powerLossNanos >= 0
+            || LeasesExpireOnTime.isPromotedOnOutdatedStore(cluster, previous, config))
         && lastRecord != null) {
       history.append(
           new HistoryEvent.PowerOutage(log.getCreationNanos(lastRecord), cluster.getNanos()));
