@@ -173,9 +173,11 @@ final class BacklogReader {
         MAX_READ_BYTES);
   }
 
-  private static boolean canRead(FeedStream stream) {
+  /** Only a record above the size of a read can take a stream far beyond its share. */
+  private boolean canRead(FeedStream stream) {
     return !stream.backlog.isEmpty()
-        && stream.hasMemoryForRead()
+        && stream.hasMemory()
+        && (expectedRecordBytes <= MAX_READ_BYTES || stream.hasMemoryForRecord(expectedRecordBytes))
         && stream.pendingReadBytes + stream.getQueuedBacklogBytes() < MAX_PENDING_BYTES_PER_STREAM;
   }
 

@@ -139,9 +139,9 @@ final class FeedStream {
     return memory.canCharge(0);
   }
 
-  /** The size of what a read returns is unknown, so it may exceed the share. */
-  boolean hasMemoryForRead() {
-    return hasMemory() && excessOutput.isBelowLimit();
+  /** Returns whether a record of {@code recordBytes} fits the share or the principal's excess. */
+  boolean hasMemoryForRecord(int recordBytes) {
+    return memory.canCharge(recordBytes) || excessOutput.isBelowLimit();
   }
 
   boolean canAddSubscription() {
@@ -210,13 +210,14 @@ final class FeedStream {
 
   /**
    * A shared frame is not charged until a connection copies it, so the streams that it would take
-   * over their share must take turns.
+   * over their share must take turns. One with backlog frames behind it would wait for its own
+   * excess.
    */
   private boolean canCopy(OutputFrame frame) {
     return !frame.shared
         || frame.payloadBytes <= BYTES
         || memory.canCharge(frame.payloadBytes)
-        || (memory.canChargeReserve(0) && excessOutput.isBelowLimit());
+        || (memory.canChargeReserve(0) && (queuedBacklogBytes > 0 || excessOutput.isBelowLimit()));
   }
 
   void sendHeartbeatIfIdle() {
