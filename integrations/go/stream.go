@@ -31,7 +31,7 @@ type stream struct {
 	streamRequest
 	cursor          string // That of the last batch, which overrides the start in parameters.
 	endpointIndex   int64
-	startIndex      int64 // The client's endpointIndex at the last failure or the opening.
+	startIndex      int64         // The client's endpointIndex at the last failure or the opening.
 	reader          *bufio.Reader // nil without a connection.
 	closeConnection func()
 }
