@@ -27,6 +27,7 @@ public final class ManagerProcess extends ServerProcess {
 
   private final ManagerConfig config;
   private final UnaryOperator<Directory> directoryDecorator;
+  private final CompletableFuture<Boolean> storeOpening = new CompletableFuture<>();
   private volatile @Nullable Parts parts;
   private boolean diskWasFull;
 
@@ -72,6 +73,14 @@ public final class ManagerProcess extends ServerProcess {
     return process;
   }
 
+  /**
+   * Waits until the first attempt to open the store has ended. Before that, the store's revocations
+   * are not enforced.
+   */
+  public void awaitStoreOpening() {
+    CompletableFuture.anyOf(storeOpening, getTermination()).exceptionally(_ -> false).join();
+  }
+
   /** Returns null until the process has started. */
   public @Nullable Parts findParts() {
     return parts;
@@ -109,6 +118,7 @@ public final class ManagerProcess extends ServerProcess {
               parts = new Parts(loop, raft, service);
               return raft;
             }));
+    storeOpening.complete(true);
     LOG.info("Listening on {} with data in {}", config.listenAddress(), config.dataDirectory());
     while (!stopRequest.isDone()) {
       runtime.awaitAny(
@@ -122,6 +132,7 @@ public final class ManagerProcess extends ServerProcess {
   @Override
   boolean prepareRestart(Throwable failure) throws IOException {
     parts = null;
+    storeOpening.complete(false);
     diskWasFull = awaitDiskSpace(failure);
     return diskWasFull;
   }

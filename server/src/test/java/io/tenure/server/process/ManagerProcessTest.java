@@ -60,6 +60,31 @@ class ManagerProcessTest {
     }
   }
 
+  @Test
+  void awaitsStoreOpeningUntilTheStoreIsOpen() throws Exception {
+    ManagerConfig config =
+        new ManagerConfig(dataDirectory, NodeProcessTest.findFreeAddress(), new ManagerSettings());
+    try (ManagerProcess manager = ManagerProcess.start(config)) {
+      manager.awaitStoreOpening();
+
+      assertThat(manager.findParts()).isNotNull();
+    }
+  }
+
+  @Test
+  void awaitsStoreOpeningUntilTheOpeningHasFailed() throws Exception {
+    ManagerConfig config =
+        new ManagerConfig(dataDirectory, NodeProcessTest.findFreeAddress(), new ManagerSettings());
+    FaultyDirectory faults = new FaultyDirectory();
+    faults.full = true;
+    try (ManagerProcess manager =
+        ManagerProcess.start(config, SecurityConfig.LOOPBACK_ONLY, faults::decorate)) {
+      manager.awaitStoreOpening();
+
+      assertThat(manager.isTerminated()).isFalse();
+    }
+  }
+
   private static void awaitStart(ManagerProcess manager) throws InterruptedException {
     while (manager.findParts() == null) {
       Thread.sleep(10);
