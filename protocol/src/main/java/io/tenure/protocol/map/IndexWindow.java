@@ -1,6 +1,5 @@
 package io.tenure.protocol.map;
 
-import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -139,14 +138,14 @@ public record IndexWindow(
   }
 
   /**
-   * Returns whether the state with which this generation began is known to include {@code record},
-   * a committed record of an earlier generation. Primary epoch 0 is an unknown one.
+   * Returns whether the state with which this generation began is known to include the committed
+   * record of an earlier generation at {@code index}. Primary epoch 0 is an unknown one.
    */
-  public boolean keepsEarlierRecord(LogPosition record) {
-    return record.primaryEpoch() != 0
+  public boolean keepsEarlierRecord(long primaryEpoch, long index) {
+    return primaryEpoch != 0
         && !earlierRecoveries.isEmpty()
-        && !RecoveryPoint.mayHaveLost(earlierRecoveries, record.primaryEpoch(), record.index())
-        && !RecoveryPoint.mayHaveLost(recoveries, record.primaryEpoch(), record.index());
+        && !RecoveryPoint.mayHaveLost(earlierRecoveries, primaryEpoch, index)
+        && !RecoveryPoint.mayHaveLost(recoveries, primaryEpoch, index);
   }
 
   /** The merged point calls every record lost that either of the two did. */

@@ -117,11 +117,11 @@ class IndexWindowTest {
     window.mergeOldRecoveries().raiseLimit(window.limitIndex() + 1).encode(writer);
     window = IndexWindow.decode(new ByteReader(writer.toByteArray()));
 
-    assertThat(window.keepsEarlierRecord(new LogPosition(1, 10))).isTrue();
-    assertThat(window.keepsEarlierRecord(new LogPosition(1, 11))).isFalse();
-    assertThat(window.keepsEarlierRecord(new LogPosition(5, SIZE + 20))).isTrue();
-    assertThat(window.keepsEarlierRecord(new LogPosition(5, SIZE + 21))).isFalse();
-    assertThat(window.keepsEarlierRecord(new LogPosition(0, 10))).isFalse();
+    assertThat(window.keepsEarlierRecord(1, 10)).isTrue();
+    assertThat(window.keepsEarlierRecord(1, 11)).isFalse();
+    assertThat(window.keepsEarlierRecord(5, SIZE + 20)).isTrue();
+    assertThat(window.keepsEarlierRecord(5, SIZE + 21)).isFalse();
+    assertThat(window.keepsEarlierRecord(0, 10)).isFalse();
   }
 
   @Test
@@ -129,9 +129,9 @@ class IndexWindowTest {
     IndexWindow unknown = IndexWindow.create(SIZE);
     IndexWindow window = recoverByForce(unknown, /* forciblyRecovered= */ true);
 
-    assertThat(unknown.keepsEarlierRecord(new LogPosition(1, 10))).isFalse();
-    assertThat(window.keepsEarlierRecord(new LogPosition(1, 10))).isFalse();
-    assertThat(window.keepsEarlierRecord(new LogPosition(5, SIZE + 20))).isTrue();
+    assertThat(unknown.keepsEarlierRecord(1, 10)).isFalse();
+    assertThat(window.keepsEarlierRecord(1, 10)).isFalse();
+    assertThat(window.keepsEarlierRecord(5, SIZE + 20)).isTrue();
   }
 
   /** Recovers at epoch 6 from a log of epoch 5 that ends at {@code SIZE + 20}. */

@@ -11,6 +11,7 @@ import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.IndexRange;
 import io.tenure.protocol.handshake.Refusal;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.MalformedDataException;
@@ -239,9 +240,13 @@ final class PartitionFollower {
       case HISTORY_REPLACED -> {
         // A reader that has seen a lost record needs the older rows again, to undo it.
         PartitionConfig config = notice.config();
+        LogPosition lastRecord = position.getLastRecord();
         handleLostHistory(
             notice.value(),
-            config != null && config.window().keepsEarlierRecord(position.getLastRecord())
+            config != null
+                    && config
+                        .window()
+                        .keepsEarlierRecord(lastRecord.primaryEpoch(), lastRecord.index())
                 ? position.createFallbackStart()
                 : Position.UNRESOLVED_SNAPSHOT,
             "a restore or recovery replaced that history");
