@@ -6,6 +6,8 @@ Found by a model tester of [the kill of a session leader's group](lock_run_child
 
 **Fix.** If a listed process has exited, the check lists again and examines the new ones. After ten listings it assumes that the session has another member.
 
+**Failed attempt.** With `ProcessHandle.allProcesses`, 2 of 25 trials still failed. It reads each process's status, and silently omits one that has exited. The check now lists `/proc` itself.
+
 **Rejected.** Giving up at the first exited process would often lose the group's kill on a busy machine.
 
 **Test.** `SessionCheckTest.listsProcessesAgainAfterOneHasExited`.

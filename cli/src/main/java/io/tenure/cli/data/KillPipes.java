@@ -66,10 +66,7 @@ final class KillPipes implements AutoCloseable {
    * a group of its own session, so every later member of this one's group is its descendant.
    */
   static boolean isAloneInSession() {
-    return isAloneInSession(
-        ProcessHandle.current().pid(),
-        () -> ProcessHandle.allProcesses().map(ProcessHandle::pid).toList(),
-        Libc::getSessionId);
+    return isAloneInSession(ProcessHandle.current().pid(), KillPipes::listPids, Libc::getSessionId);
   }
 
   /**
@@ -98,6 +95,14 @@ final class KillPipes implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /** Unlike {@link ProcessHandle#allProcesses}, it keeps a process that exits meanwhile. */
+  private static List<Long> listPids() {
+    return Stream.of(Objects.requireNonNull(new File("/proc").list()))
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .map(Long::valueOf)
+        .toList();
   }
 
   /** Targets this process's group. It must have been {@link #isAloneInSession}. */
