@@ -20,7 +20,6 @@ caller got a lock in each partition at every probe.
 
 ## Still open
 
-A model tester of this fix found two gaps. No fix has been tried.
+A model tester of this fix found [a refusal of innocent callers](urgent_learner_blocks_all_callers.md), and one gap for which no fix has been tried.
 
-- `learner_still_exhausts_small_heap`: with 256 MiB, the node still exited in three runs of four, before it reached the limit. It did not with 512 MiB or 1 GiB. The limit counts only applied and staged rows, not the records, chunks and store batches of parallel catch-ups, which is the suspected cause.
-- `urgent_learner_blocks_all_callers`: the overdraft ends at 3/8 of the heap, but a needed learner may reach 9/16, so every share falls to 0. By reading, a cancelled snapshot also takes bytes off the overdraft that were never added to it.
+`learner_still_exhausts_small_heap`: with 256 MiB, the node still exited in three runs of four, before it reached the limit. It did not with 512 MiB or 1 GiB. The limit counts only applied and staged rows, not the records, chunks and store batches of parallel catch-ups, which is the suspected cause.

@@ -10,7 +10,7 @@ stream in the sum sends its output or is closed within 2 s, so a waiting stream 
 
 **Rejected.** Requiring `hasMemory()` would make a healthy reader of many partitions wait without an error under any lasting pressure.
 
-Holding back every backlog read was a regression, found by a model tester: 80 slow readers kept the sum above its limit, and a fast reader of their principal fell to 2 to 3 MB/s. Only that tester's script shows this.
+Holding back every backlog read was a regression, found by a model tester: 80 slow readers kept the sum above its limit, and a fast reader of their principal fell to 2 to 3 MB/s. `StalledFeedReaderTest.servesABacklogReaderBesideStalledOnesOfItsPrincipal` shows that.
 
 **Cost.** A healthy reader still takes turns with the stalled streams of its own principal.
 

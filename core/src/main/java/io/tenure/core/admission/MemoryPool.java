@@ -136,7 +136,7 @@ public final class MemoryPool {
 
   private void addOverdraft(long byteCount) {
     long unusedBytes =
-        Math.min(usedBytes, MAX_LEARNER_BYTES)
+        Math.min(usedBytes, MAX_URGENT_LEARNER_BYTES)
             - overdraftBytes
             - (long) (capacityBytes * OVERDRAFT_FRACTION);
     overdraftBytes = Math.max(0, overdraftBytes + Math.min(byteCount, Math.max(0, unusedBytes)));

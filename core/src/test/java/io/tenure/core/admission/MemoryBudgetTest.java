@@ -32,6 +32,16 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void servesASmallCallerBesideTheLargestUrgentLearner() {
+    MemoryPool pool = new MemoryPool("retained_memory", Runtime.getRuntime().maxMemory() / 16 * 5);
+    MemoryAccount replicas = pool.createAccount("");
+
+    pool.runWithOverdraft(() -> pool.addBytes(replicas, MemoryPool.MAX_URGENT_LEARNER_BYTES));
+
+    assertThat(pool.createAccount("app").canCharge(CHUNK_BYTES)).isTrue();
+  }
+
+  @Test
   void leavesRoomForASmallCallerAfterManyGreedyOnes() {
     for (int count = 0; count < 500; count++) {
       fillAccount(createAccount("app"));

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.ClientOptions;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
+import io.tenure.core.admission.MemoryPool;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,32 @@ class StalledFeedReaderTest {
             .isTrue();
       }
     }
+  }
+
+  @Test
+  void servesABacklogReaderBesideStalledOnesOfItsPrincipal() {
+    int valueCount = 200;
+    SimulatedClient client = cluster.connectClient();
+    for (int count = 0; count < valueCount; count++) {
+      cluster.awaitResult(client.getApi().putAsync("key", Arrays.copyOf(createValue(), 100_000)));
+    }
+    MemoryPool buffers = cluster.getPrimary(0).getAdmission().memory().getBuffers();
+    SimulatedClient readers = cluster.connectClient();
+    for (int count = 0; count < READER_COUNT; count++) {
+      cluster.awaitResult(readers.getApi().openFeedAsync(FeedOptions.fromEarliest()));
+    }
+    readers.pause();
+    cluster.runUntil(buffers::isUnderPressure);
+    cluster.runFor(ofMillis(200));
+
+    FeedReader reader =
+        cluster.awaitResult(client.getApi().openFeedAsync(FeedOptions.fromEarliest()));
+
+    for (int changeCount = 0; changeCount < 10; ) {
+      changeCount +=
+          cluster.awaitResult(reader.pollAsync(ofMillis(500))).orElseThrow().changes().size();
+    }
+    assertThat(buffers.isUnderPressure()).isTrue();
   }
 
   private void openStalledReaders(ClientOptions readerOptions) {
