@@ -26,6 +26,11 @@ public final class PartitionClock {
     return running ? (nowNanos + offsetNanos) / 1000 : 0;
   }
 
+  /** Returns the saved sample's time less its node clock. */
+  long getSavedOffsetNanos() {
+    return savedOffsetNanos;
+  }
+
   /** Raises the time to {@code timeMicros} if that is later, and returns the gain in µs. */
   public long raiseTime(long timeMicros, long nowNanos) {
     long gainMicros = timeMicros - getTimeMicros(nowNanos);

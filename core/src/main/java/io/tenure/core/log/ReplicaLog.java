@@ -36,6 +36,9 @@ public final class ReplicaLog {
   /** The commit index at each reduction of the time that is not durable yet, oldest first. */
   private final ArrayDeque<Long> applyLimits = new ArrayDeque<>(0);
 
+  /** The saved offset of the clock before each of those reductions. */
+  private final ArrayDeque<Long> replacedOffsetsNanos = new ArrayDeque<>(0);
+
   private RecordQueue tail = new RecordQueue();
   private IndexGaps tailGaps = new IndexGaps();
   private Listener listener = new Listener() {};
@@ -102,15 +105,31 @@ public final class ReplicaLog {
    * until then: the state is flushed independently, and an acknowledgement allows a join.
    */
   public void replaceTime(long timeMicros, long nowNanos) {
+    long savedOffsetNanos = clock.getSavedOffsetNanos();
     if (clock.replaceTime(timeMicros, nowNanos)) {
+      replacedOffsetsNanos.addLast(savedOffsetNanos);
       applyLimits.addLast(commitIndex);
       store.requestSync(
           () -> {
+            replacedOffsetsNanos.removeFirst();
             applyLimits.removeFirst();
             applyCommittedRecords();
             listener.onSynced();
           });
     }
+  }
+
+  /** Returns the highest time that a copy of the store since its last sync would show now. */
+  public long getMaxRestorableTimeMicros(long nowNanos) {
+    long maxTimeMicros = clock.getTimeMicros(nowNanos);
+    for (long offsetNanos : replacedOffsetsNanos) {
+      maxTimeMicros = Math.max(maxTimeMicros, (nowNanos + offsetNanos) / 1000);
+    }
+    return maxTimeMicros;
+  }
+
+  public long getSyncedCounterSequence() {
+    return store.getSyncedCounter().sequence();
   }
 
   /** Returns the synced index, or less while a reduction of the time is not durable. */

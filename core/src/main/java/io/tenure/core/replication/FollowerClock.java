@@ -16,6 +16,9 @@ final class FollowerClock {
    */
   private static final long MAX_JOIN_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
+  /** Covers the drift during a slow sync, which would otherwise prevent every join. */
+  private static final long MAX_STORED_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
+
   private long replacementCount;
   private long replacementNanos;
   private boolean replacementDue = true;
@@ -46,6 +49,13 @@ final class FollowerClock {
     return !replacementDue
         && acknowledgement.replacementCount() == replacementCount
         && nowNanos - replacementNanos <= intervalNanos;
+  }
+
+  /** Returns whether a copy of the follower's store with its reported counter may be ahead. */
+  static boolean isStoredTimeAhead(Acknowledgement acknowledgement, long primaryTimeMicros) {
+    Acknowledgement.StoredTime storedTime = acknowledgement.storedTime();
+    return storedTime != null
+        && storedTime.maxTimeMicros() - primaryTimeMicros > MAX_STORED_LEAD_MICROS;
   }
 
   /**

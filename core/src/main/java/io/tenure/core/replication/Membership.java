@@ -8,8 +8,10 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -343,11 +345,26 @@ public final class Membership {
             proposedPrimary,
             List.copyOf(inSync),
             computeLimitIndex(),
-            inSync.stream().allMatch(this::hasSyncedEpochStart));
+            inSync.stream().allMatch(this::hasSyncedEpochStart),
+            collectJoinCounters(inSync));
     proposal = submitted;
     updateRequiredStreams();
     listener.onProposed(submitted);
     return true;
+  }
+
+  /** The managers commit these with the join, and then detect a copy with a higher time (R19). */
+  private Map<Member, Long> collectJoinCounters(List<Member> inSync) {
+    Map<Member, Long> sequencesByMember = new HashMap<>();
+    for (FollowerStream stream : streams) {
+      Acknowledgement acknowledgement = stream.getLastAcknowledgement();
+      Acknowledgement.StoredTime storedTime =
+          acknowledgement == null ? null : acknowledgement.storedTime();
+      if (storedTime != null && !isInSync(stream) && inSync.contains(stream.getMember())) {
+        sequencesByMember.put(stream.getMember(), storedTime.counterSequence());
+      }
+    }
+    return sequencesByMember;
   }
 
   private boolean hasSyncedEpochStart(Member member) {

@@ -291,7 +291,11 @@ public final class Replica implements ReplicaLog.Listener {
         nowNanos,
         replacementCount,
         appendTimeMicros,
-        appendSample.createProof(log.getClock().getTimeMicros(nowNanos), nowNanos));
+        appendSample.createProof(log.getClock().getTimeMicros(nowNanos), nowNanos),
+        secondary == null || secondary.isListed()
+            ? null
+            : new Acknowledgement.StoredTime(
+                log.getSyncedCounterSequence(), log.getMaxRestorableTimeMicros(nowNanos)));
   }
 
   AppendSample getAppendSample() {

@@ -166,6 +166,7 @@ final class ReplicaFixture {
             0,
             replacementCountsByNodeId.getOrDefault(nodeId, 0L),
             append.timeMicros(),
+            null,
             null));
   }
 

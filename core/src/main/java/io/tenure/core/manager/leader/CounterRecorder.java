@@ -17,6 +17,7 @@ final class CounterRecorder {
 
   private final ClusterState state;
   private final NodeLinks links;
+  private final List<CounterReport> joinCounters = new ArrayList<>();
   private long lastEntryNanos;
 
   CounterRecorder(ClusterState state, NodeLinks links, long nowNanos) {
@@ -30,9 +31,19 @@ final class CounterRecorder {
     return nowNanos - lastEntryNanos >= STORE_INTERVAL_NANOS && !listUnstoredCounters().isEmpty();
   }
 
+  /** Adds a counter that a primary has relayed to the next entry, which holds its proposal. */
+  void addJoinCounter(CounterReport report) {
+    if (new StoreRules(state).raisesCounter(report)) {
+      joinCounters.add(report);
+    }
+  }
+
   List<CounterReport> takeCountersForEntry(long nowNanos) {
     lastEntryNanos = nowNanos;
-    return listUnstoredCounters();
+    List<CounterReport> reports = listUnstoredCounters();
+    reports.addAll(joinCounters);
+    joinCounters.clear();
+    return reports;
   }
 
   private List<CounterReport> listUnstoredCounters() {

@@ -250,9 +250,17 @@ public final class Leader {
       return;
     }
     pendingProposalEpochs[partition] = baseEpoch;
+    for (CounterReport report : proposal.getJoinCountersList()) {
+      if (config.assigned().contains(report.getNodeId())) {
+        counters.addJoinCounter(report);
+      }
+    }
     queue.submitChange(
         Change.newBuilder()
-            .setProposal(proposal.toBuilder().setProposer(ManagerMessages.toMemberId(proposer))),
+            .setProposal(
+                proposal.toBuilder()
+                    .clearJoinCounters()
+                    .setProposer(ManagerMessages.toMemberId(proposer))),
         _ -> {
           if (pendingProposalEpochs[partition] == baseEpoch) {
             pendingProposalEpochs[partition] = 0;

@@ -8,6 +8,7 @@ import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.RevocationSets;
 import io.tenure.core.manager.proto.AttachReply;
 import io.tenure.core.manager.proto.AttachRequest;
+import io.tenure.core.manager.proto.CounterReport;
 import io.tenure.core.manager.proto.Heartbeat;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.NodeProcess;
@@ -19,6 +20,7 @@ import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
@@ -34,6 +36,7 @@ import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -160,9 +163,26 @@ public final class NetworkManagerLink implements ManagerLink {
             .setBaseEpoch(proposal.baseEpoch())
             .setPrimary(ManagerMessages.toMemberId(proposal.primary()))
             .addAllInSync(proposal.inSync().stream().map(ManagerMessages::toMemberId).toList())
+            .addAllJoinCounters(listJoinCounters(proposal))
             .build());
     sentProposals.clear(proposal.partition());
     deferHeartbeat();
+  }
+
+  private static List<CounterReport> listJoinCounters(Proposal proposal) {
+    List<CounterReport> reports = new ArrayList<>();
+    for (Member member : proposal.inSync()) {
+      Long sequence = proposal.joinCounterSequences().get(member);
+      if (sequence != null) {
+        StoreCounter counter = new StoreCounter(member.incarnation(), sequence);
+        reports.add(
+            CounterReport.newBuilder()
+                .setNodeId(member.nodeId())
+                .setCounter(ManagerMessages.toJournalCounter(counter))
+                .build());
+      }
+    }
+    return reports;
   }
 
   @Override

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param appendTimeMicros the primary's time in the last append that the follower has received
  * @param timeProof null unless the follower's partition time has missed a freeze. It is encoded
  *     last and only if present, so an earlier version ignores it.
+ * @param storedTime null from a listed follower or an earlier version. It follows {@code
+ *     timeProof}, which is then encoded as zeros if absent.
  */
 public record Acknowledgement(
     int partition,
@@ -28,9 +30,11 @@ public record Acknowledgement(
     long clockNanos,
     long replacementCount,
     long appendTimeMicros,
-    @Nullable TimeProof timeProof)
+    @Nullable TimeProof timeProof,
+    @Nullable StoredTime storedTime)
     implements Message {
   private static final Status[] STATUSES = Status.values();
+  private static final TimeProof EMPTY_PROOF = new TimeProof(0, 0, 0);
 
   /** The meaning of {@code index}. The ordinal is the wire value. */
   public enum Status {
@@ -47,6 +51,12 @@ public record Acknowledgement(
    * show at least {@code provenMicros} had it kept running since then (R11).
    */
   public record TimeProof(long primaryEpoch, long index, long provenMicros) {}
+
+  /**
+   * The follower's journal has synced {@code counterSequence} (R19), and no copy with at least that
+   * counter would restore a time above {@code maxTimeMicros} now (R11).
+   */
+  public record StoredTime(long counterSequence, long maxTimeMicros) {}
 
   /** Returns the follower's partition time at a later reading of its node clock. */
   public long extrapolateTimeMicros(long laterClockNanos) {
@@ -70,10 +80,15 @@ public record Acknowledgement(
     writer.writeLong(clockNanos);
     writer.writeVarLong(replacementCount);
     writer.writeVarLong(appendTimeMicros);
-    if (timeProof != null) {
-      writer.writeVarLong(timeProof.primaryEpoch);
-      writer.writeVarLong(timeProof.index);
-      writer.writeVarLong(timeProof.provenMicros);
+    if (timeProof != null || storedTime != null) {
+      TimeProof proof = timeProof == null ? EMPTY_PROOF : timeProof;
+      writer.writeVarLong(proof.primaryEpoch);
+      writer.writeVarLong(proof.index);
+      writer.writeVarLong(proof.provenMicros);
+    }
+    if (storedTime != null) {
+      writer.writeVarLong(storedTime.counterSequence);
+      writer.writeVarLong(storedTime.maxTimeMicros);
     }
   }
 
@@ -89,8 +104,15 @@ public record Acknowledgement(
         reader.readLong(),
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.getRemaining() == 0 ? null : decodeTimeProof(reader),
         reader.getRemaining() == 0
             ? null
-            : new TimeProof(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
+            : new StoredTime(reader.readVarLong(), reader.readVarLong()));
+  }
+
+  private static @Nullable TimeProof decodeTimeProof(ByteReader reader) {
+    TimeProof proof =
+        new TimeProof(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    return proof.equals(EMPTY_PROOF) ? null : proof;
   }
 }

@@ -77,7 +77,7 @@ class MessageCodecTest {
             Append::decode),
         new Example(
             new Acknowledgement(
-                4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98, null),
+                4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98, null, null),
             Acknowledgement::decode),
         new Example(
             new Acknowledgement(
@@ -91,7 +91,23 @@ class MessageCodecTest {
                 -5,
                 2,
                 98,
-                new Acknowledgement.TimeProof(6, 10, 500)),
+                new Acknowledgement.TimeProof(6, 10, 500),
+                null),
+            Acknowledgement::decode),
+        new Example(
+            new Acknowledgement(
+                1,
+                9,
+                7,
+                300,
+                Acknowledgement.Status.SYNCED,
+                11,
+                99,
+                -5,
+                2,
+                98,
+                null,
+                new Acknowledgement.StoredTime(12, 400)),
             Acknowledgement::decode),
         new Example(
             new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE, 0), Pong::decode),

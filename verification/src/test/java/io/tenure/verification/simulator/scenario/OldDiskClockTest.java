@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.LockOptions;
+import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
@@ -59,6 +60,36 @@ class OldDiskClockTest extends ScriptedPartition {
         });
   }
 
+  /** No heartbeat of C follows the copy, so only the join can commit a higher counter. */
+  @Test
+  void keepsLeaseWhenCopyFromJustBeforeJoinReturns() {
+    commitWrite();
+    FrameRules.Rule heldAppends = evictNodeC();
+    freezeMembers();
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedServer.Backup copy = takeRecentCopy(nodeC);
+    heldAppends.remove();
+    cluster.runUntil(() -> getConfig().inSync().size() == 3);
+    assertLeaseSurvivesRestart(copy, () -> {});
+  }
+
+  /** Until that sync, the counter of C is also that of a copy with the higher time. */
+  @Test
+  void admitsNoIdleLearnerUntilItsLoweredTimeIsSynced() {
+    commitWrite();
+    cluster.runFor(Duration.ofSeconds(2));
+    FrameRules.Rule heldAppends = evictNodeC();
+    freezeMembers();
+    cluster.runFor(Duration.ofSeconds(3));
+    nodeC.getDisk().setSyncStuck(true);
+    heldAppends.remove();
+    cluster.runFor(Duration.ofMillis(500));
+    assertJoinCount(nodeA, 0);
+
+    nodeC.getDisk().setSyncStuck(false);
+    assertJoinCount(nodeA, 1);
+  }
+
   private void freezeMembers() {
     List<SimulatedHost> hosts = new ArrayList<>(List.of(nodeA, nodeB));
     hosts.addAll(cluster.getManagers());
@@ -78,6 +109,10 @@ class OldDiskClockTest extends ScriptedPartition {
     startNodes(nodeC);
     cluster.awaitHealthy();
     cluster.runFor(Duration.ofSeconds(3));
+    assertLeaseSurvivesRestart(store, afterReturn);
+  }
+
+  private void assertLeaseSurvivesRestart(SimulatedServer.Backup store, Runnable afterReturn) {
     cluster.awaitResult(client.acquireLockAsync("lock", LockOptions.ttl(PERIOD).withoutRenewal()));
     long grantNanos = cluster.getNanos();
 

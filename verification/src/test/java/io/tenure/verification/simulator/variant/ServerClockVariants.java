@@ -34,6 +34,14 @@ final class ServerClockVariants {
             .replaceSource(
                 "core.node.Node", "log.lowerTimeToLastRecord(context.loop().getNanos());", ""),
         new BrokenVariant(
+                "A join commits no counter",
+                "OldDiskClockTest.keepsLeaseWhenCopyFromJustBeforeJoinReturns")
+            .replaceSource("core.manager.leader.Leader", "counters.addJoinCounter(report);", ""),
+        new BrokenVariant(
+                "An idle learner joins before its lowered time is synced",
+                "OldDiskClockTest.admitsNoIdleLearnerUntilItsLoweredTimeIsSynced")
+            .replaceSource("core.log.ReplicaLog", "(nowNanos + offsetNanos) / 1000", "0"),
+        new BrokenVariant(
                 "Missed time raises the clock",
                 "MissedTimeTest.endsOlderLeaseOnTimeAndNewerOneNotEarly")
             .replaceSource(
@@ -133,11 +141,13 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A replica joins before its lowered time is synced",
                 "PartitionClockRulesTest.admitsNoLearnerUntilItsLoweredTimeIsDurable")
-            .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()"),
+            .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()")
+            .replaceSource("core.log.ReplicaLog", "(nowNanos + offsetNanos) / 1000", "0"),
         new BrokenVariant(
                 "A replica joins before the time that a commit lowered is synced",
                 "PartitionClockRulesTest.ignoresSavedTimeOfLearnerWhoseTimeDroppedAfterOrderedReplacement")
-            .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()"),
+            .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()")
+            .replaceSource("core.log.ReplicaLog", "(nowNanos + offsetNanos) / 1000", "0"),
         new BrokenVariant(
                 "A start at a time trusts the retention setting",
                 "FeedTimeTest.refusesTimeOfDeletedHistoryAfterRetentionIsRaised")
