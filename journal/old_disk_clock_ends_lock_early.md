@@ -17,6 +17,20 @@ It also misses a copy that is itself promoted.
 The simulator had relied on that time. In seed 15,124,179 an old copy was promoted, the only intact member had lost power, and a lease was 1 s late. `LeasesExpireOnTime` and the recorded outages now treat
 a promoted old copy like a promoted replica that lost power. The invariant still excuses nothing if an intact member that kept power resumes with it.
 
-**What remains.** A copy that is so recent that R19 cannot detect it keeps its time. The node must have lowered its time and joined within that interval of at most 2 s. I did not try to show that.
-
 **Tests.** `OldDiskClockTest`, with a broken variant. Three of its four cases fail without the fix. With a power outage instead of the freeze, the committed epoch-start record already replaces the copy's time.
+
+## A copy that the counter did not detect
+
+**Shown** by the model that fixed it. C kept running as a learner through the freeze, and was copied just before it lowered its time and joined. No later heartbeat of C reached the managers, so the copy counted as intact.
+In the simulator a lease of 30 s ended after 0.5 s. On real processes, with C cut off from the manager, a second caller got the lock 19.8 s early.
+
+**Fix.** A learner's acknowledgement carries its synced counter, and the highest time that a copy with that counter would restore. The primary proposes the join only if that time is not ahead, and puts the counter into the
+proposal. The leader commits it in the same entry. So every copy with a higher time is an old copy from the moment that C is listed, also if C cannot reach the managers. No rule of the managers' log changes.
+
+I rejected a wait for the learner's own heartbeat: it would delay the join that unblocks a partition, and prevent it while the learner is cut off from the managers.
+
+**Cost.** A learner whose time was ahead joins one sync later. The learner, the primary and the manager leader must all be upgraded.
+
+**What remains.** The primary tolerates a lead of 10 ms, because the drift during a slow sync could otherwise prevent every join. An undetected copy can therefore be that far ahead. The Java client reports a loss 25 ms before its deadline.
+
+**Tests.** `keepsLeaseWhenCopyFromJustBeforeJoinReturns` and `admitsNoIdleLearnerUntilItsLoweredTimeIsSynced`, each with a broken variant. The new check also stops the two older variants that acknowledge before the lower time is synced, so they now disable both.
