@@ -232,6 +232,17 @@ final class DamageDetectionTest {
     node.openStore();
     assertThat(node.readRecords(0, 3)).isSubsetOf(replacements);
     assertThat(node.store.getFirstIndex(0)).isEqualTo(4);
+    // A peer gets the record before the gap, but not those that the lost files replaced.
+    assertThat(readIntactRecords(1)).containsExactly(records.getFirst());
+    assertThat(readIntactRecords(2)).isEmpty();
+    assertThat(readIntactRecords(3)).isEmpty();
+  }
+
+  private List<LogRecord> readIntactRecords(long toIndex) {
+    List<List<LogRecord>> results = new ArrayList<>();
+    node.store.readIntactBackward(0, toIndex, 1 << 20, results::add);
+    node.simulation.runUntil(() -> !results.isEmpty(), SimulatedStore.TIMEOUT);
+    return results.getFirst();
   }
 
   @Test

@@ -171,6 +171,11 @@ public final class SimulatedNode extends SimulatedServer {
     return getAssembly().logStore().getFirstIndex(partition);
   }
 
+  /** Returns the first index for a new reader of the earliest record, and defers deletions. */
+  public long reserveEarliestIndex(int partition) {
+    return getAssembly().logStore().reserveEarliestIndex(partition);
+  }
+
   public boolean mayLackHistory(int partition) {
     return getAssembly().logStore().mayLackHistory(partition);
   }

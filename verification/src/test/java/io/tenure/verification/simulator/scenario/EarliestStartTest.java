@@ -70,6 +70,9 @@ class EarliestStartTest extends FeedScenario {
     SimulatedNode node = cluster.getPrimary(0);
     node.setFreeBytes(2 * cluster.getSpec().nodeSettings.diskReserveBytes + 30 * VALUE_BYTES);
     cluster.runFor(ofSeconds(5));
+    assertThat(node.reserveEarliestIndex(0))
+        .as("the first index after the files whose deletion is deferred")
+        .isGreaterThan(1);
     node.setFreeBytes(1L << 30);
     cluster.runFor(ofSeconds(110));
 
