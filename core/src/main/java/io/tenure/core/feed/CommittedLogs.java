@@ -32,6 +32,9 @@ public interface CommittedLogs {
    */
   boolean isCurrent(int partition);
 
+  /** Returns whether a running peer may still supply records that this node's replica lacks. */
+  boolean isRepairingHistory(int partition);
+
   /**
    * Gives {@code callback} an index that covers every change acknowledged before this call, or -1
    * if this node is not, or stops being, the serving primary. It may run during the call.

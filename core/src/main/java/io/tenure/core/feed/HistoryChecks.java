@@ -42,7 +42,13 @@ final class HistoryChecks {
           0,
           config.forciblyRecovered() ? config : null);
     } else if (afterIndex < firstIndex - 1) {
-      return createMissingNotice(partition, firstIndex);
+      if (!isRepairingGap(partition)) {
+        return createMissingNotice(partition, firstIndex);
+      }
+      long intactIndex = store.getFirstIntactIndex(partition);
+      return afterIndex < intactIndex - 1
+          ? createMissingNotice(partition, intactIndex)
+          : createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
     } else if (!isCurrent(partition)) {
       return createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
     }
@@ -88,8 +94,25 @@ final class HistoryChecks {
         && logs.getAppliedIndex(partition) >= config.generationIndex();
   }
 
+  /**
+   * Returns whether this replica has intact records before its first index, which are retained
+   * again if the running repair succeeds.
+   */
+  boolean isRepairingGap(int partition) {
+    return logs.isRepairingHistory(partition)
+        && store.getFirstIntactIndex(partition) < store.getFirstIndex(partition);
+  }
+
+  /** Returns whether a running repair may restore the missing records after {@code afterIndex}. */
+  boolean awaitsRepair(int partition, long afterIndex) {
+    return isRepairingGap(partition) && afterIndex >= store.getFirstIntactIndex(partition) - 1;
+  }
+
+  /** Returns the notice that ends a subscription whose next record is not retained. */
   FeedNotice createMissingNotice(int partition) {
-    return createMissingNotice(partition, store.getFirstIndex(partition));
+    return isRepairingGap(partition)
+        ? createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0)
+        : createMissingNotice(partition, store.getFirstIndex(partition));
   }
 
   private FeedNotice createMissingNotice(int partition, long firstIndex) {

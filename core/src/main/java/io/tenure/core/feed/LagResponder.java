@@ -107,7 +107,9 @@ final class LagResponder {
       return LagReply.Status.HISTORY_REPLACED;
     }
     if (request.afterIndex() < store.getFirstIndex(partition) - 1) {
-      return LagReply.Status.HISTORY_MISSING;
+      return history.awaitsRepair(partition, request.afterIndex())
+          ? LagReply.Status.NOT_CURRENT
+          : LagReply.Status.HISTORY_MISSING;
     }
     return logs.isCurrent(partition) ? LagReply.Status.RETAINED : LagReply.Status.NOT_CURRENT;
   }

@@ -77,6 +77,10 @@ final class TimeSearch {
     private final int partition;
     private final long wallMillis;
     private final PartitionConfig config;
+
+    /** Whether the search omits intact records, which may be retained again before it ends. */
+    private final boolean startedDuringRepair;
+
     private long lowIndex;
     private long lowEpoch;
     private long highIndex;
@@ -88,6 +92,7 @@ final class TimeSearch {
       this.partition = partition;
       this.wallMillis = wallMillis;
       config = Objects.requireNonNull(logs.getMap().findConfig(partition));
+      startedDuringRepair = history.isRepairingGap(partition);
       lowIndex = Math.max(store.getFirstIndex(partition) - 1, config.generationIndex());
       highIndex = logs.getAppliedIndex(partition);
       long newestMissingMillis =
@@ -174,6 +179,9 @@ final class TimeSearch {
     private FeedNotice createAnswer() {
       if (covered) {
         return new FeedNotice(partition, FeedNotice.Kind.TIME_FOUND, lowIndex, lowEpoch, null);
+      }
+      if (startedDuringRepair || history.isRepairingGap(partition)) {
+        return HistoryChecks.createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
       }
       FeedNotice.Kind kind =
           lowIndex == config.generationIndex()

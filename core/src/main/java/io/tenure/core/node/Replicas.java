@@ -305,6 +305,12 @@ public final class Replicas implements CommittedLogs {
   }
 
   @Override
+  public boolean isRepairingHistory(int partition) {
+    Replica replica = replicasByPartition[partition];
+    return replica != null && replica.getTransfer().isRepairingHistory();
+  }
+
+  @Override
   public boolean isCurrent(int partition) {
     Replica replica = replicasByPartition[partition];
     if (replica == null

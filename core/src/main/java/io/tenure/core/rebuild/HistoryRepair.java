@@ -97,6 +97,16 @@ final class HistoryRepair {
         && !exhaustedSources.contains(source);
   }
 
+  /** Returns whether a running node has yet to answer that it has no older record. */
+  boolean hasRunningNeededSource() {
+    PartitionConfig config = map.findConfig(partition);
+    // The next continueSearch discards the answers that precede a new loss.
+    if (config == null || store.getFirstIndex(partition) > firstIndex) {
+      return mayLackHistory();
+    }
+    return listSources(config).stream().filter(map::isRunning).anyMatch(this::isNeededSource);
+  }
+
   /** Starts a new search at once, even without capacity: it may displace older history. */
   void restartSearch() {
     resetSearch();
@@ -153,6 +163,10 @@ final class HistoryRepair {
   void handleChunkStored(Member source) {
     firstIndex = Math.min(firstIndex, store.getFirstIndex(partition));
     exhaustedSources.remove(source);
+    if (store.getFirstIntactIndex(partition) < store.getFirstIndex(partition)) {
+      // A source that lacks the end of this gap may have its start.
+      exhaustedSources.clear();
+    }
     verified = false;
     limitedBySpace = false;
   }
@@ -210,12 +224,15 @@ final class HistoryRepair {
         exhaustedSources.clear();
       }
     }
-    sources =
-        config.assigned().stream()
-            .filter(nodeId -> nodeId != self.nodeId())
-            .map(nodeId -> map.getNode(nodeId).toMember())
-            .toList();
+    sources = listSources(config);
     exhaustedSources.retainAll(sources);
+  }
+
+  private List<Member> listSources(PartitionConfig config) {
+    return config.assigned().stream()
+        .filter(nodeId -> nodeId != self.nodeId())
+        .map(nodeId -> map.getNode(nodeId).toMember())
+        .toList();
   }
 
   private List<Member> listSourcesToRecheck() {

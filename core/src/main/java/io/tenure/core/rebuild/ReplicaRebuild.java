@@ -251,6 +251,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
+  public boolean isRepairingHistory() {
+    return history.hasRunningNeededSource();
+  }
+
+  @Override
   public void restoreHistory() {
     history.restartSearch();
   }

@@ -52,6 +52,9 @@ public interface ReplicaTransfer {
   /** Returns whether {@code member} may hold history that this replica has yet to copy. */
   boolean isHistorySource(Member member);
 
+  /** Returns whether a running node may hold history that this replica has yet to copy. */
+  boolean isRepairingHistory();
+
   /** Copies the history that this replica has dropped because of damage. */
   void restoreHistory();
 }

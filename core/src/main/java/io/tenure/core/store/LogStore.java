@@ -64,6 +64,12 @@ public interface LogStore {
   long getFirstIndex(int partition);
 
   /**
+   * Like {@link #getFirstIndex}, but includes the records before damage that awaits its repair or
+   * copy. The store may lack some of the records between the two indexes.
+   */
+  long getFirstIntactIndex(int partition);
+
+  /**
    * Returns the first index for a new reader of the earliest record, and defers the deletion of the
    * records from there. It is {@link #getFirstIndex}, unless that record is past the retention and
    * kept only for an earlier reader.

@@ -162,6 +162,11 @@ final class ArchiveIndex {
     }
   }
 
+  /** Returns the lowest index that an extent holds, or {@link Long#MAX_VALUE}. */
+  long getFirstIndex() {
+    return extents.isEmpty() ? Long.MAX_VALUE : extents.getFirst().firstIndex;
+  }
+
   boolean hasIndex(long index) {
     int count = countStartingBefore(index + 1);
     return count > 0 && extents.get(count - 1).lastIndex >= index;

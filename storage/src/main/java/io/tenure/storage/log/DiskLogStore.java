@@ -215,6 +215,12 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public long getFirstIntactIndex(int partition) {
+    PartitionLog log = table.findLog(partition);
+    return log == null ? 1 : Math.min(log.getFirstIndex(), log.archiveIndex.getFirstIndex());
+  }
+
+  @Override
   public long reserveEarliestIndex(int partition) {
     return Math.max(getFirstIndex(partition), retention.deferDeletions(partition) + 1);
   }

@@ -163,6 +163,11 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public long getFirstIntactIndex(int partition) {
+    return store.getFirstIntactIndex(partition);
+  }
+
+  @Override
   public long getFirstIndex(int partition) {
     long firstIndex = store.getFirstIndex(partition);
     monitor.getCommittedLog(partition).recordFirstRetainedIndex(firstIndex);

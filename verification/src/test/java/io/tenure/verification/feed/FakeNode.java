@@ -198,6 +198,11 @@ final class FakeNode implements CommittedLogs {
   }
 
   @Override
+  public boolean isRepairingHistory(int partition) {
+    return false;
+  }
+
+  @Override
   public boolean isCurrent(int partition) {
     return current;
   }

@@ -84,7 +84,7 @@ abstract class FeedScenario {
         Duration.ofMinutes(5));
   }
 
-  private static CompletableFuture<Boolean> drainReader(FeedReader reader, List<Change> changes) {
+  static CompletableFuture<Boolean> drainReader(FeedReader reader, List<Change> changes) {
     return reader
         .pollAsync(POLL_TIMEOUT)
         .thenCompose(

@@ -1,0 +1,132 @@
+package io.tenure.verification.simulator.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Change;
+import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.TenureException;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reader waits for the repair of lost archive files only while that repair can succeed. */
+class ArchiveRepairFeedTest extends FeedScenario {
+  private static final Instant START_TIME = Instant.EPOCH.plusSeconds(1);
+
+  private final List<String> keys = new ArrayList<>();
+  private final FeedCursor start;
+
+  ArchiveRepairFeedTest() {
+    cluster.getSpec().nodeSettings.retention = Duration.ofHours(1);
+    start = resolveStart(FeedOptions.fromLatest());
+    for (int index = 0; index < 60; index++) {
+      keys.add("key-" + index);
+      cluster.awaitResult(client.putAsync(keys.getLast(), new byte[2_000]));
+    }
+    cluster.runFor(ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cursor", "snapshot if expired", "earliest", "time"})
+  void deliversEveryChangeAfterRepairOfDifferentFiles(String startKind) throws IOException {
+    FrameRules.Rule rule = holdTransfers();
+    restartWithoutFiles(1, 2, 3);
+    FeedOptions options =
+        switch (startKind) {
+          case "cursor" -> FeedOptions.from(start);
+          case "snapshot if expired" -> FeedOptions.from(start).snapshotIfExpired();
+          case "earliest" -> FeedOptions.fromEarliest();
+          default -> FeedOptions.fromTime(START_TIME);
+        };
+    List<Change> changes = new ArrayList<>();
+    CompletableFuture<?> read = startRead(options, changes);
+    cluster.runFor(ofSeconds(4));
+    assertThat(cluster.getNodes()).allMatch(node -> node.getFirstRetainedIndex(0) > 1);
+    assertThat(read.isDone()).as("the read ended before the repair").isFalse();
+
+    rule.remove();
+    cluster.awaitResult(read);
+
+    assertThat(changes).extracting(Change::key).containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void expiresCursorIfAllReplicasLostSameFile() throws IOException {
+    restartWithoutFiles(2, 2, 2);
+    long startNanos = cluster.getNanos();
+
+    assertExpired(FeedOptions.from(start));
+    assertExpired(FeedOptions.fromTime(START_TIME));
+    assertThat(readChanges(FeedOptions.fromEarliest()))
+        .extracting(Change::key)
+        .doesNotContain(keys.getFirst())
+        .endsWith(keys.getLast());
+
+    assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(5));
+    // The replicas repeat their requests to each other, which must not delay a reader again.
+    holdTransfers();
+    cluster.runFor(ofSeconds(30));
+    assertExpired(FeedOptions.from(start));
+  }
+
+  @Test
+  void expiresCursorBeforeAllIntactRecordsWithoutWaitingForRepair() throws IOException {
+    holdTransfers();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : cluster.getNodes()) {
+      deleteFile(node, 1);
+    }
+    restartWithoutFiles(3, 3, 3);
+
+    assertExpired(FeedOptions.from(start));
+  }
+
+  @Test
+  void reportsUnavailableHistoryIfOnlyStoppedReplicaMayHaveFile() throws IOException {
+    cluster.getNodes().getLast().kill();
+    cluster.runFor(ofSeconds(10));
+    restartWithoutFiles(2, 2);
+
+    assertCode(
+        startRead(FeedOptions.from(start), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
+    assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
+  }
+
+  private CompletableFuture<?> startRead(FeedOptions options, List<Change> changes) {
+    return client
+        .openFeedAsync(options.untilCaughtUp())
+        .thenCompose(reader -> drainReader(reader, changes));
+  }
+
+  private FrameRules.Rule holdTransfers() {
+    return cluster.getFrameRules().holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_REQUEST);
+  }
+
+  /** Kills all nodes, and starts one for each element of {@code fileIds}, without that file. */
+  private void restartWithoutFiles(int... fileIds) throws IOException {
+    cluster.getNodes().stream().filter(SimulatedNode::isAlive).forEach(SimulatedNode::kill);
+    for (int nodeIndex = 0; nodeIndex < fileIds.length; nodeIndex++) {
+      SimulatedNode node = cluster.getNodes().get(nodeIndex);
+      deleteFile(node, fileIds[nodeIndex]);
+      node.start();
+    }
+    cluster.awaitResult(client.getAsync(keys.getFirst()));
+  }
+
+  private static void deleteFile(SimulatedNode node, int fileId) throws IOException {
+    String name = "archive-%010d".formatted(fileId);
+    assertThat(node.getMachine().getDirectory("journal").listFiles()).contains(name);
+    node.getMachine().getDirectory("journal").deleteFile(name);
+  }
+}
