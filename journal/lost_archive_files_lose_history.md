@@ -14,7 +14,7 @@ Every record was intact twice, but the oldest were dropped everywhere and a curs
 **Fix.** The base still moves to the last gap, and the ordinary history copy starts there. The records before it stay indexed if their epochs match, and are served to peers. When the copy reaches them, the base falls
 to the next gap. So a node also keeps history that no peer has. The intact blocks at the start of a damaged file are kept too. A running node reads all indexes again, because chains of blocks pass through the file.
 
-**Limits.** Until one replica has closed its gap, about a checkpoint later, a reader from before all three gaps gets `CURSOR_EXPIRED`; the same cursor works afterwards. Before a node has written its first manifest with epochs, it drops as before.
+**Limits.** A reader from before all three gaps [waits](cursor_expires_during_archive_repair.md) until one is closed. Before a node has written its first manifest with epochs, it drops as before.
 
 **Cost.** A few bytes per partition and primary epoch in the manifest. An earlier commit takes a repaired archive for damaged.
 
