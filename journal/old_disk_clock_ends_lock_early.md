@@ -6,7 +6,7 @@ A second caller got the lock up to 20.7 s before the first one's deadline.
 **Cause.** A listed node's time counts, because no reply was sent without its acknowledgement. That holds for the store that the member wrote. The copy had the clock sample from before C lowered its time to join.
 The check of the commit index missed it, because a restarted primary does not know its last commits. A volume that returns after the node has joined without it had the same effect.
 
-**Fix.** The reply to a registration tells the node whether its store is an old copy or another store has run since, and which listed incarnations it holds. Such a store falls back to the time of its last record,
+**Fix.** The reply to a registration tells the node whether its store is an old copy or another store has run since, and which listed incarnations it holds. Such a store falls back to the time of its last applied record,
 except in the partitions whose listed member it holds. That is synced with the new incarnation, so another restart does not bring the time back. A short start without the volume therefore loses no member's time.
 
 I rejected replacing the time of every restarted follower that lacks a record. After a power loss, the only replica that kept power often lacks an uncommitted one, so leases would be late by the outage.

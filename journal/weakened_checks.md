@@ -43,6 +43,7 @@ Seeds 15,121,000 to 15,121,299 and 15,122,000 to 15,122,899 passed, in a copy of
 | Check | What it can miss | Why |
 | --- | --- | --- |
 | `FrozenClocks.missesCommit` and `recordJoins` | Lateness in a campaign although an evicted replica kept the time | They bound the partition clock, which does lose that time. Whether one lease can make up for it depends on every reply about it. `MissedTimeTest.endsEveryLeaseAndKeyOnTimeAfterRandomFreeze` checks both bounds of leases and TTLs in true time instead, under no other fault |
+| `OutageRecorder`, after [a promotion on an old copy](old_disk_clock_ends_lock_early.md) | A TTL that is late by the time since that partition's last record, in any partition, although an intact member kept the time | Such a copy now gives up its time. A model reviewer found the same excuse in `LeasesExpireOnTime` justified, because an intact member cancels it there. The recorded outage has no such condition |
 | `FeedMatchesLog` under `retention_bytes` | A store that is over its limit, and omits more checkpointed files than it must | The check does not know which file holds a record |
 
 `StaleRouteTest` has the earlier trigger of `stale_route_gives_unknown_outcome`. One more case has no strict test yet: the recovery of 70 partitions within the default timeout.

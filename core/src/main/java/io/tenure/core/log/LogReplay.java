@@ -85,7 +85,7 @@ public final class LogReplay {
   private void readRecords(ReplicaLog log, RecoveredLog stored, long fromIndex) {
     if (fromIndex > stored.lastIndex()) {
       logs.getStore().markCommitted(log.getPartition(), log.getAppliedIndex());
-      log.raiseTimeToLastRecord(loop.getNanos());
+      log.raiseTimeToAppliedRecord(loop.getNanos());
       loop.execute(this::startNextPartition);
     } else if (logs.getStates().isBacklogged()) {
       loop.schedule(BACKLOG_RETRY_NANOS, () -> readRecords(log, stored, fromIndex));

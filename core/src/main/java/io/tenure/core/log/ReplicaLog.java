@@ -145,12 +145,20 @@ public final class ReplicaLog {
     applyRecords(syncedIndex);
   }
 
-  /** Gives up the time that only a saved sample proves. */
-  public void lowerTimeToLastRecord(long nowNanos) {
+  /** Gives up the time that only a saved sample or an uncommitted record proves. */
+  public void lowerTimeToAppliedRecord(long nowNanos) {
     if (clock.getTimeMicros(nowNanos) > 0) {
       replaceTime(0, nowNanos);
-      raiseTimeToLastRecord(nowNanos);
+      raiseTimeToAppliedRecord(nowNanos);
     }
+  }
+
+  /**
+   * Starts the clock if necessary. Later records do not count, because a deposed primary may have
+   * given them a time that the partition has not reached.
+   */
+  void raiseTimeToAppliedRecord(long nowNanos) {
+    clock.raiseTime(state.getAppliedTimeMicros(), nowNanos);
   }
 
   /** Starts the clock if necessary, and raises it to the time of the last record. */

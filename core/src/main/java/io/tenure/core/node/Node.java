@@ -200,7 +200,7 @@ public final class Node {
         PartitionConfig config = map.findConfig(log.getPartition());
         Member listed = config == null ? null : config.findInSync(nodeId);
         if (listed == null || !intactIncarnations.contains(listed.incarnation())) {
-          log.lowerTimeToLastRecord(context.loop().getNanos());
+          log.lowerTimeToAppliedRecord(context.loop().getNanos());
         }
       }
     }

@@ -32,7 +32,7 @@ final class ServerClockVariants {
                 "An old disk copy keeps its time",
                 "OldDiskClockTest.keepsLeaseWhenCopyFromBeforeFreezeReturns")
             .replaceSource(
-                "core.node.Node", "log.lowerTimeToLastRecord(context.loop().getNanos());", ""),
+                "core.node.Node", "log.lowerTimeToAppliedRecord(context.loop().getNanos());", ""),
         new BrokenVariant(
                 "A join commits no counter",
                 "OldDiskClockTest.keepsLeaseWhenCopyFromJustBeforeJoinReturns")
