@@ -17,7 +17,9 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -52,6 +54,10 @@ public final class Primary implements PrimaryLog {
   private final ProgressTimer commitProgressTimer = new ProgressTimer();
   private final List<LongConsumer> commitIndexCallbacks = new ArrayList<>();
   private final List<Runnable> timeJumpListeners = new ArrayList<>();
+
+  /** How many time proofs each follower has sent since serving started. */
+  private final Map<Member, Long> proofCountsByMember = new HashMap<>();
+
   private @Nullable MissedTimeListener missedTimeListener;
   private long unreportedJumpMicros;
   private long epochStartIndex = Long.MAX_VALUE;
@@ -228,6 +234,23 @@ public final class Primary implements PrimaryLog {
     }
   }
 
+  /**
+   * Requests the proofs that have not arrived since serving started. Each acknowledgement carries
+   * one, and an idle partition gets no acknowledgement otherwise.
+   */
+  private void requestTimeProofs() {
+    for (FollowerStream stream : membership.getStreams()) {
+      Acknowledgement acknowledgement = stream.getLastAcknowledgement();
+      if (acknowledgement != null
+          && acknowledgement.timeProof() != null
+          && stream.isStreaming()
+          && proofCountsByMember.getOrDefault(stream.getMember(), 0L)
+              < AppendSample.MAX_SAMPLE_COUNT) {
+        stream.requestClockSample();
+      }
+    }
+  }
+
   /** Adopts a member's partition time if it is later (R11). */
   void raiseTime(long timeMicros) {
     unreportedJumpMicros += log.getClock().raiseTime(timeMicros, node.loop().getNanos());
@@ -332,6 +355,9 @@ public final class Primary implements PrimaryLog {
     FollowerStream stream = membership.findStream(sender);
     if (stream != null) {
       stream.handleAcknowledgement(acknowledgement);
+      if (serving && acknowledgement.timeProof() != null) {
+        proofCountsByMember.merge(sender, 1L, Long::sum);
+      }
       advanceCommitIndex();
       if (membership.hasLearner() && !membership.isInSync(stream)) {
         advisor.reviewMembership();
@@ -368,6 +394,7 @@ public final class Primary implements PrimaryLog {
       serving = true;
       stalled = false;
       log.getState().startServing(this);
+      requestTimeProofs();
       replica.getListener().onServingChanged(log.getPartition(), List.of());
     }
   }
@@ -394,6 +421,7 @@ public final class Primary implements PrimaryLog {
       replies.clear();
       timeJumpListeners.clear();
       missedTimeListener = null;
+      proofCountsByMember.clear();
       List<LongConsumer> callbacks = List.copyOf(commitIndexCallbacks);
       commitIndexCallbacks.clear();
       callbacks.forEach(callback -> callback.accept(-1));
@@ -438,6 +466,9 @@ public final class Primary implements PrimaryLog {
     membership.announceBlockage();
     advisor.reviewMembership();
     membership.extendWindowIfDue();
+    if (serving) {
+      requestTimeProofs();
+    }
     if (serving && scrub.isDue(nowNanos)) {
       writeHeader(LogRecord.Kind.SCRUB, getTimeMicros());
       scrub.start(appendRecord().getIndex(), nowNanos);

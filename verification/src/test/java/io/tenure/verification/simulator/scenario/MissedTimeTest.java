@@ -138,6 +138,49 @@ class MissedTimeTest extends ScriptedPartition {
     keys.assertAllExpireOnTime();
   }
 
+  /** C's first acknowledgements arrive before B serves, and no write causes another. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void endsKeysOnTimeUnderNextPrimaryOfIdlePartition(int freezeCount) {
+    cluster.awaitResult(oldLock.releaseAsync());
+    Duration ttl = PERIOD.multipliedBy(2);
+    for (int index = 1; index < freezeCount; index++) {
+      // C keeps only the samples from before its first freeze and its last two.
+      if (index == 1 || index == freezeCount - 1) {
+        keys.putKey("before-" + index, ttl);
+      }
+      freezeMembers(Duration.ofSeconds(2));
+      cluster.healNetwork();
+      cluster.awaitHealthy();
+    }
+    keys.putKey("old", ttl);
+    freezeMembers();
+    keys.putKey("new", ttl);
+
+    nodeA.kill();
+    cluster.healNetwork();
+
+    cluster.runFor(ttl.minus(FREEZE.multipliedBy(2)));
+    keys.assertAllExpireOnTime();
+  }
+
+  @Test
+  void endsKeysOnTimeUnderNextPrimaryAfterSecondFreeze() {
+    keys.putKey("old", PERIOD);
+    freezeMembers(Duration.ofSeconds(2));
+    cluster.healNetwork();
+    cluster.awaitHealthy();
+    keys.putKey("middle", PERIOD);
+    freezeMembers();
+    keys.putKey("new", PERIOD.minus(FREEZE.multipliedBy(2)));
+
+    promoteNode(nodeB);
+    cluster.runUntil(() -> nodeB.isServing(0));
+    cluster.healNetwork();
+
+    keys.assertAllExpireOnTime();
+  }
+
   @Test
   void appliesNoProofToKeyThatReplacedUncommittedRecord() {
     commitWrite();
