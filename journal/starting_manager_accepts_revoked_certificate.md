@@ -4,8 +4,8 @@ Found by a model tester of [the fix for restarted managers](restarted_manager_ac
 
 **Cause.** The HTTP server started beside the thread that opens the store, and so before the store's revocations were read.
 
-**Fix.** It starts once the first attempt to open the store has ended.
+**Fix.** With security, `/metrics` answers 503 until the first attempt to open the store has ended. It is the only route that needs a credential.
 
-**Cost.** A manager's probes are refused during that time.
+**Failed attempt.** At first the whole HTTP server waited. A model tester showed that `/healthz` then gave no answer during a slow start (`starting_manager_refuses_liveness_probe`), so a liveness probe could restart the manager.
 
-**Tests.** `ManagerProcessTest.awaitsStoreOpeningUntilTheStoreIsOpen` and `awaitsStoreOpeningUntilTheOpeningHasFailed` check the wait. Only the tester's script showed that the HTTP server uses it.
+**Test.** `ManagerProcessTest.reportsTheAttemptToOpenItsStoreWhenItHasEnded` checks the flag. Only the testers' two scripts showed how the HTTP server uses it.

@@ -82,10 +82,9 @@ public final class HttpService {
         .listen(http.listenAddress());
   }
 
-  /** Serves metrics and probes, once the manager knows the revocations of its store. */
+  /** Serves metrics and probes. */
   public static HttpServer serveManager(
       HttpConfig http, ManagerProcess process, ManagerConfig config) {
-    process.awaitStoreOpening();
     ManagerMonitor monitor = new ManagerMonitor(process, config.dataDirectory());
     return new HttpServer(
             monitor.listRoutes(),

@@ -307,7 +307,7 @@ public final class Replicas implements CommittedLogs {
   @Override
   public boolean isRepairingHistory(int partition) {
     Replica replica = replicasByPartition[partition];
-    return replica != null && replica.getTransfer().isRepairingHistory();
+    return replica != null && replica.getTransfer().isRepairingHistory(peers::isReachable);
   }
 
   @Override

@@ -126,6 +126,12 @@ public final class Peers implements FollowerLink.Pool {
     return link;
   }
 
+  /** Returns whether {@code member} has a link, and is not suspected. */
+  public boolean isReachable(Member member) {
+    PeerLink link = findLink(member);
+    return link != null && !link.isSuspected();
+  }
+
   @Nullable PeerLink findLink(Member member) {
     PeerLink link = linksByNodeId.get(member.nodeId());
     return link != null && link.getMember().equals(member) ? link : null;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ final class HistoryRepair {
   private static final long MAX_RECHECK_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /**
-   * After one source has sent all it has, an unreachable second source delays a join only by this
-   * many attempts.
+   * After one source has sent all it has, an unreachable second source delays a join or a reader
+   * only by this many attempts.
    */
   private static final int MAX_LATER_SOURCE_FAILURES = 3;
 
@@ -97,14 +98,22 @@ final class HistoryRepair {
         && !exhaustedSources.contains(source);
   }
 
-  /** Returns whether a running node has yet to answer that it has no older record. */
-  boolean hasRunningNeededSource() {
+  /** Returns whether a running, reachable node has yet to answer that it has no older record. */
+  boolean hasRunningNeededSource(Predicate<Member> isReachable) {
     PartitionConfig config = map.findConfig(partition);
     // The next continueSearch discards the answers that precede a new loss.
     if (config == null || store.getFirstIndex(partition) > firstIndex) {
       return mayLackHistory();
     }
-    return listSources(config).stream().filter(map::isRunning).anyMatch(this::isNeededSource);
+    return !areLaterSourcesUnreachable()
+        && listSources(config).stream()
+            .filter(map::isRunning)
+            .filter(isReachable)
+            .anyMatch(this::isNeededSource);
+  }
+
+  private boolean areLaterSourcesUnreachable() {
+    return !exhaustedSources.isEmpty() && failureCount >= MAX_LATER_SOURCE_FAILURES;
   }
 
   /** Starts a new search at once, even without capacity: it may displace older history. */
@@ -149,8 +158,7 @@ final class HistoryRepair {
     List<Member> remaining =
         sources.stream().filter(source -> !exhaustedSources.contains(source)).toList();
     List<Member> running = remaining.stream().filter(map::isRunning).toList();
-    if (!exhaustedSources.isEmpty()
-        && (running.isEmpty() || failureCount >= MAX_LATER_SOURCE_FAILURES)) {
+    if ((!exhaustedSources.isEmpty() && running.isEmpty()) || areLaterSourcesUnreachable()) {
       allowJoin();
     }
     if (download == null && node.loop().getNanos() >= retryNanos) {

@@ -19,6 +19,7 @@ import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.ScheduledTask;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -251,8 +252,8 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
-  public boolean isRepairingHistory() {
-    return history.hasRunningNeededSource();
+  public boolean isRepairingHistory(Predicate<Member> isReachable) {
+    return history.hasRunningNeededSource(isReachable);
   }
 
   @Override

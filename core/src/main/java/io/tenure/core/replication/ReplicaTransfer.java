@@ -4,6 +4,7 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Replaces a replica's data as a whole, and copies its history. */
 public interface ReplicaTransfer {
@@ -52,8 +53,8 @@ public interface ReplicaTransfer {
   /** Returns whether {@code member} may hold history that this replica has yet to copy. */
   boolean isHistorySource(Member member);
 
-  /** Returns whether a running node may hold history that this replica has yet to copy. */
-  boolean isRepairingHistory();
+  /** Returns whether a reachable node may hold history that this replica has yet to copy. */
+  boolean isRepairingHistory(Predicate<Member> isReachable);
 
   /** Copies the history that this replica has dropped because of damage. */
   void restoreHistory();

@@ -3,6 +3,8 @@ package io.tenure.http.monitor;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.http.server.ApiError;
+import io.tenure.http.server.ApiException;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.server.process.ManagerProcess;
@@ -41,6 +43,15 @@ public final class ManagerMonitor extends ProcessMonitor {
                 () -> parts.raft().isCurrent() && parts.raft().getLeaderAddress() != null)
         ? null
         : "the manager has not caught up with a leader";
+  }
+
+  @Override
+  String scrapeMetrics() {
+    if (process.findSecurity() != null && !process.hasAttemptedStoreOpening()) {
+      throw new ApiException(
+          ApiError.UNAVAILABLE, "the manager has not read the revocations of its store yet");
+    }
+    return super.scrapeMetrics();
   }
 
   @Override

@@ -60,7 +60,7 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
                 exchange ->
                     exchange.sendBytes(
                         "text/plain; version=0.0.4; charset=utf-8",
-                        getRegistry().scrape().getBytes(StandardCharsets.UTF_8),
+                        scrapeMetrics().getBytes(StandardCharsets.UTF_8),
                         Map.of()))
             .withAccess(Route.Access.METRICS));
   }
@@ -87,6 +87,10 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
   public abstract @Nullable String findReadinessError();
 
   abstract void addMetrics(MetricList metrics);
+
+  String scrapeMetrics() {
+    return getRegistry().scrape();
+  }
 
   /** Blocks for the result of {@code task}, which must only copy state. */
   static <T> T callOnLoop(NettyEventLoop loop, Callable<T> task) {

@@ -27,7 +27,7 @@ public final class ManagerProcess extends ServerProcess {
 
   private final ManagerConfig config;
   private final UnaryOperator<Directory> directoryDecorator;
-  private final CompletableFuture<Boolean> storeOpening = new CompletableFuture<>();
+  private volatile boolean storeOpeningAttempted;
   private volatile @Nullable Parts parts;
   private boolean diskWasFull;
 
@@ -74,11 +74,11 @@ public final class ManagerProcess extends ServerProcess {
   }
 
   /**
-   * Waits until the first attempt to open the store has ended. Before that, the store's revocations
-   * are not enforced.
+   * Returns whether the first attempt to open the store has ended. Before that, the store's
+   * revocations are not enforced.
    */
-  public void awaitStoreOpening() {
-    CompletableFuture.anyOf(storeOpening, getTermination()).exceptionally(_ -> false).join();
+  public boolean hasAttemptedStoreOpening() {
+    return storeOpeningAttempted;
   }
 
   /** Returns null until the process has started. */
@@ -118,7 +118,7 @@ public final class ManagerProcess extends ServerProcess {
               parts = new Parts(loop, raft, service);
               return raft;
             }));
-    storeOpening.complete(true);
+    storeOpeningAttempted = true;
     LOG.info("Listening on {} with data in {}", config.listenAddress(), config.dataDirectory());
     while (!stopRequest.isDone()) {
       runtime.awaitAny(
@@ -132,7 +132,7 @@ public final class ManagerProcess extends ServerProcess {
   @Override
   boolean prepareRestart(Throwable failure) throws IOException {
     parts = null;
-    storeOpening.complete(false);
+    storeOpeningAttempted = true;
     diskWasFull = awaitDiskSpace(failure);
     return diskWasFull;
   }

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ManagerProcessTest {
@@ -60,27 +62,29 @@ class ManagerProcessTest {
     }
   }
 
-  @Test
-  void awaitsStoreOpeningUntilTheStoreIsOpen() throws Exception {
-    ManagerConfig config =
-        new ManagerConfig(dataDirectory, NodeProcessTest.findFreeAddress(), new ManagerSettings());
-    try (ManagerProcess manager = ManagerProcess.start(config)) {
-      manager.awaitStoreOpening();
-
-      assertThat(manager.findParts()).isNotNull();
-    }
-  }
-
-  @Test
-  void awaitsStoreOpeningUntilTheOpeningHasFailed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsTheAttemptToOpenItsStoreWhenItHasEnded(boolean diskFull) throws Exception {
     ManagerConfig config =
         new ManagerConfig(dataDirectory, NodeProcessTest.findFreeAddress(), new ManagerSettings());
     FaultyDirectory faults = new FaultyDirectory();
-    faults.full = true;
+    faults.full = diskFull;
+    CompletableFuture<Boolean> opening = new CompletableFuture<>();
     try (ManagerProcess manager =
-        ManagerProcess.start(config, SecurityConfig.LOOPBACK_ONLY, faults::decorate)) {
-      manager.awaitStoreOpening();
+        ManagerProcess.start(
+            config,
+            SecurityConfig.LOOPBACK_ONLY,
+            directory -> {
+              opening.join();
+              return faults.decorate(directory);
+            })) {
+      boolean attemptedEarly = manager.hasAttemptedStoreOpening();
+      opening.complete(true);
+      while (!manager.hasAttemptedStoreOpening()) {
+        Thread.sleep(10);
+      }
 
+      assertThat(attemptedEarly).isFalse();
       assertThat(manager.isTerminated()).isFalse();
     }
   }

@@ -8,6 +8,7 @@ import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.simulation.SimulatedFrame;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +80,34 @@ class ArchiveRepairFeedTest extends FeedScenario {
     holdTransfers();
     cluster.runFor(ofSeconds(30));
     assertExpired(FeedOptions.from(start));
+  }
+
+  @Test
+  void expiresCursorAlthoughTwoReplicasCannotReachEachOther() throws IOException {
+    SimulatedNode first = cluster.getNodes().get(1);
+    SimulatedNode second = cluster.getNodes().get(2);
+    for (Predicate<SimulatedFrame> requests :
+        List.of(
+            FrameRules.selectFrames(first, second, FrameTypes.TRANSFER_REQUEST),
+            FrameRules.selectFrames(second, first, FrameTypes.TRANSFER_REQUEST))) {
+      cluster.getFrameRules().holdFrames(requests);
+    }
+    restartWithoutFiles(2, 2, 2);
+
+    assertExpired(FeedOptions.from(start));
+    assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
+  }
+
+  @Test
+  void expiresCursorSoonIfTheLinkBetweenTwoReplicasIsCut() throws IOException {
+    cluster.blockLink(cluster.getNodes().get(1), cluster.getNodes().get(2));
+    cluster.blockLink(cluster.getNodes().get(2), cluster.getNodes().get(1));
+    restartWithoutFiles(2, 2, 2);
+    long startNanos = cluster.getNanos();
+
+    assertExpired(FeedOptions.from(start));
+
+    assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(40));
   }
 
   @Test
