@@ -8,7 +8,7 @@ Found by a model tester of [the wait for a repair](cursor_expires_during_archive
 
 **Failed attempt.** The limit on failures alone did not pass the tester's script, because each failure takes 15 s.
 
-**What remains.** The script still fails. The cursor now expires after about 50 s, but a start from `earliest` fails in that time. By reading, a replica's one download goes to the unreachable peer
+**What remains.** The script failed in one of two runs. There the cursor expired after about 50 s, but a start from `earliest` fails in that time. By reading, a replica's one download goes to the unreachable peer
 for 15 s at a time, so it asks the other peer late. Preferring reachable sources, and cancelling a download from a suspected one, was not tried.
 
 **Cost.** The race that the earlier entry names for a stopped peer now applies to a suspected one too.

@@ -11,6 +11,8 @@ A partition replays at most an eighth of that measure. One snapshot at a time ma
 
 **Limit.** If neither the snapshot nor the log fits, the partition stays blocked, and no fix exists. If only the log fits, it waits 10 s first, because a learner knows the size of neither, and cannot undo a replay.
 
+**What remains.** A model tester of this fix ran the script three times on saturated cores. Once the free space fell to 0.4 MiB, and returned to 8.3. The suspected cause is that the measure forgets admitted bytes after 2 s, before a slow node has written them.
+
 **Tests.** `neededReplicasOfManyPartitionsShareTheFreeSpace`, `neededNodeLeavesSpaceIfNeitherSnapshotNorMissedRecordsFit` and `neededNodeReplaysMissedRecordsIfOnlyTheyFit` of `DiskReserveTest`.
 
 **A related lead** was that such a snapshot drops history that the primary still needs. A disk deletes all its history before it reaches the reserve, so that applies only if the state has its own volume, and the reason is then a lack of space. It is unchanged.

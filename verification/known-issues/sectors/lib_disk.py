@@ -2,6 +2,11 @@
 import atexit
 import os
 import subprocess
+import sys
+
+
+def get_option(name: str, default: str) -> str:
+    return next((argument.split("=", 1)[1] for argument in sys.argv[3:] if argument.startswith(f"--{name}=")), default)
 
 
 def mount_tmpfs(path: str, size_mebibytes: int) -> None:

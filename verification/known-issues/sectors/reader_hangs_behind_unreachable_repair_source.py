@@ -56,7 +56,7 @@ def find_violation() -> str | None:
     log(cluster.get_partition())
     queries = {"earliest": "from=earliest", "cursor": f"cursor={cursor}", "snapshot_if_expired": f"cursor={cursor}&snapshot_if_expired=true"}
     with ThreadPoolExecutor() as executor:
-        outcomes = dict(zip(queries, executor.map(lambda query: read_until_outcome(primary, query), queries.values())))
+        outcomes = dict(zip(queries, executor.map(lambda query: read_until_outcome(primary, query), queries.values()), strict=True))
     log(outcomes, "put status:", primary.send_request("PUT", "keys/probe", "value")[0], cluster.get_status().get("problems"))
     if outcomes["earliest"] != "change" or outcomes["snapshot_if_expired"] != "change" or "cursor_expired" not in outcomes["cursor"]:
         return f"outcomes within {READ_TIMEOUT_SECONDS} s: {outcomes}"
