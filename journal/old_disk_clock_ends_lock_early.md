@@ -31,6 +31,21 @@ I rejected a wait for the learner's own heartbeat: it would delay the join that 
 
 **Cost.** A learner whose time was ahead joins one sync later. The learner, the primary and the manager leader must all be upgraded.
 
-**What remains.** The primary tolerates a lead of 10 ms, because the drift during a slow sync could otherwise prevent every join. An undetected copy can therefore be that far ahead. The Java client reports a loss 25 ms before its deadline.
-
 **Tests.** `keepsLeaseWhenCopyFromJustBeforeJoinReturns` and `admitsNoIdleLearnerUntilItsLoweredTimeIsSynced`, each with a broken variant. The new check also stops the two older variants that acknowledge before the lower time is synced, so they now disable both.
+
+## The tolerated lead
+
+The primary tolerates a stored lead of 10 ms, because the drift during a slow sync could otherwise prevent every join.
+
+**Found** by reading that rule again. The primary compared the stored time with its own time when the acknowledgement had arrived, so a delayed acknowledgement hid up to 250 ms more.
+In the simulator, a learner whose disk was 100 ms ahead joined over a link with a delay of 150 ms.
+
+**Fix.** The stored time is compared with the learner's own time in the same acknowledgement, which a join requires to be no later than the primary's.
+
+**Cost.** A learner that a delayed append has set back by over 10 ms joins one sync later.
+
+**Test.** `admitsNoLearnerWhoseDelayedAcknowledgementHidesItsStoredLead` fails without the fix. No script shows it on real processes.
+
+The 10 ms themselves give a lease no second holder. A holder counts 88% of the time left, which takes 97.8% on the slowest allowed clock, and the lease lasts at least 99.9%.
+That leaves 21 ms of the shortest period, counted from the grant or renewal. They fall short only for an HTTP caller whose clock is slewed by nearly 10%, and which joins a lease
+with under 0.5 s left: the Java client keeps another 25 ms.

@@ -51,11 +51,15 @@ final class FollowerClock {
         && nowNanos - replacementNanos <= intervalNanos;
   }
 
-  /** Returns whether a copy of the follower's store with its reported counter may be ahead. */
-  static boolean isStoredTimeAhead(Acknowledgement acknowledgement, long primaryTimeMicros) {
+  /**
+   * Returns whether a copy of the follower's store with its reported counter may be ahead. Both
+   * times are from one instant: the primary's current time would hide a lead up to the delay of
+   * {@code acknowledgement}.
+   */
+  static boolean isStoredTimeAhead(Acknowledgement acknowledgement) {
     Acknowledgement.StoredTime storedTime = acknowledgement.storedTime();
     return storedTime != null
-        && storedTime.maxTimeMicros() - primaryTimeMicros > MAX_STORED_LEAD_MICROS;
+        && storedTime.maxTimeMicros() - acknowledgement.timeMicros() > MAX_STORED_LEAD_MICROS;
   }
 
   /**

@@ -328,7 +328,7 @@ public final class FollowerStream {
   boolean hasJoinableTime() {
     return lastAcknowledgement != null
         && FollowerClock.isClose(lastAcknowledgement, primary.getTimeMicros())
-        && !FollowerClock.isStoredTimeAhead(lastAcknowledgement, primary.getTimeMicros())
+        && !FollowerClock.isStoredTimeAhead(lastAcknowledgement)
         && (isTimeCounted(lastAcknowledgement)
             || clock.isRecentlyReplaced(
                 lastAcknowledgement, node.loop().getNanos(), link.getFailureTimeoutNanos()));

@@ -90,11 +90,35 @@ class OldDiskClockTest extends ScriptedPartition {
     assertJoinCount(nodeA, 1);
   }
 
+  /** The primary's time passes the stored one while the acknowledgement is in transit. */
+  @Test
+  void admitsNoLearnerWhoseDelayedAcknowledgementHidesItsStoredLead() {
+    commitWrite();
+    cluster.runFor(Duration.ofSeconds(2));
+    FrameRules.Rule heldAppends = evictNodeC();
+    freezeMembers(Duration.ofMillis(100));
+    cluster.runFor(Duration.ofSeconds(1));
+    nodeC.getDisk().setSyncStuck(true);
+    cluster
+        .getNetwork()
+        .setExtraDelay(nodeC.getMachine(), nodeA.getMachine(), Duration.ofMillis(150));
+    heldAppends.remove();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertJoinCount(nodeA, 0);
+
+    nodeC.getDisk().setSyncStuck(false);
+    cluster.runUntil(() -> getConfig().inSync().size() == 3);
+  }
+
   private void freezeMembers() {
+    freezeMembers(PERIOD);
+  }
+
+  private void freezeMembers(Duration duration) {
     List<SimulatedHost> hosts = new ArrayList<>(List.of(nodeA, nodeB));
     hosts.addAll(cluster.getManagers());
     hosts.forEach(SimulatedHost::freeze);
-    cluster.runFor(PERIOD);
+    cluster.runFor(duration);
     hosts.forEach(SimulatedHost::unfreeze);
   }
 
