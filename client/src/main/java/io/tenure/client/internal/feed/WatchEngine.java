@@ -7,6 +7,8 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.feed.EncodedChange;
+import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
@@ -19,6 +21,7 @@ import io.tenure.protocol.feed.WatchRefusal;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 import java.util.HashMap;
 import java.util.List;
@@ -160,6 +163,7 @@ final class WatchEngine implements FollowerHost {
       follower.leaveStream();
       return;
     }
+    WatchPush needed = dropChangesLeftToPages(push);
     Advance advance =
         follower.acceptRange(
             new IndexRange(
@@ -167,14 +171,39 @@ final class WatchEngine implements FollowerHost {
                 afterIndex,
                 push.lastIndex(),
                 push.primaryEpoch(),
-                push.changeCount()));
-    Delivery delivery = new Delivery(List.of(advance), push.changes(), /* snapshot= */ false);
-    if (started && push.changeCount() > 0) {
+                needed.changeCount()));
+    Delivery delivery = new Delivery(List.of(advance), needed.changes(), /* snapshot= */ false);
+    if (started && needed.changeCount() > 0) {
       addDelivery(delivery);
     } else if (started) {
       withheldProgress = delivery;
     }
     follower.checkProgress();
+  }
+
+  /** Such changes would fill the queue, and force a first batch that lacks the pages' rows. */
+  private WatchPush dropChangesLeftToPages(WatchPush push) {
+    SnapshotBound bound = follower.getPosition().snapshotBound();
+    if (bound == null) {
+      return push;
+    }
+    ByteReader changes = push.changes().openChanges();
+    ByteWriter kept = new ByteWriter();
+    int keptCount = 0;
+    for (int i = 0; i < push.changeCount(); i++) {
+      int offset = changes.getOffset();
+      EncodedChange change = new EncodedChange(changes);
+      if (change.hasKnownKind() && !bound.isLeftToLaterPage(change)) {
+        kept.writeRaw(changes.getArray(), offset, changes.getOffset() - offset);
+        keptCount++;
+      }
+    }
+    return new WatchPush(
+        push.streamId(),
+        push.lastIndex(),
+        push.primaryEpoch(),
+        keptCount,
+        new FeedChanges(List.of(), kept.getSize(), kept.toByteArray()));
   }
 
   private void handleNotice(FeedNotice notice) {

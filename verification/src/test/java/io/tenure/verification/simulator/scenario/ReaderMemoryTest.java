@@ -81,6 +81,28 @@ class ReaderMemoryTest {
     }
   }
 
+  /** The shared limit stops each watch between its page of locks and its page of keys. */
+  @Test
+  void putsTheWholeStateIntoAWatchsFirstBatchWhileItsKeyIsOverwritten() {
+    SharedMemoryLimit memory = new SharedMemoryLimit(1 << 20);
+    memory.addUsage(1 << 20);
+    TenureClient client = connectClient(memory);
+
+    for (WatchOptions options :
+        List.of(WatchOptions.keyAndLock("{job}/state"), WatchOptions.prefix("{job}/"))) {
+      try (FeedReader watch = cluster.awaitResult(client.watchAsync(options))) {
+        long version = 0;
+        for (int i = 0; i < 4; i++) {
+          version = cluster.awaitResult(host.getApi().putAsync("{job}/state", new byte[600_000]));
+        }
+        memory.addUsage(-(1 << 20));
+        FeedBatch batch = cluster.awaitResult(watch.pollAsync(ofSeconds(5))).orElseThrow();
+        assertThat(batch.changes()).map(Change::index).containsExactly(version);
+        memory.addUsage(1 << 20);
+      }
+    }
+  }
+
   @Test
   void countsPendingSnapshotPagesAgainstTheQueue() {
     int[] valueCounts = new int[PARTITION_COUNT];
