@@ -125,7 +125,8 @@ final class RepairPlanner {
 
   /**
    * Returns the targets. If none of them has the whole history, it adds the surplus nodes that run
-   * or can return, because one may have the last copy.
+   * or can return, because one may have the last copy. Once an in-sync surplus node has all of it,
+   * it omits those that are down, whose answer the targets would await.
    */
   private List<Integer> listNeededNodes(PartitionConfig config) {
     List<Integer> targets = Plan.getTargets(config);
@@ -136,8 +137,13 @@ final class RepairPlanner {
     if (states.contains(HistoryState.COMPLETE) || !states.contains(HistoryState.MISSING)) {
       return targets;
     }
+    boolean hasCompleteSource =
+        config.inSync().stream()
+            .filter(state::isHealthy)
+            .map(member -> reports.history().getState(member.nodeId(), config.partition()))
+            .anyMatch(HistoryState.COMPLETE::equals);
     return config.assigned().stream()
-        .filter(nodeId -> state.isUp(nodeId) || !state.isLostForGood(nodeId))
+        .filter(nodeId -> state.isUp(nodeId) || !(hasCompleteSource || state.isLostForGood(nodeId)))
         .toList();
   }
 

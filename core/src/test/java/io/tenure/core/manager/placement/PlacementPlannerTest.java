@@ -6,6 +6,7 @@ import io.tenure.core.manager.ClusterFixture;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import java.time.Duration;
@@ -236,6 +237,43 @@ final class PlacementPlannerTest {
     fixture.runFor(Duration.ofSeconds(30));
 
     assertThat(Plan.getTargets(fixture.state.getConfig(config.partition()))).contains(nodeId);
+  }
+
+  /** The targets wait for the answer of every assigned node, so a down one stops the move. */
+  @ParameterizedTest(name = "surplusHistory={0} surplusInSync={1} keepsDownNode={2}")
+  @CsvSource({
+    "COMPLETE,true,false",
+    "COMPLETE,false,true",
+    "MISSING,true,true",
+    "LIMITED_BY_SPACE,true,true"
+  })
+  void keepsDownSurplusNodeOnlyIfNoInSyncReplicaHasWholeHistory(
+      HistoryState surplusHistory, boolean surplusInSync, boolean keepsDownNode) {
+    PlannerFixture fixture = createFixture(1, 3);
+    List<Integer> oldNodeIds = fixture.state.getConfig(0).assigned();
+    int primaryId = fixture.state.getConfig(0).primary().nodeId();
+    List<Integer> surplusIds = oldNodeIds.stream().filter(nodeId -> nodeId != primaryId).toList();
+    int runningId = surplusIds.getFirst();
+    int downId = surplusIds.getLast();
+    fixture.historyStates = _ -> HistoryState.MISSING;
+    fixture.addNodes(2);
+    surplusIds.forEach(
+        nodeId ->
+            fixture.observeChange(fixture.cluster.setLifecycle(nodeId, NodeLifecycle.DRAINING)));
+    fixture.runUntilStable();
+    assertThat(fixture.state.getConfig(0).inSync()).hasSize(5);
+
+    fixture.completesJoins = false;
+    fixture.setLiveness(downId, Liveness.DOWN);
+    evictNode(fixture, 0, downId);
+    if (!surplusInSync) {
+      evictNode(fixture, 0, runningId);
+    }
+    fixture.historyStates = nodeId -> nodeId == runningId ? surplusHistory : HistoryState.MISSING;
+    fixture.runUntilStable();
+
+    assertThat(fixture.state.getConfig(0).assigned()).contains(runningId);
+    assertThat(fixture.state.getConfig(0).assigned().contains(downId)).isEqualTo(keepsDownNode);
   }
 
   private static void evictNode(PlannerFixture fixture, int partition, int nodeId) {

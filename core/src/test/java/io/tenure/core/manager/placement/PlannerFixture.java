@@ -44,6 +44,9 @@ final class PlannerFixture {
   /** The partitions that node 0 does not join. */
   IntPredicate refusesFirstNode = _ -> false;
 
+  /** What each node reports of the history, for all of its partitions. */
+  IntFunction<HistoryState> historyStates = _ -> HistoryState.COMPLETE;
+
   int copyCount;
   int handoverCount;
 
@@ -74,7 +77,7 @@ final class PlannerFixture {
             history,
             state::isUp,
             nodeId -> !fullNodeIds.contains(nodeId),
-            new ReplicaReports((_, _) -> HistoryState.COMPLETE, _ -> false),
+            new ReplicaReports((nodeId, _) -> historyStates.apply(nodeId), _ -> false),
             random);
   }
 
