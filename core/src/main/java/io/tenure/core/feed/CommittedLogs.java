@@ -1,5 +1,6 @@
 package io.tenure.core.feed;
 
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import java.util.function.LongConsumer;
@@ -34,6 +35,9 @@ public interface CommittedLogs {
 
   /** Returns whether a running peer may still supply records that this node's replica lacks. */
   boolean isRepairingHistory(int partition);
+
+  /** Returns what this node's replica knows of the gap after its intact older records. */
+  FeedNotice.GapState getGapState(int partition);
 
   /**
    * Gives {@code callback} an index that covers every change acknowledged before this call, or -1

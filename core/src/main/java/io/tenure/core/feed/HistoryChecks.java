@@ -24,15 +24,17 @@ final class HistoryChecks {
    * Returns {@code SUBSCRIBED}, or the notice that refuses the records after {@code afterIndex}.
    */
   FeedNotice answerRequest(int partition, long afterIndex) {
-    return answerRequest(partition, afterIndex, store.getFirstIndex(partition));
+    return answerRequest(partition, afterIndex, /* earliestSearch= */ false);
   }
 
   /** Like {@link #answerRequest}, for a reader that searches for the earliest record. */
   FeedNotice answerEarliestSearch(int partition, long afterIndex) {
-    return answerRequest(partition, afterIndex, store.reserveEarliestIndex(partition));
+    return answerRequest(partition, afterIndex, /* earliestSearch= */ true);
   }
 
-  private FeedNotice answerRequest(int partition, long afterIndex, long firstIndex) {
+  private FeedNotice answerRequest(int partition, long afterIndex, boolean earliestSearch) {
+    long firstIndex =
+        earliestSearch ? store.reserveEarliestIndex(partition) : store.getFirstIndex(partition);
     PartitionConfig config = logs.getMap().findConfig(partition);
     if (config != null && afterIndex < config.generationIndex()) {
       return new FeedNotice(
@@ -42,12 +44,19 @@ final class HistoryChecks {
           0,
           config.forciblyRecovered() ? config : null);
     } else if (afterIndex < firstIndex - 1) {
-      if (!isRepairingGap(partition)) {
-        return createMissingNotice(partition, firstIndex);
-      }
       long intactIndex = store.getFirstIntactIndex(partition);
-      return afterIndex < intactIndex - 1
-          ? createMissingNotice(partition, intactIndex)
+      boolean precedesIntactRecords = afterIndex < intactIndex - 1;
+      if (!isRepairingGap(partition)) {
+        FeedNotice.GapState gapState = logs.getGapState(partition);
+        if (gapState == FeedNotice.GapState.UNCONFIRMED
+            && precedesIntactRecords
+            && !earliestSearch) {
+          gapState = FeedNotice.GapState.NONE;
+        }
+        return createMissingNotice(partition, firstIndex, gapState);
+      }
+      return precedesIntactRecords
+          ? createMissingNotice(partition, intactIndex, FeedNotice.GapState.NONE)
           : createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
     } else if (!isCurrent(partition)) {
       return createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
@@ -103,25 +112,24 @@ final class HistoryChecks {
         && store.getFirstIntactIndex(partition) < store.getFirstIndex(partition);
   }
 
-  /** Returns whether a running repair may restore the missing records after {@code afterIndex}. */
+  /** Returns whether a repair may restore the missing records after {@code afterIndex}. */
   boolean awaitsRepair(int partition, long afterIndex) {
-    return isRepairingGap(partition) && afterIndex >= store.getFirstIntactIndex(partition) - 1;
+    return logs.getGapState(partition) == FeedNotice.GapState.UNCONFIRMED
+        && afterIndex >= store.getFirstIntactIndex(partition) - 1;
   }
 
   /** Returns the notice that ends a subscription whose next record is not retained. */
   FeedNotice createMissingNotice(int partition) {
     return isRepairingGap(partition)
         ? createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0)
-        : createMissingNotice(partition, store.getFirstIndex(partition));
+        : createMissingNotice(
+            partition, store.getFirstIndex(partition), logs.getGapState(partition));
   }
 
-  private FeedNotice createMissingNotice(int partition, long firstIndex) {
-    return new FeedNotice(
-        partition,
-        FeedNotice.Kind.HISTORY_MISSING,
-        firstIndex - 1,
-        0,
-        logs.getMap().findConfig(partition));
+  private FeedNotice createMissingNotice(
+      int partition, long firstIndex, FeedNotice.GapState gapState) {
+    return FeedNotice.createHistoryMissing(
+        partition, firstIndex - 1, gapState, logs.getMap().findConfig(partition));
   }
 
   static FeedNotice createNotice(int partition, FeedNotice.Kind kind, long value) {

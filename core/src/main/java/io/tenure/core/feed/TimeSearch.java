@@ -183,11 +183,10 @@ final class TimeSearch {
       if (startedDuringRepair || history.isRepairingGap(partition)) {
         return HistoryChecks.createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
       }
-      FeedNotice.Kind kind =
-          lowIndex == config.generationIndex()
-              ? FeedNotice.Kind.HISTORY_REPLACED
-              : FeedNotice.Kind.HISTORY_MISSING;
-      return new FeedNotice(partition, kind, lowIndex, 0, config);
+      return lowIndex == config.generationIndex()
+          ? new FeedNotice(partition, FeedNotice.Kind.HISTORY_REPLACED, lowIndex, 0, config)
+          : FeedNotice.createHistoryMissing(
+              partition, lowIndex, logs.getGapState(partition), config);
     }
   }
 }

@@ -22,6 +22,7 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
@@ -102,7 +103,8 @@ public final class Replicas implements CommittedLogs {
     this.diskLoad = new DiskLoad(node.settings(), logs);
     DiskBucket rebuildLimiter = node.admission().disk();
     this.peers = new Peers(node, self, map, runningClock, diskLoad, rebuildLimiter, events);
-    this.transfers = new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica);
+    this.transfers =
+        new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica, peers::isReachable);
     this.health = new HealthMonitor(node, runningClock, diskLoad, peers, manager);
     this.stalls = new StallDetector(runningClock, logs, peers);
     this.primaries =
@@ -307,7 +309,13 @@ public final class Replicas implements CommittedLogs {
   @Override
   public boolean isRepairingHistory(int partition) {
     Replica replica = replicasByPartition[partition];
-    return replica != null && replica.getTransfer().isRepairingHistory(peers::isReachable);
+    return replica != null && replica.getTransfer().isRepairingHistory();
+  }
+
+  @Override
+  public FeedNotice.GapState getGapState(int partition) {
+    Replica replica = replicasByPartition[partition];
+    return replica == null ? FeedNotice.GapState.NONE : replica.getTransfer().getGapState();
   }
 
   @Override

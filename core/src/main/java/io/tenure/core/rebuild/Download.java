@@ -77,6 +77,10 @@ abstract class Download implements ConnectionHandler {
     return ended;
   }
 
+  final boolean isStoringChunk() {
+    return !receivedChunks.isEmpty();
+  }
+
   /** Runs {@code task} once the disk has room for {@code byteCount} bytes, unless this ends. */
   void awaitSpace(int byteCount, Runnable task) {
     task.run();

@@ -30,6 +30,10 @@ final class HistoryDownload extends Download {
     this.partition = partition;
   }
 
+  Member getSource() {
+    return source;
+  }
+
   @Override
   TransferRequest createRequest() {
     return new TransferRequest(

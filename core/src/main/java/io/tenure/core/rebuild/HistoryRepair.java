@@ -5,6 +5,7 @@ import io.tenure.core.replication.HistoryState;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.Secondary;
 import io.tenure.core.store.LogStore;
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,17 +99,31 @@ final class HistoryRepair {
   }
 
   /** Returns whether a running, reachable node has yet to answer that it has no older record. */
-  boolean hasRunningNeededSource(Predicate<Member> isReachable) {
+  boolean hasRunningNeededSource() {
     PartitionConfig config = map.findConfig(partition);
     // The next continueSearch discards the answers that precede a new loss.
     if (config == null || store.getFirstIndex(partition) > firstIndex) {
       return mayLackHistory();
     }
     return !areLaterSourcesUnreachable()
-        && listSources(config).stream()
-            .filter(map::isRunning)
-            .filter(isReachable)
-            .anyMatch(this::isNeededSource);
+        && listSources(config).stream().filter(this::isAvailable).anyMatch(this::isNeededSource);
+  }
+
+  FeedNotice.GapState getGapState() {
+    long storedFirstIndex = store.getFirstIndex(partition);
+    if (!mayLackHistory()
+        || store.getFirstIntactIndex(partition) >= storedFirstIndex
+        || isWaitingForSpace()) {
+      return FeedNotice.GapState.NONE;
+    }
+    return verified && storedFirstIndex == firstIndex
+        ? FeedNotice.GapState.CONFIRMED
+        : FeedNotice.GapState.UNCONFIRMED;
+  }
+
+  /** A download from a suspected source would hold one of the node's slots until its timeout. */
+  private boolean isAvailable(Member source) {
+    return map.isRunning(source) && transfers.isReachable(source);
   }
 
   private boolean areLaterSourcesUnreachable() {
@@ -157,9 +171,14 @@ final class HistoryRepair {
     updateSources(config);
     List<Member> remaining =
         sources.stream().filter(source -> !exhaustedSources.contains(source)).toList();
-    List<Member> running = remaining.stream().filter(map::isRunning).toList();
+    List<Member> running = remaining.stream().filter(this::isAvailable).toList();
     if ((!exhaustedSources.isEmpty() && running.isEmpty()) || areLaterSourcesUnreachable()) {
       allowJoin();
+    }
+    if (download != null
+        && !download.isStoringChunk()
+        && !transfers.isReachable(download.getSource())) {
+      cancelDownload();
     }
     if (download == null && node.loop().getNanos() >= retryNanos) {
       startDownload(running.isEmpty() ? listSourcesToRecheck() : running, config.primary());
@@ -249,7 +268,7 @@ final class HistoryRepair {
     }
     recheckIntervalNanos = Math.min(MAX_RECHECK_NANOS, 2 * recheckIntervalNanos);
     recheckNanos = node.loop().getNanos() + recheckIntervalNanos;
-    return sources.stream().filter(map::isRunning).toList();
+    return sources.stream().filter(this::isAvailable).toList();
   }
 
   /** The first attempt goes to the primary, which has just proved to be reachable. */

@@ -11,6 +11,7 @@ import io.tenure.core.replication.Secondary;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
@@ -19,7 +20,6 @@ import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.ScheduledTask;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -252,8 +252,13 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
-  public boolean isRepairingHistory(Predicate<Member> isReachable) {
-    return history.hasRunningNeededSource(isReachable);
+  public boolean isRepairingHistory() {
+    return history.hasRunningNeededSource();
+  }
+
+  @Override
+  public FeedNotice.GapState getGapState() {
+    return history.getGapState();
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a node's downloads and uploads, and holds the limits that they share. */
@@ -29,6 +30,7 @@ public final class Transfers {
   private final ReplicaLogs logs;
   private final DiskBucket rebuildLimiter;
   private final IntFunction<Replica> replicas;
+  private final Predicate<Member> isReachable;
   private final SnapshotSpace snapshotSpace;
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
@@ -39,7 +41,8 @@ public final class Transfers {
       ClusterMap map,
       ReplicaLogs logs,
       DiskBucket rebuildLimiter,
-      IntFunction<Replica> replicas) {
+      IntFunction<Replica> replicas,
+      Predicate<Member> isReachable) {
     this.node = node;
     this.self = self;
     this.map = map;
@@ -47,6 +50,7 @@ public final class Transfers {
     this.snapshotSpace = new SnapshotSpace(node.loop(), logs);
     this.rebuildLimiter = rebuildLimiter;
     this.replicas = replicas;
+    this.isReachable = isReachable;
     logs.getStore().setHistorySource(this::fetchRecords);
   }
 
@@ -86,6 +90,11 @@ public final class Transfers {
         new RecordDownload.Request(partition, fromIndex, toIndex, callback),
         runningIds,
         config != null && runningIds.size() == otherIds.size());
+  }
+
+  /** Returns whether {@code member} has a link, and is not suspected. */
+  boolean isReachable(Member member) {
+    return isReachable.test(member);
   }
 
   SnapshotSpace getSnapshotSpace() {

@@ -1,10 +1,10 @@
 package io.tenure.core.replication;
 
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Replaces a replica's data as a whole, and copies its history. */
 public interface ReplicaTransfer {
@@ -54,7 +54,10 @@ public interface ReplicaTransfer {
   boolean isHistorySource(Member member);
 
   /** Returns whether a reachable node may hold history that this replica has yet to copy. */
-  boolean isRepairingHistory(Predicate<Member> isReachable);
+  boolean isRepairingHistory();
+
+  /** Returns what this replica knows of the gap after its intact older records. */
+  FeedNotice.GapState getGapState();
 
   /** Copies the history that this replica has dropped because of damage. */
   void restoreHistory();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Answers a request, or ends a subscription after its last {@link FeedChanges}.
  *
  * @param primaryEpoch with {@code CONFIRMED} and {@code TIME_FOUND}, that of the record at {@code
- *     value}
+ *     value}. With {@code HISTORY_MISSING}, the ordinal of a {@link GapState}
  * @param config with {@code HISTORY_MISSING}, the configuration that names the other replicas. With
  *     {@code HISTORY_REPLACED} after a forced recovery, the one that tells which records were kept
  */
@@ -37,6 +37,32 @@ public record FeedNotice(
     MOVED,
     /** {@code value} is the last index before the requested time. */
     TIME_FOUND
+  }
+
+  /**
+   * What a replica knows of the gap that separates its intact older records from those that it
+   * retains. The ordinal is the wire value.
+   */
+  public enum GapState {
+    /** No repair of this replica can serve the reader. */
+    NONE,
+    /** A node that has not answered this replica may have the records of the gap. */
+    UNCONFIRMED,
+    /** Every other assigned node has answered that it lacks the last record of the gap. */
+    CONFIRMED
+  }
+
+  /** Creates a notice of the kind {@code HISTORY_MISSING}. */
+  @SuppressWarnings("EnumOrdinal")
+  public static FeedNotice createHistoryMissing(
+      int partition, long retainedAfterIndex, GapState gapState, @Nullable PartitionConfig config) {
+    return new FeedNotice(
+        partition, Kind.HISTORY_MISSING, retainedAfterIndex, gapState.ordinal(), config);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public boolean hasGapState(GapState gapState) {
+    return kind == Kind.HISTORY_MISSING && primaryEpoch == gapState.ordinal();
   }
 
   @Override

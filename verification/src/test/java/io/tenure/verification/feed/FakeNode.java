@@ -9,6 +9,7 @@ import io.tenure.core.store.LogStore;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
@@ -200,6 +201,11 @@ final class FakeNode implements CommittedLogs {
   @Override
   public boolean isRepairingHistory(int partition) {
     return false;
+  }
+
+  @Override
+  public FeedNotice.GapState getGapState(int partition) {
+    return FeedNotice.GapState.NONE;
   }
 
   @Override

@@ -366,7 +366,7 @@ final class PartitionFollower {
         refusals.size() == unresolvedNodeIds.size()
             && refusals.stream().noneMatch(each -> each.code() == ErrorCode.OVERLOADED);
     if (historyMissing
-        && (unresolvedNodeIds.isEmpty()
+        && ((unresolvedNodeIds.isEmpty() && !round.isRepairPossible())
             || ((phase == Phase.FINDING_EARLIEST || phase == Phase.FINDING_TIME)
                 && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
       handleLostHistory(
@@ -374,10 +374,14 @@ final class PartitionFollower {
           position.createFallbackStart(),
           "no replica retains records before index " + (round.getRetainedAfterIndex() + 1));
     } else if (historyMissing && round.getHistoryMissingTicks() >= HISTORY_TIMEOUT_TICKS) {
+      String cause =
+          unresolvedNodeIds.isEmpty()
+              ? "the replicas that may restore it cannot reach each other; retry when they can"
+              : "nodes %s are unavailable; retry when they are back".formatted(unresolvedNodeIds);
       host.stop(
           new UnavailableException(
-              "partition %d: no in-sync replica retains index %d, and nodes %s are unavailable; retry when they are back, or start from a snapshot"
-                  .formatted(partition, position.index() + 1, unresolvedNodeIds)));
+              "partition %d: no in-sync replica retains index %d, and %s, or start from a snapshot"
+                  .formatted(partition, position.index() + 1, cause)));
     } else if (refusal != null
         && (allRefusedPermanently || round.getRefusedTicks() >= REFUSAL_TIMEOUT_TICKS)) {
       host.stop(

@@ -24,6 +24,8 @@ final class ReplicaSearch {
   private final Set<Integer> triedNodeIds = new HashSet<>();
   private final Map<Integer, Long> retainedAfterIndexes = new HashMap<>();
   private @Nullable PartitionConfig newestConfig;
+  private boolean gapUnconfirmed;
+  private boolean gapConfirmed;
   private int roundCount;
   private int remainingDelayTicks;
   private int historyMissingTicks;
@@ -51,6 +53,8 @@ final class ReplicaSearch {
   void markHistoryMissing(int nodeId, FeedNotice notice) {
     triedNodeIds.add(nodeId);
     retainedAfterIndexes.put(nodeId, notice.value());
+    gapUnconfirmed |= notice.hasGapState(FeedNotice.GapState.UNCONFIRMED);
+    gapConfirmed |= notice.hasGapState(FeedNotice.GapState.CONFIRMED);
     PartitionConfig config = notice.config();
     if (config != null && (newestConfig == null || config.epoch() >= newestConfig.epoch())) {
       newestConfig = config;
@@ -62,6 +66,11 @@ final class ReplicaSearch {
     return newestConfig != null
         && newestConfig.inSync().stream()
             .allMatch(member -> retainedAfterIndexes.containsKey(member.nodeId()));
+  }
+
+  /** Returns whether a replica may still restore the history from a node that it cannot reach. */
+  boolean isRepairPossible() {
+    return gapUnconfirmed && !gapConfirmed;
   }
 
   /** Returns the candidates that may have the history. */
@@ -95,6 +104,8 @@ final class ReplicaSearch {
     candidateNodeIds.clear();
     triedNodeIds.clear();
     retainedAfterIndexes.clear();
+    gapUnconfirmed = false;
+    gapConfirmed = false;
     roundCount++;
     remainingDelayTicks = Math.min(1 + roundCount / 3, MAX_DELAY_TICKS);
     delayedTicks += remainingDelayTicks;

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
+import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.simulation.SimulatedFrame;
 import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,15 +46,8 @@ class ArchiveRepairFeedTest extends FeedScenario {
   void deliversEveryChangeAfterRepairOfDifferentFiles(String startKind) throws IOException {
     FrameRules.Rule rule = holdTransfers();
     restartWithoutFiles(1, 2, 3);
-    FeedOptions options =
-        switch (startKind) {
-          case "cursor" -> FeedOptions.from(start);
-          case "snapshot if expired" -> FeedOptions.from(start).snapshotIfExpired();
-          case "earliest" -> FeedOptions.fromEarliest();
-          default -> FeedOptions.fromTime(START_TIME);
-        };
     List<Change> changes = new ArrayList<>();
-    CompletableFuture<?> read = startRead(options, changes);
+    CompletableFuture<?> read = startRead(createOptions(startKind), changes);
     cluster.runFor(ofSeconds(4));
     assertThat(cluster.getNodes()).allMatch(node -> node.getFirstRetainedIndex(0) > 1);
     assertThat(read.isDone()).as("the read ended before the repair").isFalse();
@@ -61,6 +56,59 @@ class ArchiveRepairFeedTest extends FeedScenario {
     cluster.awaitResult(read);
 
     assertThat(changes).extracting(Change::key).containsExactlyElementsOf(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cursor", "snapshot if expired", "earliest", "time"})
+  void deliversEveryChangeIfReaderReachesSourceBeforeItsPeersDo(String startKind)
+      throws IOException {
+    startUnreachableSource();
+    FrameRules.Rule rule = holdTransfers();
+    List<Change> changes = new ArrayList<>();
+    CompletableFuture<?> read = startRead(createOptions(startKind), changes);
+    cluster.runFor(ofSeconds(1));
+    assertThat(read.isDone()).as("the read ended before the repair").isFalse();
+
+    rule.remove();
+    cluster.healNetwork();
+    cluster.awaitResult(read);
+
+    assertThat(changes).extracting(Change::key).containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void deliversEveryChangeIfSourceReturnsBeforeItsMapUpdate() throws IOException {
+    SimulatedNode source = cluster.getNodes().getLast();
+    source.kill();
+    cluster.runFor(ofSeconds(10));
+    restartWithoutFiles(2, 2);
+    deleteFile(source, 1);
+    List<Change> changes = new ArrayList<>();
+    CompletableFuture<?> read = startRead(FeedOptions.from(start), changes);
+    cluster.runFor(ofSeconds(1));
+    for (SimulatedHost manager : cluster.getManagers()) {
+      cluster.getNodes().subList(0, 2).forEach(peer -> cluster.blockLink(manager, peer));
+    }
+    FrameRules.Rule rule = holdTransfers();
+
+    source.start();
+    cluster.runFor(ofSeconds(3));
+    rule.remove();
+    cluster.healNetwork();
+    cluster.awaitResult(read);
+
+    assertThat(changes).extracting(Change::key).containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void reportsUnavailableHistoryIfPeersCannotReachOnlySource() throws IOException {
+    startUnreachableSource();
+
+    FeedLag lag = cluster.awaitResult(client.measureLagAsync(List.of(start))).getFirst();
+    assertThat(lag.expiredPartitionCount()).isZero();
+    assertCode(
+        startRead(FeedOptions.from(start), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
+    assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
   }
 
   @Test
@@ -111,6 +159,31 @@ class ArchiveRepairFeedTest extends FeedScenario {
   }
 
   @Test
+  void asksReachableSourceWithoutWaitingForDownloadFromSuspectedOne() throws IOException {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::kill);
+    cluster.runFor(ofSeconds(10));
+    // The handshakes succeed, so only the chunk timeout would end a download.
+    for (int type : List.of(FrameTypes.TRANSFER_REQUEST, FrameTypes.PING)) {
+      cluster.getFrameRules().holdFrames(FrameRules.selectFrames(nodes.get(1), nodes.get(2), type));
+      cluster.getFrameRules().holdFrames(FrameRules.selectFrames(nodes.get(2), nodes.get(1), type));
+    }
+    for (SimulatedNode node : nodes) {
+      deleteFile(node, 2);
+    }
+    // These two request the history from each other, because no other source is running.
+    nodes.subList(1, 3).forEach(SimulatedNode::start);
+    cluster.runFor(ofSeconds(3));
+    nodes.getFirst().start();
+    long startNanos = cluster.getNanos();
+
+    assertExpired(FeedOptions.from(start));
+    assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
+
+    assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(ofSeconds(5));
+  }
+
+  @Test
   void expiresCursorBeforeAllIntactRecordsWithoutWaitingForRepair() throws IOException {
     holdTransfers();
     cluster.getNodes().forEach(SimulatedNode::kill);
@@ -131,6 +204,30 @@ class ArchiveRepairFeedTest extends FeedScenario {
     assertCode(
         startRead(FeedOptions.from(start), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
     assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
+  }
+
+  private FeedOptions createOptions(String startKind) {
+    return switch (startKind) {
+      case "cursor" -> FeedOptions.from(start);
+      case "snapshot if expired" -> FeedOptions.from(start).snapshotIfExpired();
+      case "earliest" -> FeedOptions.fromEarliest();
+      default -> FeedOptions.fromTime(START_TIME);
+    };
+  }
+
+  /** Starts the only node that has file 2. It lacks file 1, and reaches no other node. */
+  private void startUnreachableSource() throws IOException {
+    SimulatedNode source = cluster.getNodes().getLast();
+    source.kill();
+    cluster.runFor(ofSeconds(10));
+    restartWithoutFiles(2, 2);
+    deleteFile(source, 1);
+    for (SimulatedNode peer : cluster.getNodes().subList(0, 2)) {
+      cluster.blockLink(source, peer);
+      cluster.blockLink(peer, source);
+    }
+    source.start();
+    cluster.runFor(ofSeconds(20));
   }
 
   private CompletableFuture<?> startRead(FeedOptions options, List<Change> changes) {
