@@ -8,9 +8,10 @@ Found by a model tester of [the wait for a repair](cursor_expires_during_archive
 
 **Failed attempt.** The limit on failures alone did not pass the tester's script, because each failure takes 15 s.
 
-**What remains.** The script failed in one of two runs. There the cursor expired after about 50 s, but a start from `earliest` fails in that time. By reading, a replica's one download goes to the unreachable peer
-for 15 s at a time, so it asks the other peer late. Preferring reachable sources, and cancelling a download from a suspected one, was not tried.
+**Second cause.** The script still failed in one of two runs. A replica's one download went to the unreachable peer for 15 s at a time, so it asked the other peer late.
+It now treats a suspected source like a stopped one: it starts no download from it, and cancels a running one between two chunks. In the simulator, the readers' wait fell from 14 s to under 1 s.
+Merely preferring reachable sources was rejected, because the downloads of other partitions from the suspected peer would still hold the node's 16 slots.
 
-**Cost.** The race that the earlier entry names for a stopped peer now applies to a suspected one too.
+**Cost.** A learner that has all the history of one source joins while the other is suspected, and copies the rest later.
 
-**Tests.** `ArchiveRepairFeedTest.expiresCursorAlthoughTwoReplicasCannotReachEachOther` fails without the limit. `expiresCursorSoonIfTheLinkBetweenTwoReplicasIsCut` covers the cut link.
+**Tests.** `ArchiveRepairFeedTest.expiresCursorAlthoughTwoReplicasCannotReachEachOther` fails without the limit, and `asksReachableSourceWithoutWaitingForDownloadFromSuspectedOne` without the cancellation.
