@@ -150,7 +150,7 @@ final class CallMonitor {
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
       NodeLink link = call.link;
       if (link != null) {
-        call.extendDeadline(dispatcher.getLinks(call).getSlowFrameNanos());
+        dispatcher.getLinks(call).extendDeadline(call, link, nowNanos);
       }
       if (link != null
           && (call.isLongPoll() || call.relayed || call.priority == Call.Priority.URGENT)) {

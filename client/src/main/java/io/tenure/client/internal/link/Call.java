@@ -207,7 +207,7 @@ public final class Call {
    * consumer's own call. Both wait behind the snapshot's pages, and a consumer that joined again
    * would only request those pages again.
    */
-  public void extendDeadline(long slowFrameNanos) {
+  void extendDeadline(long slowFrameNanos) {
     if (slowFrameNanos + timeoutNanos > deadlineNanos
         && (waitsBehindSlowFrames
             || (idempotencyKey == null && operation.hasPart(Call::isConsumerOperation)))) {

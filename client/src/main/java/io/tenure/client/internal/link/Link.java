@@ -344,6 +344,7 @@ public abstract class Link implements ConnectionHandler {
   public void onFrame(int type, ByteReader body) {
     endSilence();
     partialFrameBytes = 0;
+    receivingSlowly = false;
     if (type == FrameTypes.REFUSAL) {
       Refusal refusal = Refusal.decode(body);
       failConnection(refusal.code(), refusal.message(), false);

@@ -118,6 +118,11 @@ public final class NodeLink extends Link {
     return connector != null && !connector.getCurrent().isHealthy();
   }
 
+  /** Returns whether a frame arrives slowly on this link's socket, or on that of its gateway. */
+  boolean isSocketReceivingSlowly() {
+    return isOpen() && (connector == null ? this : getGateway()).isReceivingSlowly();
+  }
+
   private Link getGateway() {
     return Objects.requireNonNull(connector).getCurrent();
   }

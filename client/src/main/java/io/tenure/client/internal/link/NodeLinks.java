@@ -76,6 +76,10 @@ public final class NodeLinks {
   private long bytesInFlight;
   private long receivedBytes;
   private long slowFrameNanos = Long.MIN_VALUE;
+
+  /** When a slow frame was last seen on a socket on which a snapshot's scan waited. */
+  private long slowPageNanos = Long.MIN_VALUE;
+
   private long restoreId;
   private long nextForwarderChangeNanos = Long.MIN_VALUE;
   private boolean closed;
@@ -448,6 +452,14 @@ public final class NodeLinks {
   /** Returns when a frame was last seen to take more than a tick to arrive. */
   public long getSlowFrameNanos() {
     return slowFrameNanos;
+  }
+
+  /** Restarts the timeout of {@code call}, on {@code link}, if it may wait behind a slow page. */
+  public void extendDeadline(Call call, NodeLink link, long nowNanos) {
+    if (call.waitsBehindSlowFrames && link.isSocketReceivingSlowly()) {
+      slowPageNanos = nowNanos;
+    }
+    call.extendDeadline(slowPageNanos);
   }
 
   void addReceivedBytes(int byteCount) {

@@ -13,6 +13,7 @@ import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.client.system.Backups;
+import io.tenure.protocol.Slots;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -24,12 +25,15 @@ import io.tenure.runtime.Message;
 import io.tenure.runtime.Network;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.io.Closeable;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -163,6 +167,31 @@ class SlowLinkSnapshotTest {
     }
 
     assertThat(changes).hasSize(8);
+  }
+
+  @Test
+  void timesOutConsumerCallBesideSlowGetsWithoutSnapshot() {
+    int consumerPartition = Slots.getPartition("{copy}".getBytes(StandardCharsets.UTF_8), 2);
+    putValue(1 - consumerPartition, "a");
+    TenureClient client = connectSlowClient();
+    FeedConsumer consumer =
+        cluster.awaitResult(
+            new Consumers(client)
+                .openInstanceAsync("copy", ConsumerOptions.of(FeedOptions.fromLatest())));
+    cluster.awaitResult(consumer.pollAsync(ofMillis(100)));
+    cluster.runFor(ofSeconds(1));
+    SimulatedNode primary = cluster.getPrimary(consumerPartition);
+    assertThat(cluster.getPrimary(1 - consumerPartition)).isNotSameAs(primary);
+    cluster.getFrameRules().blockForwarding();
+    cluster.getNetwork().blockLink(host.getMachine(), primary.getMachine());
+
+    CompletableFuture<?> poll = consumer.pollAsync(ofMillis(100));
+    for (int second = 0; second <= CALL_TIMEOUT.toSeconds(); second++) {
+      CompletableFuture<?> unused =
+          client.getAsync(cluster.findHashTag(1 - consumerPartition) + "a");
+      cluster.runFor(ofSeconds(1));
+    }
+    assertThat(poll).isDone();
   }
 
   private void putValue(int partition, String name) {
