@@ -28,11 +28,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 
 /** The primary of all partitions, on a real socket. A test supplies each request's result. */
-final class ScriptedNode implements AutoCloseable {
+public final class ScriptedNode implements AutoCloseable {
   static final int PARTITION_COUNT = 16;
 
   /** {@code channelClosure} completes when the caller's channel closes. */
-  record Attempt(Request request, Connection channel, CompletableFuture<Boolean> channelClosure) {}
+  public record Attempt(
+      Request request, Connection channel, CompletableFuture<Boolean> channelClosure) {}
 
   private final NettyEventLoop loop = NettyEventLoop.start("scripted-node");
   private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
@@ -40,7 +41,7 @@ final class ScriptedNode implements AutoCloseable {
   private final Acceptor acceptor = new Acceptor(loop, new UUID(1, 1));
 
   /** The map shows the node at {@code address}. */
-  ScriptedNode(Address address) {
+  public ScriptedNode(Address address) {
     this(address, 0);
   }
 
@@ -85,11 +86,11 @@ final class ScriptedNode implements AutoCloseable {
             .join();
   }
 
-  Attempt takeAttempt() throws InterruptedException {
+  public Attempt takeAttempt() throws InterruptedException {
     return attempts.take();
   }
 
-  void sendResult(Attempt attempt, Result result) {
+  public void sendResult(Attempt attempt, Result result) {
     Request request = attempt.request();
     loop.execute(
         () ->

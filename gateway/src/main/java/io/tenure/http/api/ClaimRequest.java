@@ -30,6 +30,8 @@ final class ClaimRequest {
   /** On a clock that is not slewed, because the response credits the caller with the wait (R21). */
   private final long startNanos = BootClock.getNanos();
 
+  private volatile boolean valueDropped;
+
   ClaimRequest(Exchange exchange, OperationClient client, Operation.ClaimNext claim) {
     this.exchange = exchange;
     this.client = client;
@@ -44,7 +46,8 @@ final class ClaimRequest {
       // An empty result proves that no copy had a record yet, so none is forgotten by this time.
       long nextDeadlineNanos = System.nanoTime() + Exchange.MAX_WRITE_DELAY.toNanos();
       Operation.ClaimNext poll = claim.createPoll(claim.waitMillis() - elapsedMillis);
-      CompletableFuture<Result> pendingResult = client.submitOperation(poll, key);
+      CompletableFuture<Result> pendingResult =
+          client.submitOperation(poll, key).thenApply(this::reserveValue);
       if (key != null) {
         // Its grant could not be released, so a caller that has left must stop waiting at once.
         CompletableFuture.anyOf(pendingResult, exchange.getDisconnection()).join();
@@ -83,6 +86,16 @@ final class ClaimRequest {
     }
   }
 
+  /** Charges the value at the arrival of {@code result}, or drops it if there is no room. */
+  private Result reserveValue(Result result) {
+    if (!(result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant))
+        || exchange.tryReserveValue(row.value().length)) {
+      return result;
+    }
+    valueDropped = true;
+    return new Result.Claimed(new ScanRow(row.key(), new byte[0], row.version(), 0, 0), grant);
+  }
+
   private ObjectNode createResponse(Result.Claimed claimed, long elapsedMillis) {
     ScanRow row = claimed.row();
     Result.LockGranted grant = claimed.grant();
@@ -99,16 +112,15 @@ final class ClaimRequest {
     // With an idempotency key, the caller may hold the grant through another server.
     boolean keyed = exchange.findIdempotencyKey() != null;
     boolean disconnected = !keyed && !exchange.checkConnected().join();
-    boolean hasRoom = exchange.hasResponseRoom(row.value().length);
-    if (!keyed && (disconnected || !hasRoom)) {
+    if (!keyed && (disconnected || valueDropped)) {
       client
           .submitOperation(new Mutation.Release(row.key(), grant.token(), claim.secret()), null)
           .join();
     }
-    if (!hasRoom) {
+    if (valueDropped) {
       throw new ApiException(
           ApiError.OUTCOME_UNKNOWN,
-          "key %s was claimed, but unread responses leave no memory for its value; repeat the request"
+          "key %s was claimed, but other responses leave no memory for its value; repeat the request"
               .formatted(Keys.formatKey(row.key())));
     }
     String name = new String(row.key(), StandardCharsets.UTF_8);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayClients {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final int NAME_OVERHEAD_BYTES = 24;
+  private static final int WAITER_OVERHEAD_BYTES = 192;
 
   private record Engine(SharedClient client, LocalCallers callers) {}
 
@@ -67,8 +70,29 @@ public final class GatewayClients {
         exchange.checkInWindow(
             getOperationClient(exchange)
                 .submitOperation(operation, exchange.findIdempotencyKey())
+                .thenApply(arrived -> reserveReadResult(exchange, arrived))
                 .join()),
         expectedType);
+  }
+
+  /** Runs at the arrival of {@code result}, because results arrive faster than they are encoded. */
+  private static Result reserveReadResult(Exchange exchange, Result result) {
+    switch (result) {
+      case Result.Found found -> exchange.reserveValue(found.valueLength());
+      case Result.LeaseStatus lease ->
+          exchange.reserveValue(
+              Stream.concat(lease.keys().stream(), lease.lockNames().stream())
+                  .mapToInt(name -> name.length + NAME_OVERHEAD_BYTES)
+                  .sum());
+      case Result.LockPage page ->
+          exchange.reserveValue(
+              page.locks().stream()
+                  .flatMap(lock -> lock.waiters().stream())
+                  .mapToInt(waiter -> waiter.holder().length() + WAITER_OVERHEAD_BYTES)
+                  .sum());
+      default -> {}
+    }
+    return result;
   }
 
   private synchronized CompletableFuture<Engine> connectEngine() {

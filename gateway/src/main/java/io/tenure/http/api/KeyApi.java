@@ -53,13 +53,7 @@ public final class KeyApi {
   private void getKey(Exchange exchange) {
     String key = exchange.getPathParameter();
     byte[] keyBytes = Conversions.encodeText("key", key);
-    Result result =
-        exchange.checkInWindow(
-            clients
-                .getOperationClient(exchange)
-                .submitOperation(new Operation.Get(keyBytes), exchange.findIdempotencyKey())
-                .thenApply(arrived -> reserveValue(exchange, arrived))
-                .join());
+    Result result = clients.runOperation(exchange, new Operation.Get(keyBytes), Result.class);
     if (result instanceof Result.NotFound) {
       throw new ApiException(
           ApiError.NOT_FOUND, "key " + Keys.formatKey(keyBytes) + " does not exist");
@@ -77,14 +71,6 @@ public final class KeyApi {
       json.put("time_left_ms", found.remainingTtlMillis());
     }
     exchange.sendJson(ResultJson.putLease(json, found.leaseId()));
-  }
-
-  /** Runs at the arrival of {@code result}, because values arrive faster than they are encoded. */
-  private static Result reserveValue(Exchange exchange, Result result) {
-    if (result instanceof Result.Found found) {
-      exchange.reserveValue(found.value().length);
-    }
-    return result;
   }
 
   private void putKey(Exchange exchange) {

@@ -31,10 +31,14 @@ final class BufferBudget {
 
   void checkRoom(String principal, long messageBytes) {
     if (!hasRoom(principal, messageBytes)) {
-      throw new ApiException(
-          ApiError.OVERLOADED,
-          "this server's HTTP requests and responses exceed %d bytes, and this principal's exceed its share"
-              .formatted(MAX_BYTES));
+      throw createRefusal();
     }
+  }
+
+  static ApiException createRefusal() {
+    return new ApiException(
+        ApiError.OVERLOADED,
+        "this server's HTTP requests and responses exceed %d bytes, and this principal's exceed its share"
+            .formatted(MAX_BYTES));
   }
 }

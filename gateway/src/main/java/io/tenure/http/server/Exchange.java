@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request and the means to answer it. Used by its handler's thread. */
@@ -54,7 +53,8 @@ public final class Exchange {
   private final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
   private byte[] body = new byte[0];
   private volatile boolean streaming;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private long reservedBytes;
+  private boolean valuesReleased;
   private boolean longRequest;
   private int status;
 
@@ -235,26 +235,32 @@ public final class Exchange {
     }
   }
 
-  /** Returns whether slow readers leave room for a response of {@code byteCount}. */
-  public boolean hasResponseRoom(long byteCount) {
-    return connection.getServer().getBudget().hasRoom(principal.getName(), byteCount);
-  }
-
   /**
    * Charges a value that this request has read until its response is encoded, or throws if there is
    * no room. Thread-safe.
    */
   public void reserveValue(int byteCount) {
-    BufferBudget budget = connection.getServer().getBudget();
-    budget.checkRoom(principal.getName(), byteCount);
-    budget.addBytes(principal.getName(), byteCount);
-    reservedBytes.addAndGet(byteCount);
+    if (!tryReserveValue(byteCount)) {
+      throw BufferBudget.createRefusal();
+    }
   }
 
-  private void releaseValues() {
-    long byteCount = reservedBytes.getAndSet(0);
-    if (byteCount > 0) {
-      connection.getServer().getBudget().addBytes(principal.getName(), -byteCount);
+  /** Like {@link #reserveValue}, but returns false without room, or once the handler has ended. */
+  public synchronized boolean tryReserveValue(int byteCount) {
+    BufferBudget budget = connection.getServer().getBudget();
+    if (valuesReleased || !budget.hasRoom(principal.getName(), byteCount)) {
+      return false;
+    }
+    budget.addBytes(principal.getName(), byteCount);
+    reservedBytes += byteCount;
+    return true;
+  }
+
+  private synchronized void releaseValues() {
+    valuesReleased = true;
+    if (reservedBytes > 0) {
+      connection.getServer().getBudget().addBytes(principal.getName(), -reservedBytes);
+      reservedBytes = 0;
     }
   }
 

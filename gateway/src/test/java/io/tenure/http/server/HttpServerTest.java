@@ -29,6 +29,7 @@ class HttpServerTest {
 
   private final CompletableFuture<Boolean> requestStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> answerAllowed = new CompletableFuture<>();
+  private final CompletableFuture<Exchange> answeredExchange = new CompletableFuture<>();
   private final List<Socket> sockets = new ArrayList<>();
   private PortReservation ports;
   private HttpServer server;
@@ -56,6 +57,13 @@ class HttpServerTest {
                   answerAllowed.join();
                   exchange.sendJson(
                       Json.createObject().put("value", "x".repeat(BufferBudget.EXEMPT_BYTES)));
+                }),
+            Route.create(
+                "GET",
+                "/answered",
+                exchange -> {
+                  exchange.sendJson(Json.createObject());
+                  answeredExchange.complete(exchange);
                 }),
             Route.create("PUT", "/fast", exchange -> exchange.sendJson(Json.createObject())),
             Route.create(
@@ -105,6 +113,12 @@ class HttpServerTest {
     answerAllowed.complete(true);
     assertThat(readResponse(first)).startsWith("HTTP/1.1 200");
     assertThat(readResponse(sendRequest("/value"))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void chargesNoValueThatArrivesAfterTheResponse() throws Exception {
+    sendRequest("/answered");
+    assertThat(answeredExchange.get().tryReserveValue(1)).isFalse();
   }
 
   @Test
