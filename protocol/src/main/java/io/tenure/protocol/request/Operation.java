@@ -142,6 +142,8 @@ public sealed interface Operation
    *     expiry follows the page's index in the log. Otherwise the scan waits for that expiry
    * @param maxValueBytes unless it is 0, each page ends before its values would exceed this, and
    *     names the next key. That can be its first
+   * @param acceptsResumeKey whether a page may be empty and name a {@link
+   *     Result.KeyPage#resumeKey}. Otherwise one call passes over all due keys before the next row
    */
   record Scan(
       byte[] prefix,
@@ -151,7 +153,8 @@ public sealed interface Operation
       boolean reverse,
       List<PartitionStart> otherPartitions,
       boolean skipsDueKeys,
-      int maxValueBytes)
+      int maxValueBytes,
+      boolean acceptsResumeKey)
       implements Operation {
     static final int TYPE = 5;
 
@@ -190,7 +193,20 @@ public sealed interface Operation
         boolean reverse,
         List<PartitionStart> otherPartitions,
         boolean skipsDueKeys) {
-      this(prefix, startAfter, limit, endBefore, reverse, otherPartitions, skipsDueKeys, 0);
+      this(prefix, startAfter, limit, endBefore, reverse, otherPartitions, skipsDueKeys, 0, false);
+    }
+
+    public Scan withResumeKeyAccepted() {
+      return new Scan(
+          prefix,
+          startAfter,
+          limit,
+          endBefore,
+          reverse,
+          otherPartitions,
+          skipsDueKeys,
+          maxValueBytes,
+          /* acceptsResumeKey= */ true);
     }
 
     public Scan withLimits(int newLimit, int newMaxValueBytes) {
@@ -202,7 +218,8 @@ public sealed interface Operation
           reverse,
           otherPartitions,
           skipsDueKeys,
-          newMaxValueBytes);
+          newMaxValueBytes,
+          acceptsResumeKey);
     }
 
     public Scan withStarts(byte[] newStartAfter, List<PartitionStart> newOtherPartitions) {
@@ -214,7 +231,8 @@ public sealed interface Operation
           reverse,
           newOtherPartitions,
           skipsDueKeys,
-          maxValueBytes);
+          maxValueBytes,
+          acceptsResumeKey);
     }
 
     @Override
@@ -224,7 +242,8 @@ public sealed interface Operation
       writer.writeBytes(prefix);
       writer.writeBytes(startAfter);
       writer.writeVarInt(limit);
-      if (hasRange || !otherPartitions.isEmpty() || skipsDueKeys || maxValueBytes > 0) {
+      boolean encodesValueLimit = maxValueBytes > 0 || acceptsResumeKey;
+      if (hasRange || !otherPartitions.isEmpty() || skipsDueKeys || encodesValueLimit) {
         writer.writeBytes(endBefore);
         writer.writeBoolean(reverse);
         writer.writeList(
@@ -234,11 +253,14 @@ public sealed interface Operation
               target.writeBytes(start.startAfter());
             });
       }
-      if (skipsDueKeys || maxValueBytes > 0) {
+      if (skipsDueKeys || encodesValueLimit) {
         writer.writeBoolean(skipsDueKeys);
       }
-      if (maxValueBytes > 0) {
+      if (encodesValueLimit) {
         writer.writeVarInt(maxValueBytes);
+      }
+      if (acceptsResumeKey) {
+        writer.writeBoolean(true);
       }
     }
 
@@ -256,7 +278,8 @@ public sealed interface Operation
                   Limits.MAX_PARTITIONS,
                   source -> new PartitionStart(source.readVarInt(), source.readBytes())),
               reader.getRemaining() > 0 && reader.readBoolean(),
-              reader.getRemaining() > 0 ? reader.readVarInt() : 0);
+              reader.getRemaining() > 0 ? reader.readVarInt() : 0,
+              reader.getRemaining() > 0 && reader.readBoolean());
     }
   }
 

@@ -324,13 +324,16 @@ public sealed interface Result {
    *
    * @param largeRowKey the next key if it has a large value, and otherwise empty. A caller that
    *     merges partitions fetches that value only when its turn has come.
+   * @param resumeKey the {@code startAfter} of the next page if this one has only passed over due
+   *     keys and has no row, and otherwise empty. See {@link Operation.Scan#acceptsResumeKey}
    */
-  record KeyPage(List<ScanRow> rows, boolean hasMore, long readIndex, byte[] largeRowKey)
+  record KeyPage(
+      List<ScanRow> rows, boolean hasMore, long readIndex, byte[] largeRowKey, byte[] resumeKey)
       implements Result {
     static final int TYPE = 6;
 
     public KeyPage(List<ScanRow> rows, boolean hasMore, long readIndex) {
-      this(rows, hasMore, readIndex, new byte[0]);
+      this(rows, hasMore, readIndex, new byte[0], new byte[0]);
     }
 
     @Override
@@ -344,6 +347,7 @@ public sealed interface Result {
           reader.readStructures(ScanRow::decode),
           reader.readBoolean(),
           reader.readVarLong(),
+          reader.getRemaining() == 0 ? new byte[0] : reader.readBytes(),
           reader.getRemaining() == 0 ? new byte[0] : reader.readBytes());
     }
 
@@ -351,8 +355,11 @@ public sealed interface Result {
       writer.writeStructures(rows, ScanRow::encode);
       writer.writeBoolean(hasMore);
       writer.writeVarLong(readIndex);
-      if (largeRowKey.length > 0) {
+      if (largeRowKey.length > 0 || resumeKey.length > 0) {
         writer.writeBytes(largeRowKey);
+      }
+      if (resumeKey.length > 0) {
+        writer.writeBytes(resumeKey);
       }
     }
   }

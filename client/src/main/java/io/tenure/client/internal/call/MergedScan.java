@@ -68,9 +68,12 @@ public final class MergedScan<T> {
     }
   }
 
-  /** {@code deferredKey} is the key after {@code rows} if its value is large, or else empty. */
+  /**
+   * {@code deferredKey} is the key after {@code rows} if its value is large, or else empty. {@code
+   * resumeKey} is where the listing continues after a page of only expired keys, or else empty.
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Page<T>(List<Row<T>> rows, boolean hasMore, byte[] deferredKey) {}
+  public record Page<T>(List<Row<T>> rows, boolean hasMore, byte[] deferredKey, byte[] resumeKey) {}
 
   /** Creates the operation that lists one partition. */
   public interface OperationFactory {
@@ -83,6 +86,9 @@ public final class MergedScan<T> {
     byte @Nullable [] droppedKey;
     boolean hasMore;
 
+    /** The partition has no row after those in {@link #rows} up to and including this key. */
+    byte @Nullable [] resumeKey;
+
     /** Whether the value of {@link #droppedKey} was deferred twice, so needs a fetch of its own. */
     boolean awaitsLargeValue;
 
@@ -91,7 +97,11 @@ public final class MergedScan<T> {
     }
 
     byte[] getStartAfter() {
-      return rows.isEmpty() ? lastKey : rows.getLast().key();
+      byte[] key = rows.isEmpty() ? lastKey : rows.getLast().key();
+      // An empty key is the start of the listing, also in reverse.
+      return resumeKey != null && (key.length == 0 || keyOrder.compare(resumeKey, key) > 0)
+          ? resumeKey
+          : key;
     }
 
     byte[] getNextKey() {
@@ -267,7 +277,9 @@ public final class MergedScan<T> {
               (int) Math.min(computeFetchSize(), remainingCount));
       engine.startCall(
           cursors.get(0).partition,
-          operation instanceof Operation.Scan scan ? completeFetch(scan, cursors) : operation,
+          operation instanceof Operation.Scan scan
+              ? completeFetch(scan.withResumeKeyAccepted(), cursors)
+              : operation,
           Call.Priority.WINDOWED,
           result -> handleResult(cursors, result));
     }
@@ -387,6 +399,7 @@ public final class MergedScan<T> {
         if (!cursor.rows.isEmpty()) {
           cursor.droppedKey = cursor.rows.element().key();
           cursor.rows.clear();
+          cursor.resumeKey = null;
         }
       }
     }
@@ -428,6 +441,9 @@ public final class MergedScan<T> {
     byte[] awaitedKey = cursor.droppedKey;
     cursor.droppedKey = fetched.deferredKey().length == 0 ? null : fetched.deferredKey();
     cursor.hasMore = fetched.hasMore();
+    if (fetched.resumeKey().length > 0) {
+      cursor.resumeKey = fetched.resumeKey();
+    }
     cursor.awaitsLargeValue =
         awaitedKey != null && cursor.droppedKey != null && fetched.rows().isEmpty();
     long limitBytes = getBufferLimitBytes();

@@ -139,7 +139,8 @@ public final class Results {
             .map(row -> new MergedScan.Row<>(row.key(), row.value().length, decoder.apply(row)))
             .toList(),
         page.hasMore(),
-        page.largeRowKey());
+        page.largeRowKey(),
+        page.resumeKey());
   }
 
   public static MergedScan.Page<LockInfo> toLockPage(Result result) {
@@ -150,6 +151,7 @@ public final class Results {
                 lock -> new MergedScan.Row<>(lock.name(), lock.holder().length(), toLockInfo(lock)))
             .toList(),
         page.hasMore(),
+        new byte[0],
         new byte[0]);
   }
 

@@ -124,7 +124,8 @@ final class SnapshotLoader {
           filter.exact()
               ? createKeyScan(prefix)
               : new Operation.Scan(
-                  prefix, bound.locksComplete() ? bound.lastName() : new byte[0], rowLimit);
+                      prefix, bound.locksComplete() ? bound.lastName() : new byte[0], rowLimit)
+                  .withResumeKeyAccepted();
     } else {
       scan =
           filter.exact()

@@ -48,7 +48,8 @@ record SnapshotPage(
     List<ScanRow> keys = page.rows();
     SnapshotBound nextBound =
         page.hasMore() && filter.includesKind(EffectKind.PUT)
-            ? new SnapshotBound(true, keys.get(keys.size() - 1).key())
+            ? new SnapshotBound(
+                true, keys.isEmpty() ? page.resumeKey() : keys.get(keys.size() - 1).key())
             : null;
     return encodeRows(
         page.readIndex(),

@@ -191,6 +191,37 @@ class ScanTest {
     assertThat(readKeys(scan)).containsExactlyElementsOf(keys);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void continuesAfterPagesOfOnlyExpiredKeys(int valueBytes) {
+    value = new byte[valueBytes];
+    List<String> liveKeys = List.copyOf(keys);
+    IntStream.range(0, 2_000).forEach(i -> keys.add("key-" + i + "-expired"));
+    cluster.script = this::readPageWithoutExpiredKeys;
+    Scan scan = client.scan("key-", ScanOptions.defaults().pageSize(7));
+
+    List<String> scannedKeys = new ArrayList<>();
+    cluster.await(scan.nextPageAsync()).forEach(entry -> scannedKeys.add(entry.key()));
+    cluster.simulation.runFor(ofSeconds(32)); // An idle scan drops its large rows.
+    scannedKeys.addAll(readKeys(scan));
+
+    assertThat(scannedKeys).isEqualTo(liveKeys);
+  }
+
+  private Result readPageWithoutExpiredKeys(ScriptedCluster.Attempt attempt) {
+    assertThat(((Operation.Scan) attempt.getOperation()).acceptsResumeKey()).isTrue();
+    Result.KeyPage page = (Result.KeyPage) readPage(attempt);
+    List<ScanRow> rows =
+        page.rows().stream()
+            .filter(row -> !new String(row.key(), StandardCharsets.UTF_8).endsWith("-expired"))
+            .toList();
+    byte[] resumeKey =
+        rows.isEmpty() && page.hasMore()
+            ? page.rows().get(page.rows().size() - 1).key()
+            : new byte[0];
+    return new Result.KeyPage(rows, page.hasMore(), 1, new byte[0], resumeKey);
+  }
+
   private List<String> readKeys(Scan scan) {
     List<String> scannedKeys = new ArrayList<>();
     for (List<KeyValue> page = cluster.await(scan.nextPageAsync());

@@ -26,6 +26,9 @@ import java.util.Set;
  *
  * <p>A scan may instead skip the keys that were due at the time of a committed record. No later
  * primary's clock is behind that time, so they cannot reappear.
+ *
+ * <p>If the caller accepts a resume key, one call skips at most a page of due keys, or waits for
+ * about one turn of their expiry.
  */
 final class KeyScanner {
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -43,8 +46,15 @@ final class KeyScanner {
     int byteCount;
     int valueBytes;
     long skippedBytes;
+    int skippedRowCount;
     boolean hasMore;
     byte[] largeRowKey = new byte[0];
+    byte[] resumeKey = new byte[0];
+
+    /**
+     * The last key of a turn that this call has expired, or empty. A later due key ends the page.
+     */
+    byte[] lastExpiredKey = new byte[0];
 
     // The state that the view had.
     long readIndex;
@@ -139,6 +149,10 @@ final class KeyScanner {
   private void resumeScan(ScanCall scanCall, StoredPage expired) {
     if (expired.dueKeys.size() < ExpiryPacer.TURN_EFFECTS || scanCall.scan.skipsDueKeys()) {
       queueScan(scanCall);
+    } else if (scanCall.scan.acceptsResumeKey()) {
+      StoredPage page = new StoredPage(scanCall.scan.startAfter(), scanCall.scan.limit());
+      page.lastExpiredKey = expired.dueKeys.getLast().bytes;
+      queueRead(scanCall, page);
     } else {
       queueRead(
           scanCall,
@@ -171,7 +185,8 @@ final class KeyScanner {
       responder.sendObservedResult(
           call,
           page.readIndex,
-          new Result.KeyPage(page.rows, page.hasMore, page.readIndex, page.largeRowKey));
+          new Result.KeyPage(
+              page.rows, page.hasMore, page.readIndex, page.largeRowKey, page.resumeKey));
     }
   }
 
@@ -212,10 +227,20 @@ final class KeyScanner {
       Row row = Row.decode(value);
       if (scanCall.scan.skipsDueKeys() && row.isTtlExpired(page.appliedTimeMicros)) {
         page.skippedBytes += key.length + value.length;
-        return true;
+        page.skippedRowCount++;
+        if (scanCall.scan.acceptsResumeKey()
+            && page.skippedBytes + (long) page.skippedRowCount * ROW_OVERHEAD_BYTES
+                >= MAX_PAGE_BYTES) {
+          endPageAfter(key);
+        }
+        return !page.hasMore;
       }
       long leadMicros = page.leads.getLeadMicros(row);
       if (row.isTtlExpired(scanCall.arrivalMicros + leadMicros)) {
+        if (followsExpiredTurn(key)) {
+          endPageAfter(page.lastExpiredKey);
+          return false;
+        }
         page.dueKeys.add(new Key(key));
       } else {
         byte[] rowValue = row.copyValue();
@@ -242,6 +267,19 @@ final class KeyScanner {
     public boolean acceptLargeRow(byte[] storeKey) {
       byte[] key = copyKey(storeKey);
       return isHidden(key) || tryContinuePage(key, /* isLarge= */ true);
+    }
+
+    private boolean followsExpiredTurn(byte[] key) {
+      int order = Arrays.compareUnsigned(key, page.lastExpiredKey);
+      return page.lastExpiredKey.length > 0 && (scanCall.scan.reverse() ? order < 0 : order > 0);
+    }
+
+    /** The view must have been read up to and including {@code key}. */
+    private void endPageAfter(byte[] key) {
+      page.hasMore = true;
+      if (page.rows.isEmpty()) {
+        page.resumeKey = key;
+      }
     }
 
     private boolean tryContinuePage(byte[] key, boolean isLarge) {

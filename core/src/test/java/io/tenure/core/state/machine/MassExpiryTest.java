@@ -10,7 +10,9 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import io.tenure.simulation.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +161,34 @@ final class MassExpiryTest {
     List<Integer> expected = reverse ? List.of(4000, 3000, 2000) : List.of(1000, 2000, 3000);
     assertThat(((Result.KeyPage) page).rows().stream().map(row -> row.key()))
         .containsExactlyElementsOf(expected.stream().map(MassExpiryTest::createKey).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void scanEndsItsPageAmongManyExpiredKeys(boolean reverse, boolean skipsDueKeys) {
+    List<Integer> liveNumbers = List.of(19_000, 19_001, 21_000, 21_001);
+    for (int i = 10_000; i < 30_000; i++) {
+      node.runOperation(
+          new Mutation.Put(createKey(i), new byte[200], liveNumbers.contains(i) ? 0 : 1000, 0));
+    }
+    node.pauseProcess(ofSeconds(2));
+    Operation.Scan scan =
+        new Operation.Scan(EMPTY, EMPTY, 1000, EMPTY, reverse, List.of(), skipsDueKeys)
+            .withResumeKeyAccepted();
+
+    Result.KeyPage page = (Result.KeyPage) node.runOperation(scan);
+
+    assertThat(page.hasMore()).isTrue();
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isLessThan(KEY_COUNT / 4);
+    List<ScanRow> rows = new ArrayList<>(page.rows());
+    while (page.hasMore()) {
+      byte[] startAfter = page.rows().isEmpty() ? page.resumeKey() : page.rows().getLast().key();
+      assertThat(startAfter).isNotEmpty();
+      page = (Result.KeyPage) node.runOperation(scan.withStarts(startAfter, List.of()));
+      rows.addAll(page.rows());
+    }
+    assertThat((reverse ? rows.reversed() : rows).stream().map(ScanRow::key))
+        .containsExactlyElementsOf(liveNumbers.stream().map(MassExpiryTest::createKey).toList());
   }
 
   /** Returns the id of the last of the leases, which are all due after a second. */
