@@ -2,6 +2,7 @@ package io.tenure.core.state.leases;
 
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
+import io.tenure.protocol.log.Effect;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,12 +44,28 @@ final class ChangedRows {
     ByteWriter value = new ByteWriter();
     for (MetadataRow<?> row : rows) {
       if (!row.removed) {
-        value.truncate(0);
-        row.toEffect().encode(value);
-        batch.putRow(row.createStoreKey(keyspace), value.toByteArray());
+        putRow(keyspace, row, value, batch);
       }
     }
     markAllStored();
+  }
+
+  /**
+   * The writer encodes the row again. Until then the batch shares the row's name, of which the
+   * encoding has two copies that no memory limit counts.
+   */
+  private static void putRow(
+      Keyspace keyspace, MetadataRow<?> row, ByteWriter buffer, StoreBatch batch) {
+    Effect effect = row.toEffect();
+    buffer.truncate(0);
+    effect.encode(buffer);
+    batch.addBytes((long) row.createStoreKey(keyspace).length + buffer.getSize());
+    batch.addChange(
+        target -> {
+          ByteWriter value = new ByteWriter();
+          effect.encode(value);
+          target.put(row.createStoreKey(keyspace), value.toByteArray(), 0, value.getSize());
+        });
   }
 
   void markAllStored() {

@@ -22,6 +22,7 @@ abstract sealed class MetadataRow<R extends MetadataRow<R>> extends EntryMap.Ent
     this.account = account;
   }
 
+  /** Reads only final fields, because it also runs on the store's writer. */
   abstract byte[] createStoreKey(Keyspace keyspace);
 
   /** Returns the effect that recreates the committed row. */
