@@ -2,6 +2,7 @@ package io.tenure.cli.security;
 
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.server.security.AccessFile;
+import io.tenure.server.security.AccessPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,8 +46,18 @@ abstract class DirectoryCommand implements Callable<Integer> {
       }
       differences.forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
     }
+    warnOfRevocationLimit(directory);
     return result
         + "; copy it to every node, manager and gateway, then run"
         + " 'tenure security check --endpoints ...'";
+  }
+
+  /** The exit code stays 0, so that a script goes on to copy the file. */
+  void warnOfRevocationLimit(SecurityDirectory directory) throws IOException {
+    Path file = directory.getAccessFile();
+    String error = AccessPolicy.parse(file, Files.readAllBytes(file)).findRevocationLimitError();
+    if (error != null) {
+      spec.commandLine().getErr().println("warning: " + error);
+    }
   }
 }

@@ -21,6 +21,7 @@ final class SecurityCheckCommand extends DirectoryCommand {
     String hash = directory.validateAccess();
     String result = "%s is valid and has hash %s".formatted(directory.getAccessFile(), hash);
     if (!comparison.isRequested()) {
+      warnOfRevocationLimit(directory);
       return result;
     }
     List<String> differences = comparison.listDifferences(directory, hash);

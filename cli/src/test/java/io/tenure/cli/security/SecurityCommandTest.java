@@ -65,6 +65,23 @@ class SecurityCommandTest {
   }
 
   @Test
+  void reportsRevocationsThatTheManagersCannotSpread() throws IOException {
+    SecurityDirectory security = new SecurityDirectory(directory);
+    security.updateAccess(
+        access -> {
+          for (int index = 0; index < 30_000; index++) {
+            access.revokedCertificates.add(Integer.toHexString(index));
+          }
+        });
+    assertThat(readWarnings("check")).isEmpty();
+
+    assertThat(readWarnings("revoke --serial-number abcdef")).contains("30001 certificates");
+
+    assertThat(readWarnings("check")).contains("30001 certificates");
+    assertThat(security.getAccessFile()).content().contains("abcdef");
+  }
+
+  @Test
   void storesOnlyTheHashOfAToken() {
     runCommand(0, "role reader --read 007 --read= --consumer billing");
     String token = runCommand(0, "token reports --role reader");
@@ -187,5 +204,11 @@ class SecurityCommandTest {
       }
     }
     return contents;
+  }
+
+  private String readWarnings(String arguments) {
+    return CommandRunner.executeCommand("security " + arguments + " --security-dir " + directory)
+        .requireExitCode(0)
+        .errorOutput();
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.server.security;
 
+import io.tenure.core.manager.cluster.RevocationSets;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Role;
@@ -143,6 +144,18 @@ public final class AccessPolicy {
       case MANAGER -> MANAGER;
       case GATEWAY -> GATEWAY;
     };
+  }
+
+  /** Returns why the managers cannot spread all of this policy's revocations, or null. */
+  public @Nullable String findRevocationLimitError() {
+    int tokenCount = revocations.getTokenHashesCount();
+    int certificateCount = revocations.getCertificateSerialNumbersCount();
+    return Math.max(tokenCount, certificateCount) <= RevocationSets.MAX_STORED_COUNT
+        ? null
+        : ("the access file revokes %d tokens and %d certificates, but the managers spread at most"
+                + " %d of each. A server without this file may accept the others, so copy it to"
+                + " every node, manager and gateway")
+            .formatted(tokenCount, certificateCount, RevocationSets.MAX_STORED_COUNT);
   }
 
   Revocations getRevocations() {

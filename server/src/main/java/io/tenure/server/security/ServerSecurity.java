@@ -72,12 +72,17 @@ public final class ServerSecurity {
     Path accessFile = directory.resolve(ACCESS_FILE);
     access =
         new ReloadingFiles<>(
-            List.of(accessFile),
-            contents ->
-                new LoadedPolicy(
-                    AccessPolicy.parse(accessFile, contents.getFirst()),
-                    AccessFile.computeHash(contents.getFirst())));
+            List.of(accessFile), contents -> loadPolicy(accessFile, contents.getFirst()));
     status = createStatus();
+  }
+
+  private static LoadedPolicy loadPolicy(Path accessFile, byte[] content) {
+    AccessPolicy policy = AccessPolicy.parse(accessFile, content);
+    String error = policy.findRevocationLimitError();
+    if (error != null) {
+      LOG.error("{} is in force here; {}", accessFile, error);
+    }
+    return new LoadedPolicy(policy, AccessFile.computeHash(content));
   }
 
   /** Returns which access file is in force, and why a newer security file is not. */

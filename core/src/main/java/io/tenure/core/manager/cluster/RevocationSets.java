@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 
 /** Set operations on {@link Revocations}. */
 public final class RevocationSets {
+  /** The limit of each stored list, with which both fit in one log entry and in one frame. */
+  public static final int MAX_STORED_COUNT = 30_000;
+
   private RevocationSets() {}
 
   public static Revocations computeUnion(Revocations first, Revocations second) {

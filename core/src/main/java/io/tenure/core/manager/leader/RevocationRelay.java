@@ -1,5 +1,6 @@
 package io.tenure.core.manager.leader;
 
+import static io.tenure.core.manager.cluster.RevocationSets.MAX_STORED_COUNT;
 import static io.tenure.core.manager.cluster.RevocationSets.computeDifference;
 import static io.tenure.core.manager.cluster.RevocationSets.computeUnion;
 import static io.tenure.core.manager.cluster.RevocationSets.limitAdditions;
@@ -29,9 +30,6 @@ import org.slf4j.LoggerFactory;
 final class RevocationRelay {
   private static final Logger logger = LoggerFactory.getLogger(RevocationRelay.class);
   private static final Revocations NONE = Revocations.getDefaultInstance();
-
-  /** The limit of each list, with which both fit in one log entry and in one frame. */
-  private static final int MAX_STORED_COUNT = 30_000;
 
   private record Report(Member sender, Revocations revocations) {}
 
