@@ -8,6 +8,6 @@ Found by a model tester of the clients. 3,000 HTTP connections got one value of 
 
 **Cost.** In a burst of large gets, more callers get 429.
 
-**Elsewhere, by reading.** Listings have permits, and a transaction's result holds no values. A claim also holds its value uncharged until its handler runs, but each needs a committed record and its own key. That was neither tried nor changed.
+**Elsewhere, by reading.** Listings have permits, and a transaction's result holds no values. [Claims](concurrent_http_claims_exhaust_heap.md) had the same mistake.
 
 **Test.** `HttpServerTest.countsAValueUntilItsResponseIsEncoded` covers the charge. Only the tester's script shows that `KeyApi` makes it at the arrival: a gateway survived nine bursts. On three saturated cores, some gets of those bursts timed out with 503.

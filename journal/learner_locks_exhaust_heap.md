@@ -18,8 +18,6 @@ Known from reading, and then shown on real processes: seven nodes with heaps of 
 **Tests.** `SecondaryMemoryTest.stopsCatchingUpBeforeTheHeapIsExhausted` and `servesCallersAfterCatchingUpBeyondTheCapacity`. On real processes, with 124,600 locks, the node joined four partitions, and the other two when their locks had expired. A small
 caller got a lock in each partition at every probe.
 
-## Still open
+## After this fix
 
-A model tester of this fix found [a refusal of innocent callers](urgent_learner_blocks_all_callers.md), and one gap for which no fix has been tried.
-
-`learner_still_exhausts_small_heap`: with 256 MiB, the node still exited in three runs of four, before it reached the limit. It did not with 512 MiB or 1 GiB. The limit counts only applied and staged rows, not the records, chunks and store batches of parallel catch-ups, which is the suspected cause.
+A model tester of this fix found [a refusal of innocent callers](urgent_learner_blocks_all_callers.md), and that [the node still exited](learner_still_exhausts_small_heap.md) with a heap of 256 MiB.

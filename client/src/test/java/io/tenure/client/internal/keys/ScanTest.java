@@ -192,7 +192,7 @@ class ScanTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 1 << 20})
+  @ValueSource(ints = {1, 4096, 1 << 20})
   void continuesAfterPagesOfOnlyExpiredKeys(int valueBytes) {
     value = new byte[valueBytes];
     List<String> liveKeys = List.copyOf(keys);
@@ -201,8 +201,10 @@ class ScanTest {
     Scan scan = client.scan("key-", ScanOptions.defaults().pageSize(7));
 
     List<String> scannedKeys = new ArrayList<>();
-    cluster.await(scan.nextPageAsync()).forEach(entry -> scannedKeys.add(entry.key()));
-    cluster.simulation.runFor(ofSeconds(32)); // An idle scan drops its large rows.
+    for (int pageIndex = 0; pageIndex < 5; pageIndex++) {
+      cluster.await(scan.nextPageAsync()).forEach(entry -> scannedKeys.add(entry.key()));
+      cluster.simulation.runFor(ofSeconds(32)); // An idle scan drops its large rows.
+    }
     scannedKeys.addAll(readKeys(scan));
 
     assertThat(scannedKeys).isEqualTo(liveKeys);
