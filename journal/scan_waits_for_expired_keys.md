@@ -9,6 +9,6 @@ Seen in an overload run, and shown by a model tester of the known issues. After 
 The page then differs from the state at its index. A snapshot of the feed needs that state, or its reader would get the expiry of a key that it never had. So a flag of the request permits the skipping, and only
 plain scans and prefix deletions set it.
 
-**Limits.** A scan still reads the rows that it skips, once. Snapshots, backups and the scans of earlier clients wait for the expiry, as does a scan of keys whose leases are due.
+**Limits** at that time, some of which [a later fix](expired_keys_stall_scan_and_backup.md) removed. A scan still reads the rows that it skips, once. Snapshots, backups and the scans of earlier clients wait for the expiry, as does a scan of keys whose leases are due.
 
 **Test.** `MassExpiryTest.scanSkipsDueKeysThatNoLaterPrimaryReturns`.
