@@ -9,6 +9,6 @@ offered no option for it.
 **Fix.** After a refused acknowledgement of a slow batch, the clients reopen with a batch that takes a quarter of the timeout at
 the measured rate, and with a timeout of at least two changes.
 
-**Cost.** The first slow batch is still delivered twice, and the limit does not grow again within that loop.
+**Cost.** The first slow batch is still delivered twice. The limit at first [never grew again](consumer_batch_limit_never_recovers.md).
 
 **Test.** `test_consumer_shrinks_batch_that_outlasted_its_timeout` and its Go namesake.

@@ -313,6 +313,22 @@ def test_consumer_shrinks_batch_that_outlasted_its_timeout(
     assert json.loads(server.requests[-1].body)["processing_timeout_ms"] == expected_timeout_ms
 
 
+def test_consumer_raises_batch_limit_after_fast_batches(server, client, monkeypatch):
+    change = {"id": "0.1.a", "partition": 0, "kind": "put", "key": "key"}
+    for change_count in (30, 5, 10, 20):
+        changes = [change | {"index": index} for index in range(change_count)]
+        event = f"event: changes\ndata: {json.dumps({'changes': changes, 'receipt': '1-1'})}\n\n"
+        acknowledgement = create_error(404, "lease_not_found") if change_count == 30 else (200, {})
+        server.responses.extend([(200, ":\n\n" + event), acknowledgement])
+    server.responses.append((200, END_EVENT))
+    times = [0]
+    monkeypatch.setattr(tenure._client, "read_clock", lambda: times[-1])
+    for _ in client.consume_feed("billing"):
+        times.append(90)
+    limits = [json.loads(request.body).get("max_batch_changes") for request in server.requests[::2]]
+    assert limits == [None, 5, 10, 20, None]
+
+
 def test_refusal_moves_only_its_call_to_the_next_endpoint(server):
     server.responses += [create_error(429, "overloaded"), (200, {"version": 1})]
     with (

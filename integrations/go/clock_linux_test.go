@@ -91,6 +91,30 @@ func TestConsumerExtendsTimeoutForChangesOfOneRecord(t *testing.T) {
 	expectLimitsAfterSlowBatch(t, `[{"index": 1}, {"index": 2}, {"index": 2}]`, `"max_batch_changes":1,"processing_timeout_ms":48`)
 }
 
+func TestConsumerRaisesBatchLimitAfterFastBatches(t *testing.T) {
+	var responses []scriptedResponse
+	for _, changeCount := range []int{30, 5, 10, 20} {
+		var changes []string
+		for index := range changeCount {
+			changes = append(changes, fmt.Sprintf(`{"index": %d}`, index))
+		}
+		event := "event: changes\ndata: {\"changes\": [" + strings.Join(changes, ",") + "], \"receipt\": \"1-1\"}\n\n"
+		responses = append(responses, scriptedResponse{200, event}, scriptedResponse{200, "{}"})
+	}
+	responses[1] = createError(404, "lease_not_found")
+	client, listRequests := connectToScript(t, append(responses, scriptedResponse{200, "event: end\ndata: {}\n\n"})...)
+	for batch := range client.ConsumeFeed(t.Context(), "billing", FeedOptions{}) {
+		if len(batch.Changes) == 30 {
+			simulatedSuspend.Add(int64(85 * time.Second))
+		}
+	}
+	requests := listRequests()
+	if len(requests) != 9 || !strings.Contains(requests[4].content, `"max_batch_changes":10,`) ||
+		strings.Contains(requests[8].content, "max_batch_changes") {
+		t.Fatalf("the requests are %v; expected five instances, with the limits none, 5, 10, 20 and none", requests)
+	}
+}
+
 // expectLimitsAfterSlowBatch checks the request that follows a batch of changes that took an hour.
 func expectLimitsAfterSlowBatch(t *testing.T, changes, expectedLimits string) {
 	event := "event: changes\ndata: {\"changes\": " + changes + ", \"receipt\": \"1-1\"}\n\n"

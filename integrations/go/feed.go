@@ -88,6 +88,7 @@ func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptio
 	return func(yield func(Batch, error) bool) {
 		for r, batches := firstRequest, firstBatches; ; batches = openStream(ctx, r) {
 			var err error
+			var raised fields
 			for batch, streamErr := range batches {
 				startTime := readClock()
 				if !yield(batch, streamErr) || streamErr != nil {
@@ -99,8 +100,12 @@ func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptio
 					r.parameters = adaptBatchLimits(r.parameters, batch.Changes, processingTime)
 					break
 				}
+				if raised = raiseBatchLimit(r.parameters, int64(len(batch.Changes)), processingTime); raised != nil {
+					r.parameters = raised
+					break
+				}
 			}
-			if !HasCode(err, "lease_not_found") {
+			if raised == nil && !HasCode(err, "lease_not_found") {
 				if err != nil {
 					yield(Batch{}, err)
 				}
@@ -132,6 +137,28 @@ func adaptBatchLimits(parameters fields, changes []Change, processingTime time.D
 	adapted["max_batch_changes"] = max(1, int64(timeout/4/changeTime))
 	adapted["processing_timeout_ms"] = min(newTimeout, maxProcessingTimeout).Milliseconds()
 	return adapted
+}
+
+// raiseBatchLimit returns a consumer's parameters with up to twice the limit, if a full batch was fast enough for a
+// larger one, and otherwise nil.
+func raiseBatchLimit(parameters fields, changeCount int64, processingTime time.Duration) fields {
+	// The server starts a consumer with batches of this size, and adapts them itself.
+	const firstBatchChanges = 30
+	limit, ok := parameters["max_batch_changes"].(int64)
+	if !ok || changeCount < limit {
+		return nil
+	}
+	targetTime := time.Duration(parameters["processing_timeout_ms"].(int64)) * time.Millisecond / 4
+	newLimit := changeCount * int64(targetTime) / int64(max(processingTime, targetTime/2))
+	if newLimit <= changeCount {
+		return nil
+	}
+	raised := maps.Clone(parameters)
+	raised["max_batch_changes"] = newLimit
+	if newLimit >= firstBatchChanges {
+		delete(raised, "max_batch_changes")
+	}
+	return raised
 }
 
 func decodeBatch(event map[string]string) (Batch, error) {

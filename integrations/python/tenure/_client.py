@@ -33,6 +33,8 @@ CLAIMS_PATH = "/v1/claims"
 MAX_PAGE_SIZE = 1000
 DEFAULT_PROCESSING_TIMEOUT_MS = 60_000
 MAX_PROCESSING_TIMEOUT = 86_400
+# The server starts a consumer with batches of this size, and adapts them itself.
+FIRST_BATCH_CHANGES = 30
 # A grant that was never returned has no holder, and expires with its lease.
 REPEATED_WAIT_CODES = {"lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown"}
 
@@ -260,6 +262,9 @@ class Client:
                             raise
                         parameters = adapt_batch_limits(parameters, fields["changes"], processing_time)
                         break
+                    if raised := raise_batch_limit(parameters, len(fields["changes"]), processing_time):
+                        parameters = raised
+                        break
                 else:
                     return
 
@@ -339,6 +344,18 @@ def adapt_batch_limits(parameters: Json, changes: Sequence[Json], processing_tim
         "max_batch_changes": max(1, int(timeout / 4 / change_time)),
         "processing_timeout_ms": to_milliseconds(min(max(timeout, 2 * record_time), MAX_PROCESSING_TIMEOUT)),
     }
+
+
+def raise_batch_limit(parameters: Json, change_count: int, processing_time: float) -> Json | None:
+    """Returns a consumer's parameters with up to twice the limit, if a full batch was fast enough for a larger one."""
+    limit = parameters.get("max_batch_changes")
+    if limit is None or change_count < limit:
+        return None
+    target_time = parameters["processing_timeout_ms"] / 1000 / 4
+    new_limit = int(change_count * target_time / max(processing_time, target_time / 2))
+    if new_limit <= change_count:
+        return None
+    return parameters | {"max_batch_changes": new_limit if new_limit < FIRST_BATCH_CHANGES else None}
 
 
 def open_stream(events: Generator[Batch | None, None, None]) -> Generator[Batch, None, None]:
