@@ -277,15 +277,18 @@ final class MembershipPolicy implements MembershipAdvisor {
       return false;
     }
     Membership.JoinObstacle obstacle = membership.findJoinObstacle(learner);
-    if (obstacle == Membership.JoinObstacle.TIME) {
-      learner.requestClockSample();
-    } else if (obstacle == Membership.JoinObstacle.COMMIT_INDEX
+    if ((obstacle == Membership.JoinObstacle.COMMIT_INDEX
+            || obstacle == Membership.JoinObstacle.TTL)
         && clock.getNanos() - holdStartRunningNanos >= JOIN_HOLD_INTERVAL_NANOS) {
       holdStartRunningNanos = clock.getNanos();
       holdNanos =
           Math.min(
               MAX_JOIN_HOLD_NANOS, JOIN_HOLD_NANOS + peer.getLink().getDelay().getAverageNanos());
       awaitedLearner = learner;
+      learner.requestAcknowledgement(); // A write that sets a TTL may have left no record.
+    } else if (obstacle == Membership.JoinObstacle.TIME
+        || obstacle == Membership.JoinObstacle.TTL) {
+      learner.requestClockSample();
     }
     return obstacle == Membership.JoinObstacle.NONE;
   }

@@ -184,7 +184,7 @@ public final class FollowerStream {
     }
   }
 
-  private void requestAcknowledgement() {
+  public void requestAcknowledgement() {
     sendAppend(Append.Order.APPEND, List.of());
   }
 

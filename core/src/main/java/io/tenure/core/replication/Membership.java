@@ -30,7 +30,9 @@ public final class Membership {
     /** Its partition time is not known to be close (R11). */
     TIME,
     /** It has not acknowledged the commit index (R6). */
-    COMMIT_INDEX
+    COMMIT_INDEX,
+    /** Its answer is older than a write whose TTL is counted from a time without it (R11). */
+    TTL
   }
 
   /** Exceeds the time that the eviction of one of two secondaries takes. */
@@ -274,8 +276,11 @@ public final class Membership {
     if (!learner.hasJoinableTime()) {
       return JoinObstacle.TIME;
     }
-    return learner.getSyncedIndex() < primary.getLog().getCommitIndex()
-        ? JoinObstacle.COMMIT_INDEX
+    if (learner.getSyncedIndex() < primary.getLog().getCommitIndex()) {
+      return JoinObstacle.COMMIT_INDEX;
+    }
+    return acknowledgement.appendTimeMicros() < primary.getTtlConfirmations().getLastStartMicros()
+        ? JoinObstacle.TTL
         : JoinObstacle.NONE;
   }
 

@@ -48,6 +48,7 @@ public final class Primary implements PrimaryLog {
   private final Membership membership;
   private final MembershipAdvisor advisor;
   private final ReplyQueue replies;
+  private final TtlConfirmations ttlConfirmations = new TtlConfirmations(this);
   private final Scrub scrub;
   private final CommitWindow.PartitionShare windowShare;
   private final LagTimer commitTimer = new LagTimer();
@@ -315,6 +316,26 @@ public final class Primary implements PrimaryLog {
     markActive();
   }
 
+  @Override
+  public boolean tryConfirmTime(ClockRange clockRange) {
+    return ttlConfirmations.tryConfirm(clockRange);
+  }
+
+  @Override
+  public void awaitConfirmedTime(ClockRange clockRange, Runnable action) {
+    ttlConfirmations.awaitConfirmation(clockRange, action);
+    markActive();
+  }
+
+  TtlConfirmations getTtlConfirmations() {
+    return ttlConfirmations;
+  }
+
+  /** Returns whether commits wait for a joining learner. */
+  boolean isAwaitingLearner() {
+    return advisor.getCommitLimit() != Long.MAX_VALUE;
+  }
+
   /** Gives {@code callback} the commit index under R8, or -1 if serving stops first. */
   public void readCommitIndex(ClockRange clockRange, LongConsumer callback) {
     if (canReply(0, clockRange)) {
@@ -388,6 +409,7 @@ public final class Primary implements PrimaryLog {
       log.advanceCommitIndex(syncedIndex);
     }
     replies.releaseReplies();
+    ttlConfirmations.startHeldRequests();
     if (!serving
         && !suspended
         && log.getAppliedIndex() >= Math.max(epochStartIndex, log.getLastIndex())) {
@@ -419,6 +441,7 @@ public final class Primary implements PrimaryLog {
     if (serving) {
       serving = false;
       replies.clear();
+      ttlConfirmations.clear();
       timeJumpListeners.clear();
       missedTimeListener = null;
       proofCountsByMember.clear();
@@ -436,7 +459,9 @@ public final class Primary implements PrimaryLog {
       return;
     }
     boolean outstanding =
-        log.getCommitIndex() < log.getLastIndex() || replies.hasUnconfirmedReplies();
+        log.getCommitIndex() < log.getLastIndex()
+            || replies.hasUnconfirmedReplies()
+            || ttlConfirmations.hasHeldRequests();
     if (outstanding) {
       advanceCommitIndex();
       advisor.detectLag();

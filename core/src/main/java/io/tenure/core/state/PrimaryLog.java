@@ -80,4 +80,10 @@ public interface PrimaryLog {
    * answer a message that is sent after this call.
    */
   void awaitReply(long observedIndex, ClockRange clockRange, Runnable reply);
+
+  /** Returns whether a TTL may be counted from the current time, which takes read leases (R11). */
+  boolean tryConfirmTime(ClockRange clockRange);
+
+  /** Runs {@code action} once a TTL may be counted from the time, unless serving stops first. */
+  void awaitConfirmedTime(ClockRange clockRange, Runnable action);
 }

@@ -90,7 +90,7 @@ final class FenceQueue {
   /** Takes over {@code call} and returns true, unless it can be evaluated ahead of the queue. */
   boolean offerCall(ClientCall call) {
     Request request = call.getRequest();
-    boolean needsTime = setsTtl(request.operation()) && !log.canReply(0, request.clockRange());
+    boolean needsTime = setsTtl(request.operation()) && !log.tryConfirmTime(request.clockRange());
     if (call.getRequest().operation() instanceof Operation.Transaction transaction
         && hasRemoteFence(transaction)) {
       if (!conflicts.hasQueuedWrite(call.getRequest().clientId())
@@ -113,7 +113,7 @@ final class FenceQueue {
   /** The members' confirmations raise the partition time, from which the deadline is counted. */
   private void completeChecks(QueuedCall queued, boolean needsTime) {
     if (needsTime) {
-      log.awaitReply(0, queued.call.getRequest().clockRange(), () -> closeCheck(queued));
+      log.awaitConfirmedTime(queued.call.getRequest().clockRange(), () -> closeCheck(queued));
     } else {
       closeCheck(queued);
     }

@@ -112,4 +112,14 @@ final class FakePrimaryLog implements PrimaryLog {
   public void awaitReply(long observedIndex, ClockRange clockRange, Runnable reply) {
     replies.add(new WaitingReply(observedIndex, reply));
   }
+
+  @Override
+  public boolean tryConfirmTime(ClockRange clockRange) {
+    return canReply(0, clockRange);
+  }
+
+  @Override
+  public void awaitConfirmedTime(ClockRange clockRange, Runnable action) {
+    awaitReply(0, clockRange, action);
+  }
 }

@@ -42,6 +42,18 @@ final class ServerClockVariants {
                 "OldDiskClockTest.admitsNoIdleLearnerUntilItsLoweredTimeIsSynced")
             .replaceSource("core.log.ReplicaLog", "(nowNanos + offsetNanos) / 1000", "0"),
         new BrokenVariant(
+                "A learner joins on an answer that is older than a TTL",
+                "TtlJoinTest.keepsKeyWhenLearnersAnswerFromBeforeFreezeArrives")
+            .replaceSource(
+                "core.replication.Membership", "? JoinObstacle.TTL", "? JoinObstacle.NONE"),
+        new BrokenVariant(
+                "A TTL does not wait for a joining learner",
+                "TtlJoinTest.admitsDistantLearnerBesideContinuousPutsWithTtl")
+            .replaceSource(
+                "core.replication.TtlConfirmations",
+                "if (primary.isAwaitingLearner()) {",
+                "if (false) {"),
+        new BrokenVariant(
                 "Missed time raises the clock",
                 "MissedTimeTest.endsOlderLeaseOnTimeAndNewerOneNotEarly")
             .replaceSource(
