@@ -12,6 +12,8 @@ Found by a model tester of [the wait for a repair](cursor_expires_during_archive
 It now treats a suspected source like a stopped one: it starts no download from it, and cancels a running one between two chunks. In the simulator, the readers' wait fell from 14 s to under 1 s.
 Merely preferring reachable sources was rejected, because the downloads of other partitions from the suspected peer would still hold the node's 16 slots.
 
+A model tester noticed that the script's copy among the known issues cut no link, because its shim did not redirect connections. With a shim that does, it failed before this fix, and passed three of three runs after it.
+
 **Cost.** A learner that has all the history of one source joins while the other is suspected, and copies the rest later.
 
 **Tests.** `ArchiveRepairFeedTest.expiresCursorAlthoughTwoReplicasCannotReachEachOther` fails without the limit, and `asksReachableSourceWithoutWaitingForDownloadFromSuspectedOne` without the cancellation.
