@@ -10,3 +10,5 @@ Keys and values are limited to 8 MiB, and LZ4 removes the repetition. Refusing t
 A client or gateway of an earlier release still cannot read such a record.
 
 **Test.** `LargeRecordTest.fitsOneFeedFrame` and `fitsOneWatchPush`.
+
+`large_release_crashes_watched_nodes` is the same bug, found by another model tester.

@@ -25,3 +25,5 @@ secret, and the header `none`.
 
 **A side effect on the simulator.** `HttpLockActor` releases by token, which now only revoked its leases, so its callers hardly ever got a second grant. `RandomSeedVariantsTest` showed that: the variant
 "A wait gets any grant of its lease" survived 800 seeds. The actor now asks for the secret `none`, which is its earlier workload, and 51 of 400 seeds catch the variant.
+
+`foreign_release_gives_two_holders` is the same bug, found in a recorded history.
