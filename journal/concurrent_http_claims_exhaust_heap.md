@@ -1,6 +1,6 @@
 # Concurrent HTTP claims of large values made a server exit
 
-A model noted it with [the fix for gets](concurrent_http_gets_exhaust_heap.md). On real processes, 3,000 concurrent copies of one claim of a 1 MB value ended a gateway with a heap of 400 MiB in the second burst.
+A model noted it with [the fix for gets](concurrent_http_gets_exhaust_heap.md). On real processes, 3,000 concurrent copies of one claim of a 1 MB value ended a gateway with a heap of 400 MiB in the second burst of two runs of three.
 
 **Cause.** A claim checked the budget of requests and responses only when its handler ran, and charged nothing until the response was encoded.
 

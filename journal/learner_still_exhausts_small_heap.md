@@ -12,4 +12,4 @@ The event loop still encodes each row to count its bytes, so the backlog and the
 
 **Result.** The node was restarted repeatedly from one copy of its directory. It exited in three restarts of three with 109,100 locks before the fix, and in none of four with 157,900 after it.
 
-**Test.** `ChangedRowsTest.queuedBatchHoldsNoCopyOfLockName`.
+**Test.** `ChangedRowsTest.queuedBatchHoldsNoCopyOfLockName`. The script that showed the bug passed three runs of three, and was removed. It had also passed one run before the fix.
