@@ -139,6 +139,8 @@ final class HistoryCodec {
       }
       case HistoryEvent.PowerOutage outage -> {
         out.writeEnum(Tag.POWER_OUTAGE);
+        out.writeVarInt(outage.partition());
+        out.writeVarInt(outage.partitionCount());
         out.writeLong(outage.startNanos());
         out.writeLong(outage.endNanos());
       }
@@ -238,7 +240,9 @@ final class HistoryCodec {
               in.readVarLong(),
               in.readLong());
       case WRITES_ENDED -> new WritesEnded(in.readLong());
-      case POWER_OUTAGE -> new HistoryEvent.PowerOutage(in.readLong(), in.readLong());
+      case POWER_OUTAGE ->
+          new HistoryEvent.PowerOutage(
+              in.readVarInt(), in.readVarInt(), in.readLong(), in.readLong());
       case NODE_FREEZE ->
           new HistoryEvent.NodeFreeze(
               in.readLong(), in.readLong(), in.readList(ByteReader::readVarInt));

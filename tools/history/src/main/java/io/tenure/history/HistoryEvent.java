@@ -204,10 +204,11 @@ public sealed interface HistoryEvent {
   record WritesEnded(long timeNanos) implements HistoryEvent {}
 
   /**
-   * A fault injector had cut the power of all replicas of some partition. P3 does not count this
-   * time towards a lease period.
+   * No replica of {@code partition}, one of {@code partitionCount}, could prove this time: each had
+   * lost power or returned on an old disk. P3 does not count it towards that partition's periods.
    */
-  record PowerOutage(long startNanos, long endNanos) implements HistoryEvent {}
+  record PowerOutage(int partition, int partitionCount, long startNanos, long endNanos)
+      implements HistoryEvent {}
 
   /**
    * A fault injector had frozen a node's machine with its clocks. A period can end that much later,

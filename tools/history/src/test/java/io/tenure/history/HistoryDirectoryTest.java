@@ -54,7 +54,7 @@ class HistoryDirectoryTest {
           new FeedCursorSaved(3, 14),
           new FeedCaughtUp(3, 15),
           new FeedDigest(3, 7, 1, 12, 5, -3),
-          new HistoryEvent.PowerOutage(2, 3),
+          new HistoryEvent.PowerOutage(1, 4, 2, 3),
           new HistoryEvent.NodeFreeze(4, 5, List.of(0, 300)),
           new HistoryEvent.ClockLag(300, 4, 5, 7, 6),
           new HistoryEvent.PrimaryLag("key", 6, 7, 8),

@@ -35,7 +35,7 @@ final class IndexedHistory {
   final Map<String, KeyHistory> keys = new LinkedHashMap<>();
   final Map<String, LockHistory> locks = new LinkedHashMap<>();
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
-  final List<PowerOutage> outages = new ArrayList<>();
+  private final List<PowerOutage> outages = new ArrayList<>();
   final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
   final List<HistoryEvent.PrimaryLag> primaryLags = new ArrayList<>();
   private final List<HistoryEvent.ClockLag> clockLags = new ArrayList<>();
@@ -108,6 +108,14 @@ final class IndexedHistory {
             .sum();
     return Math.clamp(
         sumFrozenNanos(name, endNanos) - sumFrozenNanos(name, startNanos), 0, lagNanos);
+  }
+
+  /** Returns the outages of the partition of a key or lock, even if no feed change names it. */
+  List<PowerOutage> listOutages(String name) {
+    byte[] key = name.getBytes(StandardCharsets.UTF_8);
+    return outages.stream()
+        .filter(outage -> Slots.getPartition(key, outage.partitionCount()) == outage.partition())
+        .toList();
   }
 
   /** Returns a read of {@code key} that started after all writes had ended. */

@@ -43,7 +43,7 @@ final class LateExpiryChecker extends Checker {
         name ->
             cache.computeIfAbsent(
                 history.getPartition(name),
-                _ -> new Availability(history.getTimeline(name), history.outages));
+                _ -> new Availability(history.getTimeline(name), history.listOutages(name)));
     for (LockHistory lock : history.locks.values()) {
       for (GrantHistory grant : lock.grants.values()) {
         boolean released =

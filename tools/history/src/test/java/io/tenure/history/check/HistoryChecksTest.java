@@ -19,6 +19,8 @@ import io.tenure.history.HistoryEvent.PowerOutage;
 import io.tenure.history.HistoryHeader;
 import io.tenure.history.check.CheckResult.Verdict;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Slots;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -641,7 +643,21 @@ class HistoryChecksTest {
         (history, faulty) -> {
           addAbandonedLock(history, 15_000);
           history.addPut(OTHER_KEY, 14_900, 14_901, 99);
-          history.addEvent(new PowerOutage(toNanos(1_000), toNanos(faulty ? 5_000 : 6_000)));
+          history.addEvent(new PowerOutage(0, 1, toNanos(1_000), toNanos(faulty ? 5_000 : 6_000)));
+        });
+  }
+
+  @Test
+  void exemptsNoPowerOutageOfAnotherPartition() {
+    int partition = Slots.getPartition(LOCK.getBytes(StandardCharsets.UTF_8), 2);
+    assertDetects(
+        "no late expiry",
+        (history, faulty) -> {
+          addAbandonedLock(history, 15_000);
+          history.addPut(OTHER_KEY, 14_900, 14_901, 99);
+          history.addEvent(
+              new PowerOutage(
+                  faulty ? 1 - partition : partition, 2, toNanos(1_000), toNanos(6_000)));
         });
   }
 

@@ -1,14 +1,17 @@
 package io.tenure.verification.simulator.invariant;
 
 import io.tenure.history.HistoryEvent.ClockLag;
+import io.tenure.history.HistoryEvent.PowerOutage;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -86,9 +89,15 @@ public final class LeasesExpireOnTime extends Invariant {
    * R7's promotions since the last epoch that started, with the join times before the first.
    *
    * @param listedNodeIds the nodes that every promotion since the first has listed
+   * @param outage the time that the promoted replicas cannot prove, or null if there is none
    */
   private record Restart(
-      Map<Member, Long> joinTimes, long powerLossNanos, Set<Integer> listedNodeIds) {}
+      Map<Member, Long> joinTimes,
+      long powerLossNanos,
+      Set<Integer> listedNodeIds,
+      @Nullable PowerOutage outage) {}
+
+  private final List<PowerOutage> outages = new ArrayList<>();
 
   private final Map<Integer, Restart> restarts = new HashMap<>();
 
@@ -105,6 +114,11 @@ public final class LeasesExpireOnTime extends Invariant {
   /** Returns the intervals in which freezes may have kept a primary's time behind. */
   public List<ClockLag> listClockLags() {
     return frozenClocks.stream().flatMap(clocks -> clocks.listLags().stream()).toList();
+  }
+
+  /** Returns the outages after which no intact member that kept power resumed. */
+  public List<PowerOutage> listPowerOutages() {
+    return List.copyOf(outages);
   }
 
   @Override
@@ -128,19 +142,23 @@ public final class LeasesExpireOnTime extends Invariant {
     }
     Map<Member, Long> times = joinTimes.computeIfAbsent(config.partition(), _ -> new HashMap<>());
     if (previous != null && !previous.inSync().contains(config.primary())) {
+      long lossNanos =
+          isPromotedOnOutdatedStore(previous, config)
+              ? cluster.getNanos()
+              : cluster.getPrimary(config.partition()).getLastPowerLossNanos();
       restarts.merge(
           config.partition(),
           new Restart(
               Map.copyOf(times),
-              isPromotedOnOutdatedStore(cluster, previous, config)
-                  ? cluster.getNanos()
-                  : cluster.getPrimary(config.partition()).getLastPowerLossNanos(),
-              new HashSet<>(listNodeIds(config))),
+              lossNanos,
+              new HashSet<>(listNodeIds(config)),
+              findOutage(config.partition(), lossNanos)),
           (first, next) ->
               new Restart(
                   first.joinTimes,
                   Math.max(first.powerLossNanos, next.powerLossNanos),
-                  first.listedNodeIds));
+                  first.listedNodeIds,
+                  next.outage == null ? first.outage : next.outage));
     }
     if (previous == null || config.primaryEpoch() > previous.primaryEpoch()) {
       frozenClocks.get(config.partition()).recordPromotion(config);
@@ -178,11 +196,26 @@ public final class LeasesExpireOnTime extends Invariant {
       }
     }
     powerLossNanos.merge(partition, restart.powerLossNanos, Math::max);
+    if (restart.outage != null) {
+      outages.add(restart.outage);
+    }
+  }
+
+  /** Returns the time since the last record, unless that was created after {@code lossNanos}. */
+  private @Nullable PowerOutage findOutage(int partition, long lossNanos) {
+    CommittedLog log = cluster.getCommittedLog(partition);
+    LogRecord lastRecord = log.findLastRecord();
+    return lastRecord == null || lossNanos < log.getCreationNanos(lastRecord)
+        ? null
+        : new PowerOutage(
+            partition,
+            cluster.getSpec().partitionCount,
+            log.getCreationNanos(lastRecord),
+            cluster.getNanos());
   }
 
   /** Such a store gives up its time, so it proves no more than one that has lost power (R11). */
-  public static boolean isPromotedOnOutdatedStore(
-      SimulatedCluster cluster, PartitionConfig previous, PartitionConfig config) {
+  private boolean isPromotedOnOutdatedStore(PartitionConfig previous, PartitionConfig config) {
     Member listed = previous.findInSync(config.primary().nodeId());
     return listed != null && cluster.getNode(listed.nodeId()).hasLostData(listed);
   }

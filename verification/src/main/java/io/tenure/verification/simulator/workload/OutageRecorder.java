@@ -2,10 +2,8 @@ package io.tenure.verification.simulator.workload;
 
 import io.tenure.history.HistoryEvent;
 import io.tenure.history.HistorySink;
-import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.ClusterObserver;
-import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -55,16 +53,14 @@ final class OutageRecorder implements ClusterObserver {
   }
 
   /**
-   * Records each node's last freeze, and the lags from all freezes. Call it once, after the faults
-   * have ended.
+   * Records each node's last freeze, the lags from all freezes, and the power outages. Call it
+   * once, after the faults have ended.
    */
   void recordLastFreezes() {
     lastFreezes.values().forEach(this::recordFreeze);
-    cluster
-        .getMonitor()
-        .getObserver(LeasesExpireOnTime.class)
-        .listClockLags()
-        .forEach(history::append);
+    LeasesExpireOnTime invariant = cluster.getMonitor().getObserver(LeasesExpireOnTime.class);
+    invariant.listClockLags().forEach(history::append);
+    invariant.listPowerOutages().forEach(history::append);
   }
 
   private void recordFreeze(FreezeStart freeze) {
@@ -83,17 +79,6 @@ final class OutageRecorder implements ClusterObserver {
       if (freeze != null && freeze.node.getMachine().isFrozen()) {
         freeze.partitions.set(config.partition());
       }
-    }
-    long powerLossNanos = cluster.getPrimary(config.partition()).getLastPowerLossNanos();
-    CommittedLog log = cluster.getCommittedLog(config.partition());
-    LogRecord lastRecord = log.findLastRecord();
-    if (previous != null
-        && !previous.inSync().contains(config.primary())
-        && (powerLossNanos >= 0
-            || LeasesExpireOnTime.isPromotedOnOutdatedStore(cluster, previous, config))
-        && lastRecord != null) {
-      history.append(
-          new HistoryEvent.PowerOutage(log.getCreationNanos(lastRecord), cluster.getNanos()));
     }
   }
 }

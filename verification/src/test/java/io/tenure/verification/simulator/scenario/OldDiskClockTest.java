@@ -7,11 +7,14 @@ import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
+import io.tenure.verification.simulator.invariant.LeasesExpireOnTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** R11, R19: C returns on a store whose time includes an outage that the partition has missed. */
 class OldDiskClockTest extends ScriptedPartition {
@@ -108,6 +111,31 @@ class OldDiskClockTest extends ScriptedPartition {
 
     nodeC.getDisk().setSyncStuck(false);
     cluster.runUntil(() -> getConfig().inSync().size() == 3);
+  }
+
+  /** The history checker excuses each listed outage. */
+  @ParameterizedTest(name = "keepsPower={0} outageCount={1}")
+  @CsvSource({"true,0", "false,1"})
+  void listsOutageAfterPromotionOnCopyUnlessIntactMemberKeptTime(
+      boolean keepsPower, int outageCount) {
+    commitWrite();
+    // Only the copy has this record, so R7 promotes it.
+    List.of(nodeB, nodeC).forEach(SimulatedNode::pause);
+    var _ = client.putAsync("uncommitted", "value");
+    cluster.runFor(Duration.ofMillis(20));
+    List.of(nodeB, nodeC).forEach(keepsPower ? SimulatedNode::kill : SimulatedNode::losePower);
+    SimulatedServer.Backup copy = nodeA.takeBackup();
+    nodeA.kill();
+    copy.restoreDisk();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(getConfig().inSync()).hasSize(3);
+
+    startNodes(nodeA, nodeB, nodeC);
+    cluster.runUntil(() -> cluster.isServing(0));
+
+    assertThat(cluster.getPrimary(0)).isEqualTo(nodeA);
+    assertThat(cluster.getMonitor().getObserver(LeasesExpireOnTime.class).listPowerOutages())
+        .hasSize(outageCount);
   }
 
   private void freezeMembers() {
