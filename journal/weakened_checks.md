@@ -38,12 +38,22 @@ A model reviewer who wrote none of these changes checked the tables above, and f
 
 Seeds 15,121,000 to 15,121,299 and 15,122,000 to 15,122,899 passed, in a copy of the simulator that freezes servers far more often. The checks found nothing in the product.
 
+## The recorded power outages
+
+A recorded outage excused late TTLs and locks in every partition. It followed each promotion on [an old copy](old_disk_clock_ends_lock_early.md), or of a node that had ever lost power, also if an intact member kept the time.
+`LeasesExpireOnTime` now lists the outages by its own rule: none if such a member resumes with the promoted one, or if the power loss preceded the last record. Each applies to one partition.
+The tests are `HistoryChecksTest.exemptsNoPowerOutageOfAnotherPartition` and `OldDiskClockTest.listsOutageAfterPromotionOnCopyUnlessIntactMemberKeptTime`.
+
+Seeds 15,410,000 to 15,410,499 ran in a copy of the simulator that always enables power losses, bad disks and unmounted volumes. They had 3,034 such restarts, of which 117 lost their excuse, and no late expiry.
+
+One of them, 15,410,427, was a false alarm of `RestartsKeepCommittedRecords`. Both in-sync members reported from recent copies, and were unmounted before the promotion committed. The check took any unmounted volume
+for one with the member's data, so it did not end the run as a loss of all copies. It now judges a member by the volume from which it reported. A report from the empty mount point excuses nothing, as before.
+
 ## Still weaker
 
 | Check | What it can miss | Why |
 | --- | --- | --- |
 | `FrozenClocks.missesCommit` and `recordJoins` | Lateness in a campaign although an evicted replica kept the time | They bound the partition clock, which does lose that time. Whether one lease can make up for it depends on every reply about it. `MissedTimeTest.endsEveryLeaseAndKeyOnTimeAfterRandomFreeze` checks both bounds of leases and TTLs in true time instead, under no other fault |
-| `OutageRecorder`, after [a promotion on an old copy](old_disk_clock_ends_lock_early.md) | A TTL that is late by the time since that partition's last record, in any partition, although an intact member kept the time | Such a copy now gives up its time. A model reviewer found the same excuse in `LeasesExpireOnTime` justified, because an intact member cancels it there. The recorded outage has no such condition |
 | `FeedMatchesLog` under `retention_bytes` | A store that is over its limit, and omits more checkpointed files than it must | The check does not know which file holds a record |
 
 `StaleRouteTest` has the earlier trigger of `stale_route_gives_unknown_outcome`. One more case has no strict test yet: the recovery of 70 partitions within the default timeout.

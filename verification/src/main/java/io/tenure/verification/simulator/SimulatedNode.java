@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,12 @@ public final class SimulatedNode extends SimulatedServer {
   private @Nullable NodeAssembly assembly;
   private @Nullable Admission admission;
   private boolean volumeUnmounted;
+
+  /** The last incarnation before the volume was unmounted. */
+  private long unmountIncarnation;
+
+  /** The incarnations of which that volume is a recent copy. */
+  private final BitSet recentIncarnationsOfVolume = new BitSet();
 
   SimulatedNode(SimulatedCluster cluster, String name, String hostLabel, String zone) {
     super(cluster, name);
@@ -207,6 +214,13 @@ public final class SimulatedNode extends SimulatedServer {
     return volumeUnmounted;
   }
 
+  /** Returns whether {@code sender} ran on a recent copy of {@code member}, since unmounted. */
+  public boolean ranOnUnmountedRecentCopy(Member sender, Member member) {
+    return volumeUnmounted
+        && sender.incarnation() == unmountIncarnation
+        && recentIncarnationsOfVolume.get(Math.toIntExact(member.incarnation()));
+  }
+
   void recordIncarnationStart(long incarnation) {
     storage.getHistory().recordStart(incarnation, Objects.requireNonNull(storage.getStoreId()));
   }
@@ -235,6 +249,14 @@ public final class SimulatedNode extends SimulatedServer {
    */
   public Backup unmountVolume() {
     beginDiskReplacement("unmounted");
+    NodeInfo info = findInfo();
+    unmountIncarnation = info == null ? 0 : info.incarnation();
+    DiskHistory history = storage.getHistory();
+    recentIncarnationsOfVolume.clear();
+    for (int incarnation = 1; incarnation <= unmountIncarnation; incarnation++) {
+      recentIncarnationsOfVolume.set(
+          incarnation, history.isLost(incarnation) && !history.isDetectable(incarnation));
+    }
     Backup volume = storage.unmountVolume();
     volumeUnmounted = true;
     return () -> {

@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
 import io.tenure.core.manager.proto.RestartPromotion;
@@ -105,12 +106,26 @@ public final class RestartsKeepCommittedRecords extends Invariant {
 
   /** Without a recent copy among the reporters, none is intact, and R7 must not promote at all. */
   private boolean isLossUndetectable(PartitionConfig previous, RestartPromotion promotion) {
-    return previous.inSync().stream().allMatch(this::isCopyDestroyed)
+    return previous.inSync().stream()
+            .allMatch(
+                member -> isCopyDestroyed(member) || isReportedFromUnmountedCopy(member, promotion))
         && previous.inSync().stream().allMatch(member -> isAccountedFor(member, promotion))
         && promotion.getReportsList().stream()
             .map(report -> previous.findInSync(report.getSender().getNodeId()))
             .anyMatch(
-                member -> member != null && cluster.getNode(member.nodeId()).isRecentCopy(member));
+                member ->
+                    member != null
+                        && (cluster.getNode(member.nodeId()).isRecentCopy(member)
+                            || isReportedFromUnmountedCopy(member, promotion)));
+  }
+
+  /** A recent copy that is unmounted after its report has no more data than it reported. */
+  private boolean isReportedFromUnmountedCopy(Member member, RestartPromotion promotion) {
+    return promotion.getReportsList().stream()
+        .map(report -> ManagerMessages.toMember(report.getSender()))
+        .filter(sender -> sender.nodeId() == member.nodeId())
+        .anyMatch(
+            sender -> cluster.getNode(member.nodeId()).ranOnUnmountedRecentCopy(sender, member));
   }
 
   /** The managers cannot know that an absent member has lost its data, so they must wait for it. */
