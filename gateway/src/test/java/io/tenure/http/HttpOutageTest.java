@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.gateway.GatewayProcess;
 import io.tenure.http.ScriptedNode.Attempt;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +162,29 @@ class HttpOutageTest {
     for (Socket earlierCaller : callers.subList(0, unanswered.size())) {
       assertThat(readStatusLine(earlierCaller)).contains("200");
     }
+  }
+
+  /** The read of the id's base stands in for its write, which needs a node that serves the feed. */
+  @Test
+  void endsAResumedStreamWithoutAnErrorStatusOnAFullDisk() throws Exception {
+    Socket caller =
+        sendRequest(
+            "GET /v1/feed?short_ids=reader", "Last-Event-ID: " + new UUID(1, 1) + ".1.\r\n", "");
+    Thread responder =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                while (true) {
+                  node.sendResult(
+                      node.takeAttempt(), new Result.Failure(ErrorCode.DISK_FULL, "disk is full"));
+                }
+              } catch (InterruptedException _) {
+                // The caller has its response.
+              }
+            });
+    String statusLine = readStatusLine(caller);
+    responder.interrupt();
+    assertThat(statusLine).contains("200");
   }
 
   /** Without this option, HAProxy hides a caller's disconnection from the server. */

@@ -204,7 +204,9 @@ public final class FeedApi {
       boolean reconnects =
           !lastEventId.isEmpty()
               && (failure.getError() == ApiError.UNAVAILABLE
-                  || failure.getError() == ApiError.OVERLOADED);
+                  || failure.getError() == ApiError.OVERLOADED
+                  || failure.getError() == ApiError.OUTCOME_UNKNOWN
+                  || failure.getError() == ApiError.DISK_FULL);
       if (!exchange.isStreaming() && !reconnects) {
         throw failure;
       }
