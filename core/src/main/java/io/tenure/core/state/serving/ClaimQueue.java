@@ -225,9 +225,10 @@ final class ClaimQueue {
             onTurnEnded.accept(0);
             return;
           }
+          long appliedTimeMicros = state.committed.header.appliedTimeMicros;
           state.committed.readStoredState(
               scanner,
-              view -> readPage(view, keyspace, firstKey),
+              view -> readPage(view, keyspace, firstKey, appliedTimeMicros),
               page -> {
                 onTurnEnded.accept(page.byteCount);
                 if (page.nextKey != null) {
@@ -242,8 +243,12 @@ final class ClaimQueue {
     state.runAfterCommit(() -> resources.scans.addTask(owner, keyspace.partition(), task));
   }
 
-  /** Runs on a scan thread. */
-  private StoredPage readPage(StateStore.View view, Keyspace keyspace, Key firstKey)
+  /**
+   * Runs on a scan thread. It skips the keys that were due at {@code appliedTimeMicros}, which no
+   * later primary returns, and leaves their expiry to the sweeper.
+   */
+  private StoredPage readPage(
+      StateStore.View view, Keyspace keyspace, Key firstKey, long appliedTimeMicros)
       throws IOException {
     StoredPage page = new StoredPage();
     view.scanRows(
@@ -256,7 +261,7 @@ final class ClaimQueue {
             return false;
           }
           page.byteCount += storeKey.length + value.length;
-          return page.keys.add(key);
+          return Row.decode(value).isTtlExpired(appliedTimeMicros) || page.keys.add(key);
         });
     return page;
   }

@@ -9,6 +9,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
 import io.tenure.simulation.Simulation;
@@ -130,6 +131,25 @@ final class MassExpiryTest {
     node.startServing(node.state.getAppliedTimeMicros());
     assertThat(node.runOperation(new Operation.Get(createKey(KEY_COUNT - 1))))
         .isInstanceOf(Result.NotFound.class);
+  }
+
+  @Test
+  void claimSkipsDueJobsUntilTheyArePutAgain() {
+    for (int i = 0; i < KEY_COUNT; i++) {
+      node.runOperation(new Mutation.Put(toBytes("{queue}/" + i), new byte[100], 1000, 0));
+    }
+    byte[] liveJob = toBytes("{queue}/live");
+    node.runOperation(new Mutation.Put(liveJob, EMPTY));
+    node.pauseProcess(ofSeconds(2));
+    Operation claim =
+        new Operation.ClaimNext(toBytes("{queue}/"), 60_000, "worker", 0, ReleaseSecret.NONE);
+
+    assertThat(((Result.Claimed) node.runOperation(claim)).row().key()).isEqualTo(liveJob);
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isLessThan(KEY_COUNT / 2);
+
+    byte[] skippedJob = toBytes("{queue}/9999");
+    node.runOperation(new Mutation.Put(skippedJob, EMPTY));
+    assertThat(((Result.Claimed) node.runOperation(claim)).row().key()).isEqualTo(skippedJob);
   }
 
   @Test
