@@ -41,6 +41,7 @@ final class ContinuousBackup {
   private final Duration snapshotInterval;
   private final Duration retention;
   private final PrintWriter errorWriter;
+  private final BackupClock clock = new BackupClock(System::currentTimeMillis, System::nanoTime);
 
   /** Oldest first. The task of a chain that is no longer followed has completed normally. */
   private final List<FollowedChain> chains = new ArrayList<>();
@@ -131,7 +132,7 @@ final class ContinuousBackup {
   }
 
   private void addChain(ExecutorService executor, Chain chain, boolean superseded) {
-    LogFollower follower = new LogFollower(client, chain);
+    LogFollower follower = new LogFollower(client, clock, chain);
     chains.add(
         new FollowedChain(follower, executor.submit(() -> superseded || followChain(follower))));
   }
@@ -180,7 +181,7 @@ final class ContinuousBackup {
       }
     }
     // An old chain is kept until the newest one has reached the period of retention.
-    Instant oldestTime = Instant.now().minus(retention);
+    Instant oldestTime = Instant.ofEpochMilli(clock.getMillis()).minus(retention);
     if (chains.size() > 1
         && chains.getFirst().task.isDone()
         && states.getFirst().getEndTime().isBefore(oldestTime)
@@ -198,7 +199,11 @@ final class ContinuousBackup {
           || chains.getLast().task.isDone()
           || chains.getLast().follower.hasLostPartitions()
           || followsDamagedChain()
-          || listChains().getLast().getStartTime().plus(snapshotInterval).isBefore(Instant.now())) {
+          || listChains()
+              .getLast()
+              .getStartTime()
+              .plus(snapshotInterval)
+              .isBefore(Instant.ofEpochMilli(clock.getMillis()))) {
         snapshot = executor.submit(this::createChain);
       }
     } else if (snapshot.isDone()) {

@@ -10,6 +10,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -42,14 +43,16 @@ final class LogFollower {
   }
 
   private final TenureClient client;
+  private final BackupClock clock;
   private volatile Chain chain;
   private volatile boolean stopRequested;
 
   /** The partitions whose history the cluster no longer has. Their positions stay as they are. */
   private final Set<Integer> lostPartitions = ConcurrentHashMap.newKeySet();
 
-  LogFollower(TenureClient client, Chain chain) {
+  LogFollower(TenureClient client, BackupClock clock, Chain chain) {
     this.client = client;
+    this.clock = clock;
     this.chain = chain;
   }
 
@@ -130,13 +133,17 @@ final class LogFollower {
     }
   }
 
-  private static void copyInterval(FeedReader reader, LogWriter log, long completeMillis)
+  private void copyInterval(FeedReader reader, LogWriter log, long completeMillis)
       throws IOException {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < CHECKPOINT_INTERVAL_NANOS
         && !Thread.currentThread().isInterrupted()) {
       List<Change> changes = reader.poll(POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of());
-      long receivedMillis = System.currentTimeMillis();
+      changes.stream()
+          .flatMap(change -> change.time().stream())
+          .max(Instant::compareTo)
+          .ifPresent(time -> clock.recordPrimaryTime(time.toEpochMilli()));
+      long receivedMillis = clock.getMillis();
       for (Change change : changes) {
         log.appendChange(
             TimedChange.fromChange(change, completeMillis, receivedMillis),
@@ -161,7 +168,7 @@ final class LogFollower {
   private FeedEnd requestEnd() {
     // A write of the current millisecond may follow the request.
     return new FeedEnd(
-        System.currentTimeMillis() - 1,
+        clock.getMillis() - 1,
         client
             .openFeedAsync(FeedOptions.fromLatest().kinds(SnapshotWriter.KINDS))
             .thenApply(
