@@ -8,6 +8,8 @@ import io.tenure.gateway.GatewayProcess;
 import io.tenure.http.ScriptedNode.Attempt;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Slots;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
@@ -28,11 +30,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A gateway's HTTP port while requests to a node stay unanswered, or an endpoint is gone. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpOutageTest {
   private static final Result EMPTY_PAGE = new Result.LockPage(List.of(), false, 1);
+  private static final long WAITER_LEASE_ID =
+      LeaseIds.createLeaseId(
+          Slots.getPartition("name".getBytes(UTF_8), ScriptedNode.PARTITION_COUNT), 1);
 
   private final List<Socket> callers = new ArrayList<>();
   private PortReservation ports;
@@ -113,6 +120,48 @@ class HttpOutageTest {
             .isEqualTo(poll.request().sequence());
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_AUTHORIZED", "NOT_AUTHENTICATED"})
+  void releasesAGrantWhoseRenewalIsRefused(ErrorCode code) throws Exception {
+    Socket caller = startLockWait();
+    node.sendResult(
+        takeAttempt(Operation.AwaitGrant.class),
+        new Result.LockGranted(5, WAITER_LEASE_ID, 600_000));
+    Attempt renewal = takeAttempt(Operation.RenewLease.class);
+    node.sendResult(renewal, new Result.Failure(code, "refused"));
+    Attempt release = takeAttempt(Mutation.Release.class);
+    node.sendResult(release, new Result.Failure(code, "refused"));
+
+    assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
+        .contains("outcome_unknown", "\"lease\":\"" + WAITER_LEASE_ID + "\"", "\"release_secret\"");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_AUTHORIZED", "NOT_AUTHENTICATED"})
+  void reportsAnUnknownOutcomeForARefusedPollOfAQueuedLease(ErrorCode code) throws Exception {
+    Socket caller = startLockWait();
+    node.sendResult(takeAttempt(Operation.AwaitGrant.class), new Result.Failure(code, "refused"));
+    assertThat(readStatusLine(caller)).contains("504");
+  }
+
+  private Attempt takeAttempt(Class<?> operationType) throws InterruptedException {
+    Attempt attempt = node.takeAttempt();
+    while (!operationType.isInstance(attempt.request().operation())) {
+      attempt = node.takeAttempt();
+    }
+    return attempt;
+  }
+
+  private Socket startLockWait() throws Exception {
+    Socket caller =
+        sendRequest(
+            "POST /v1/locks/name",
+            "Connection: close\r\n",
+            "{\"ttl_ms\": 600000, \"wait_ms\": 600000}");
+    node.sendResult(node.takeAttempt(), new Result.Queued(WAITER_LEASE_ID, 1, 600_000));
+    return caller;
   }
 
   @Test

@@ -57,6 +57,9 @@ final class LockRequest {
   /** Whether {@link #endWait} records any grant before a copy of this request delivers it. */
   private boolean recordsGrant;
 
+  /** Whether an earlier step of this request may have queued the lease or announced its grant. */
+  private boolean mayHaveEffect;
+
   LockRequest(
       Exchange exchange,
       OperationClient client,
@@ -77,8 +80,9 @@ final class LockRequest {
 
   /** Blocks until the lock is granted, and returns the response. */
   ObjectNode acquireLock() {
-    return completeAcquisition(
-        exchange.checkInWindow(client.submitOperation(acquire, idempotencyKey).join()));
+    Result result = exchange.checkInWindow(client.submitOperation(acquire, idempotencyKey).join());
+    mayHaveEffect = true;
+    return completeAcquisition(result);
   }
 
   /** Like {@link #acquireLock}, from the queue position that an earlier request has kept. */
@@ -150,6 +154,7 @@ final class LockRequest {
         timeout.complete(true);
         return completeWait(poll.join(), queued);
       }
+      mayHaveEffect = true;
       // The polls of two copies of a request replace each other, which must not become a busy loop.
       renewUntilDone(leaseId, timeout);
     }
@@ -192,6 +197,10 @@ final class LockRequest {
 
   /** Returns the request's result after the final {@code pollResult}. */
   private Result completeWait(Result pollResult, Result.Queued queued) {
+    if (ResultJson.isAccessRefusal(pollResult)) {
+      return checkOutcomeKnown(pollResult, queued.leaseId());
+    }
+    mayHaveEffect = true;
     // Another copy of the request may have ended before the grant, or have cancelled the wait.
     boolean claimEnded = hasOnlyWaitEnded(pollResult, queued.leaseId());
     if (claimEnded || (recordsGrant && pollResult instanceof Result.LockGranted)) {
@@ -220,6 +229,7 @@ final class LockRequest {
                     acquire.secret()),
                 createEndKey(queued))
             .join();
+    mayHaveEffect |= !ResultJson.isAccessRefusal(result);
     if (!(result instanceof Result.Written written)) {
       // A recorded grant's token and time left are stated anew for the claim that is named.
       return stayQueued && !result.isTransient()
@@ -314,10 +324,11 @@ final class LockRequest {
     if (pendingRenewal == null) {
       return grant.remainingMillis();
     }
-    Result renewal = checkOutcomeKnown(pendingRenewal.join(), grant.leaseId());
-    if (renewal.hasCode(ErrorCode.LEASE_NOT_FOUND)) {
-      releaseUndeliveredGrant(grant); // A revoked lease would keep the lock until its deadline.
+    Result renewal = pendingRenewal.join();
+    if (!(renewal instanceof Result.LeaseGranted)) {
+      releaseUndeliveredGrant(grant); // Even a revoked lease keeps the lock until its deadline.
     }
+    checkOutcomeKnown(renewal, grant.leaseId());
     return elapsedMillis
         + ResultJson.requireResult(renewal, Result.LeaseGranted.class).remainingMillis();
   }
@@ -337,14 +348,19 @@ final class LockRequest {
 
   /** Once the lease is queued, a step without effect leaves the acquisition's outcome unknown. */
   private Result checkOutcomeKnown(Result result, long leaseId) {
-    if (result.isTransient()) {
-      throw new ApiException(
-          ApiError.OUTCOME_UNKNOWN,
-          "lease %d may hold or wait for lock %s: %s"
-              .formatted(
-                  leaseId,
-                  Keys.formatKey(acquire.name()),
-                  Conversions.toException(result).getMessage()));
+    if (result.isTransient() || (mayHaveEffect && ResultJson.isAccessRefusal(result))) {
+      ApiException failure =
+          new ApiException(
+              ApiError.OUTCOME_UNKNOWN,
+              "lease %d may hold or wait for lock %s: %s"
+                  .formatted(
+                      leaseId,
+                      Keys.formatKey(acquire.name()),
+                      Conversions.toException(result).getMessage()));
+      if (idempotencyKey == null) {
+        ResultJson.putLease(failure.getBody(), leaseId); // No retry can return this grant.
+      }
+      throw failure;
     }
     return result;
   }

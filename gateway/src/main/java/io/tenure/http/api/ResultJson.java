@@ -38,6 +38,11 @@ final class ResultJson {
     return Conversions.requireResult(result, expectedType);
   }
 
+  /** Returns whether {@code result} refuses the caller's credential or permission. */
+  static boolean isAccessRefusal(Result result) {
+    return result.hasCode(ErrorCode.NOT_AUTHORIZED) || result.hasCode(ErrorCode.NOT_AUTHENTICATED);
+  }
+
   /** Adds {@code value} as text if it is valid UTF-8, and otherwise as {@code value_base64}. */
   static ObjectNode putValue(ObjectNode json, byte[] value) {
     return ByteBufUtil.isText(Unpooled.wrappedBuffer(value), StandardCharsets.UTF_8)
