@@ -6,6 +6,7 @@ import io.tenure.client.system.OperationClient;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
+import io.tenure.http.server.Json;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.IdempotencyKey;
@@ -56,7 +57,9 @@ final class ClaimRequest {
         }
       }
       Result result = pendingResult.join();
-      if (pollIndex > 0 && key != null && result.isTransient()) {
+      if (pollIndex > 0
+          && key != null
+          && (result.isTransient() || ResultJson.isAccessRefusal(result))) {
         // A delayed attempt of an earlier poll can still take effect.
         throw new ApiException(
             ApiError.OUTCOME_UNKNOWN,
@@ -89,7 +92,9 @@ final class ClaimRequest {
   /** Charges the value at the arrival of {@code result}, or drops it if there is no room. */
   private Result reserveValue(Result result) {
     if (!(result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant))
-        || exchange.tryReserveValue(row.value().length)) {
+        || exchange.tryReserveValue(
+            row.value().length
+                + Json.countEscapeBytes(ResultJson.putValue(Json.createObject(), row.value())))) {
       return result;
     }
     valueDropped = true;

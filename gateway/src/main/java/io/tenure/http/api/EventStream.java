@@ -35,7 +35,7 @@ final class EventStream {
   /** Limits the bandwidth of events that are mostly cursor. */
   private static final long CURSOR_BYTES_PER_SECOND = 256 << 10;
 
-  /** A change is held decoded, as a JSON tree and as its bytes. */
+  /** A change is held decoded, as a JSON tree and in part as its bytes. */
   private static final int EVENT_COPY_COUNT = 4;
 
   private static final int FREE_EVENT_KIBIBYTES = 16;
@@ -125,10 +125,8 @@ final class EventStream {
   /** Repeats the last id if {@code id} is empty. Returns the size of the event's data. */
   int sendEvent(String type, JsonNode data, String id) {
     lastId = id.isEmpty() ? lastId : id;
-    byte[] dataBytes = Json.toBytes(data);
-    exchange.sendEventBytes(
-        encodeText("event: " + type + "\ndata: "), dataBytes, encodeText(formatEnding(lastId)));
-    return dataBytes.length;
+    return exchange.sendEventJson(
+        encodeText("event: " + type + "\ndata: "), data, encodeText(formatEnding(lastId)));
   }
 
   private static String formatEnding(String id) {

@@ -265,6 +265,10 @@ public final class Exchange {
   }
 
   public void sendJson(JsonNode json) {
+    int escapeBytes = isRefusableRead() ? Json.countEscapeBytes(json) : 0;
+    if (escapeBytes > BufferBudget.EXEMPT_BYTES) {
+      reserveValue(escapeBytes);
+    }
     sendSuccess(Responses.createJson(200, json));
   }
 
@@ -278,12 +282,32 @@ public final class Exchange {
    * Sends the next part of an event stream, and blocks until the socket has taken it or is closed.
    */
   public void sendEventBytes(byte[]... parts) {
+    sendChunk(parts, connection.getNanos());
+  }
+
+  /**
+   * Like {@link #sendEventBytes}, but encodes {@code json} only as fast as the socket takes it,
+   * because escaping can make it six times as large. Returns its encoded size.
+   */
+  public int sendEventJson(byte[] prefix, JsonNode json, byte[] suffix) {
+    long startNanos = connection.getNanos();
+    ChunkOutput output = new ChunkOutput(prefix, parts -> sendChunk(parts, startNanos));
+    try {
+      Json.writeJson(json, output);
+      return output.sendLastChunk(suffix);
+    } catch (RuntimeException | Error failure) {
+      connection.close(); // A later event would complete the partial one.
+      throw failure;
+    }
+  }
+
+  private void sendChunk(byte[][] parts, long startNanos) {
     if (!streaming) {
       streaming = true;
       status = 200;
       connection.startEventStream();
     }
-    connection.writeAndWait(new DefaultHttpContent(Unpooled.wrappedBuffer(parts)));
+    connection.writeAndWait(new DefaultHttpContent(Unpooled.wrappedBuffer(parts)), startNanos);
   }
 
   public void closeConnection() {
@@ -295,9 +319,13 @@ public final class Exchange {
   }
 
   /** Only a read can be refused this late. */
+  private boolean isRefusableRead() {
+    return route.method().equals("GET") && route.access() != Route.Access.OPEN;
+  }
+
   private void sendSuccess(LastHttpContent response) {
     releaseValues();
-    if (route.method().equals("GET") && route.access() != Route.Access.OPEN) {
+    if (isRefusableRead()) {
       connection
           .getServer()
           .getBudget()

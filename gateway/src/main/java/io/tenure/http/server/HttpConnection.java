@@ -228,15 +228,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (headRequest || !supportsChunks) {
       response.headers().set("Connection", "close");
     }
-    writeAndWait(response);
+    writeAndWait(response, getNanos());
     if (headRequest) {
       channel.close();
     }
   }
 
-  /** Blocks the handler's thread until the socket has taken {@code part} or is closed. */
-  void writeAndWait(HttpObject part) {
-    setTimeout(TRANSFER_TIMEOUT);
+  /**
+   * Blocks the handler's thread until the socket has taken {@code part} or is closed. The transfer
+   * timeout counts from {@code startNanos}.
+   */
+  void writeAndWait(HttpObject part, long startNanos) {
+    deadlineNanos = startNanos + TRANSFER_TIMEOUT.toNanos();
     channel.writeAndFlush(part).awaitUninterruptibly();
     setTimeout(NO_TIMEOUT);
   }

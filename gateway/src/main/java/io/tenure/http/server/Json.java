@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Locale;
 
@@ -16,6 +17,8 @@ import java.util.Locale;
 public final class Json {
   /** Bounds the size of a parsed tree. The largest transaction has about 2,000 tokens. */
   private static final int MAX_TOKENS = 10_000;
+
+  private static final int MAX_ESCAPE_BYTES = 6;
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
@@ -41,6 +44,33 @@ public final class Json {
     try {
       return MAPPER.writeValueAsBytes(json);
     } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns an upper bound of the bytes that escaping adds to the strings of {@code json}. */
+  public static int countEscapeBytes(JsonNode json) {
+    int byteCount = 0;
+    for (JsonNode child : json) {
+      byteCount += countEscapeBytes(child);
+    }
+    String text = json.isTextual() ? json.textValue() : "";
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '"' || character == '\\' || character == '\n') {
+        byteCount++;
+      } else if (character < ' ' || Character.isSurrogate(character)) {
+        byteCount += MAX_ESCAPE_BYTES - 1;
+      }
+    }
+    return byteCount;
+  }
+
+  /** Writes {@code json} to {@code output} in parts of a few KiB, and closes {@code output}. */
+  static void writeJson(JsonNode json, OutputStream output) {
+    try {
+      MAPPER.writeValue(output, json);
+    } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }

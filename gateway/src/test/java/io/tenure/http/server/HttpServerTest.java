@@ -3,6 +3,7 @@ package io.tenure.http.server;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tenure.server.process.PortReservation;
 import java.io.IOException;
 import java.net.Socket;
@@ -26,6 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HttpServerTest {
   private static final int MAX_CONNECTIONS = 8;
   private static final String PUT_HEAD = "PUT /fast HTTP/1.1\r\nHost: 127.0.0.1\r\n";
+  private static final JsonNode ESCAPED_JSON =
+      Json.createObject().put("value", "\0\n\"\\é😀".repeat(50_000));
 
   private final CompletableFuture<Boolean> requestStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> answerAllowed = new CompletableFuture<>();
@@ -65,6 +68,11 @@ class HttpServerTest {
                   exchange.sendJson(Json.createObject());
                   answeredExchange.complete(exchange);
                 }),
+            Route.create(
+                "GET",
+                "/escaped-event",
+                exchange ->
+                    exchange.sendEventJson(new byte[] {'['}, ESCAPED_JSON, new byte[] {']'})),
             Route.create("PUT", "/fast", exchange -> exchange.sendJson(Json.createObject())),
             Route.create(
                 "GET",
@@ -113,6 +121,30 @@ class HttpServerTest {
     answerAllowed.complete(true);
     assertThat(readResponse(first)).startsWith("HTTP/1.1 200");
     assertThat(readResponse(sendRequest("/value"))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void encodesALargeEventInBoundedChunks() throws IOException {
+    Scanner lines =
+        new Scanner(sendRequest("/escaped-event").getInputStream(), StandardCharsets.ISO_8859_1)
+            .useDelimiter("\r\n");
+    assertThat(lines.findWithinHorizon("\r\n\r\n", 0)).isNotNull();
+    StringBuilder body = new StringBuilder();
+    for (int size = lines.nextInt(16); size > 0; size = lines.nextInt(16)) {
+      assertThat(size).isLessThan(64 << 10);
+      body.append(lines.next());
+    }
+    assertThat(body.toString())
+        .isEqualTo("[" + new String(Json.toBytes(ESCAPED_JSON), StandardCharsets.ISO_8859_1) + "]");
+  }
+
+  @Test
+  void boundsTheBytesThatEscapingAdds() {
+    assertThat(
+            ESCAPED_JSON.get("value").asText().getBytes(StandardCharsets.UTF_8).length
+                + Json.countEscapeBytes(ESCAPED_JSON))
+        .isGreaterThanOrEqualTo(Json.toBytes(ESCAPED_JSON).length);
+    assertThat(Json.countEscapeBytes(Json.createObject().put("value", "text"))).isZero();
   }
 
   @Test
