@@ -147,7 +147,9 @@ final class KeyScanner {
    * over the deletions of all earlier turns, which takes quadratic time.
    */
   private void resumeScan(ScanCall scanCall, StoredPage expired) {
-    if (expired.dueKeys.size() < ExpiryPacer.TURN_EFFECTS || scanCall.scan.skipsDueKeys()) {
+    boolean filled =
+        expired.dueKeys.size() == ExpiryPacer.TURN_EFFECTS || expired.byteCount >= MAX_PAGE_BYTES;
+    if (!filled || scanCall.scan.skipsDueKeys()) {
       queueScan(scanCall);
     } else if (scanCall.scan.acceptsResumeKey()) {
       StoredPage page = new StoredPage(scanCall.scan.startAfter(), scanCall.scan.limit());

@@ -211,6 +211,20 @@ final class MassExpiryTest {
         .containsExactlyElementsOf(liveNumbers.stream().map(MassExpiryTest::createKey).toList());
   }
 
+  @Test
+  void scanEndsItsPageAmongExpiredKeysWithLargeValues() {
+    int keyCount = 4000;
+    for (int i = 0; i < keyCount; i++) {
+      node.runOperation(new Mutation.Put(createKey(i), new byte[5000], 1000, 0));
+    }
+    node.pauseProcess(ofSeconds(2));
+
+    Result page = node.runOperation(new Operation.Scan(EMPTY, EMPTY, 1000).withResumeKeyAccepted());
+
+    assertThat(((Result.KeyPage) page).resumeKey()).isNotEmpty();
+    assertThat(node.countEffects(EffectKind.KEY_EXPIRE)).isLessThan(keyCount);
+  }
+
   /** Returns the id of the last of the leases, which are all due after a second. */
   private long attachKeys() {
     long leaseId = 0;
