@@ -49,6 +49,12 @@ Seeds 15,410,000 to 15,410,499 ran in a copy of the simulator that always enable
 One of them, 15,410,427, was a false alarm of `RestartsKeepCommittedRecords`. Both in-sync members reported from recent copies, and were unmounted before the promotion committed. The check took any unmounted volume
 for one with the member's data, so it did not end the run as a loss of all copies. It now judges a member by the volume from which it reported. A report from the empty mount point excuses nothing, as before.
 
+## A start from `earliest` after an epoch-start record
+
+Seed 15,223,881 failed `FeedMatchesLog` at ed950929: a start from `earliest` omitted two changes that were 12 s old, under a retention of 1.2 s. They were kept only for an earlier such start, so the omission was right.
+The check judged their file by its last record, an epoch-start record of 0.8 s. The store took that record to be older, because the primary had adopted a later time after it.
+The check now judges by the last record that can have changes, so it still allows the omission of no change within the retention.
+
 ## Still weaker
 
 | Check | What it can miss | Why |

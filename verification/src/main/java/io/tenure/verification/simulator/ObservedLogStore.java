@@ -155,6 +155,10 @@ final class ObservedLogStore implements LogStore {
   private boolean mayBeDue(int partition, long index) {
     CommittedLog log = monitor.getCommittedLog(partition);
     LogRecord record = log.findRecord(index);
+    if (record != null && record.getKind() == LogRecord.Kind.EPOCH_START) {
+      // It has no change, and its time can precede the one that its primary then adopts (R11).
+      return mayBeDue(partition, record.getPreviousIndex());
+    }
     NodeSettings settings = cluster.getSpec().nodeSettings;
     return record != null
         && (index <= oversizedIndexes.getOrDefault(partition, 0L)

@@ -187,8 +187,7 @@ class SlowLinkSnapshotTest {
 
     CompletableFuture<?> poll = consumer.pollAsync(ofMillis(100));
     for (int second = 0; second <= CALL_TIMEOUT.toSeconds(); second++) {
-      CompletableFuture<?> unused =
-          client.getAsync(cluster.findHashTag(1 - consumerPartition) + "a");
+      var _ = client.getAsync(cluster.findHashTag(1 - consumerPartition) + "a");
       cluster.runFor(ofSeconds(1));
     }
     assertThat(poll).isDone();
