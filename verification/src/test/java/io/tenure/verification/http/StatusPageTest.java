@@ -207,7 +207,9 @@ class StatusPageTest {
     CLUSTER.getProcess(2).kill();
     CLUSTER.getProcess(3).kill();
     browser.waitForText("summary", "0 of " + PARTITION_COUNT);
-    assertThat(browser.getText("summary")).contains("1 of 4", "no leader");
+    browser.waitForText("summary", "1 of 4"); // Every partition stops before the last kill is seen.
+    assertThat(browser.getText("summary"))
+        .contains("0 of " + PARTITION_COUNT, "1 of 4", "no leader");
   }
 
   /** If a second node was suspected during the pause, blocked partitions have taken spares. */
