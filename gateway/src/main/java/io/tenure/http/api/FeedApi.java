@@ -12,6 +12,7 @@ import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
+import io.tenure.http.server.LongRequests;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.Keys;
@@ -52,7 +53,7 @@ public final class FeedApi {
   private static final int MAX_STREAMS =
       Math.clamp(Runtime.getRuntime().maxMemory() / 2 / READER_BYTES, 4, 256);
 
-  private final Semaphore permits = new Semaphore(MAX_STREAMS);
+  private final LongRequests feedStreams = new LongRequests(MAX_STREAMS, "feed streams");
 
   /** The KiB of large events that all watches together may be writing: an eighth of the heap. */
   private final Semaphore watchMemory =
@@ -222,16 +223,11 @@ public final class FeedApi {
     runStream(
         exchange,
         stream -> {
-          if (!permits.tryAcquire()) {
-            throw new ApiException(
-                ApiError.OVERLOADED,
-                "the node serves its limit of %d HTTP feed streams; use another node"
-                    .formatted(MAX_STREAMS));
-          }
+          feedStreams.addRequest(exchange);
           try {
             writer.accept(stream);
           } finally {
-            permits.release();
+            feedStreams.removeRequest(exchange);
           }
         });
   }

@@ -7,21 +7,26 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 
-/**
- * The streams and waits of a server, which leave a sixteenth of its connections to short requests
- * such as renewals and probes. Thread-safe.
- */
-final class LongRequests {
+/** A limited number of streams or waits, in equal shares among principals. Thread-safe. */
+public final class LongRequests {
   private final Map<String, SequencedSet<Exchange>> requestsByPrincipal = new HashMap<>();
   private final int maxCount;
+  private final String description;
   private int count;
 
+  /** Leaves a sixteenth of the connections to short requests such as renewals and probes. */
   LongRequests(int maxConnections) {
-    this.maxCount = maxConnections - Math.ceilDiv(maxConnections, 16);
+    this(maxConnections - Math.ceilDiv(maxConnections, 16), "streams and waits");
+  }
+
+  /** {@code description} names the requests in a refusal. */
+  public LongRequests(int maxCount, String description) {
+    this.maxCount = maxCount;
+    this.description = description;
   }
 
   /** At the limit, it replaces the newest request of a principal that has more, or is refused. */
-  synchronized void addRequest(Exchange exchange) {
+  public synchronized void addRequest(Exchange exchange) {
     String principal = exchange.getPrincipal().getName();
     if (count >= maxCount) {
       SequencedSet<Exchange> largest =
@@ -31,8 +36,8 @@ final class LongRequests {
       if (largest.size() <= (own == null ? 0 : own.size()) + 1) {
         throw new ApiException(
             ApiError.OVERLOADED,
-            "this server runs its limit of %d HTTP streams and waits; use another server"
-                .formatted(maxCount));
+            "this server runs its limit of %d HTTP %s; use another server"
+                .formatted(maxCount, description));
       }
       Exchange replaced = largest.getLast();
       removeRequest(replaced);
@@ -42,7 +47,7 @@ final class LongRequests {
     count++;
   }
 
-  synchronized void removeRequest(Exchange exchange) {
+  public synchronized void removeRequest(Exchange exchange) {
     String principal = exchange.getPrincipal().getName();
     SequencedSet<Exchange> requests = requestsByPrincipal.get(principal);
     if (requests != null && requests.remove(exchange)) {

@@ -10,10 +10,14 @@ import io.tenure.server.security.AccessFile;
 import io.tenure.transport.PemFile;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +25,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.KeyManagerFactory;
@@ -109,6 +114,31 @@ class HttpSecurityTest {
         "POST",
         "/v1/transactions",
         "{'operations': [{'delete': 'secret'}]}");
+  }
+
+  @Test
+  void opensAFeedWhileAnotherPrincipalHasAllFeedStreams() throws Exception {
+    List<InputStream> streams = new ArrayList<>();
+    try {
+      int status;
+      do {
+        HttpResponse<InputStream> response =
+            admin
+                .client()
+                .send(
+                    HttpRequest.newBuilder(URI.create(admin.baseUrl() + "/v1/feed?partitions=0"))
+                        .build(),
+                    HttpResponse.BodyHandlers.ofInputStream());
+        streams.add(response.body());
+        status = response.statusCode();
+      } while (status == 200);
+      assertThat(status).isEqualTo(429);
+      worker.openEvents("GET", "/v1/feed?prefix=jobs/&partitions=1", "").close();
+    } finally {
+      for (InputStream stream : streams) {
+        stream.close();
+      }
+    }
   }
 
   @Test
