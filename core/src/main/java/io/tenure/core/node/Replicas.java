@@ -1,5 +1,6 @@
 package io.tenure.core.node;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.admission.DiskBucket;
@@ -196,6 +197,7 @@ public final class Replicas implements CommittedLogs {
     stalls.sampleStorage();
     ReplicaReport.Builder report =
         ReplicaReport.newBuilder().setImpaired(stalls.isImpaired()).setStarting(starting);
+    BitSet inSyncPartitions = new BitSet();
     for (Replica replica : replicas) {
       int partition = replica.getLog().getPartition();
       Primary primary = replica.getPrimary();
@@ -213,12 +215,15 @@ public final class Replicas implements CommittedLogs {
       if (config != null && isHistoryShortened(config)) {
         report.addShortenedHistoryPartitions(partition);
       }
+      inSyncPartitions.set(partition, config != null && config.inSync().contains(self));
       switch (replica.getTransfer().reviewHistory()) {
         case COMPLETE -> {}
+        case SOURCES_EXHAUSTED -> report.addExhaustedHistoryPartitions(partition);
         case MISSING -> report.addMissingHistoryPartitions(partition);
         case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);
       }
     }
+    report.setInSyncPartitions(ByteString.copyFrom(inSyncPartitions.toByteArray()));
     manager.reportReplicas(report.setRetentionMillis(node.settings().retention.toMillis()).build());
   }
 

@@ -92,10 +92,7 @@ final class HistoryRepair {
 
   /** Returns whether {@code source} may hold history that this replica lacks and has room for. */
   boolean isNeededSource(Member source) {
-    return mayLackHistory()
-        && !verified
-        && !isWaitingForSpace()
-        && !exhaustedSources.contains(source);
+    return mayLackHistory() && !isWaitingForSpace() && !exhaustedSources.contains(source);
   }
 
   /** Returns whether a running, reachable node has yet to answer that it has no older record. */
@@ -105,20 +102,21 @@ final class HistoryRepair {
     if (config == null || store.getFirstIndex(partition) > firstIndex) {
       return mayLackHistory();
     }
-    return !areLaterSourcesUnreachable()
+    return !verified
+        && !areLaterSourcesUnreachable()
         && listSources(config).stream().filter(this::isAvailable).anyMatch(this::isNeededSource);
   }
 
   FeedNotice.GapState getGapState() {
     long storedFirstIndex = store.getFirstIndex(partition);
-    if (!mayLackHistory()
-        || store.getFirstIntactIndex(partition) >= storedFirstIndex
-        || isWaitingForSpace()) {
+    if (!mayLackHistory() || isWaitingForSpace()) {
       return FeedNotice.GapState.NONE;
     }
-    return verified && storedFirstIndex == firstIndex
-        ? FeedNotice.GapState.CONFIRMED
-        : FeedNotice.GapState.UNCONFIRMED;
+    boolean confirmed = verified && storedFirstIndex == firstIndex;
+    if (store.getFirstIntactIndex(partition) >= storedFirstIndex) {
+      return confirmed ? FeedNotice.GapState.NONE : FeedNotice.GapState.START_UNCONFIRMED;
+    }
+    return confirmed ? FeedNotice.GapState.CONFIRMED : FeedNotice.GapState.UNCONFIRMED;
   }
 
   /** A download from a suspected source would hold one of the node's slots until its timeout. */
@@ -184,7 +182,7 @@ final class HistoryRepair {
       startDownload(running.isEmpty() ? listSourcesToRecheck() : running, config.primary());
     }
     verified |= remaining.isEmpty();
-    return verified ? HistoryState.COMPLETE : HistoryState.MISSING;
+    return verified ? HistoryState.SOURCES_EXHAUSTED : HistoryState.MISSING;
   }
 
   void handleChunkStored(Member source) {

@@ -49,7 +49,9 @@ public record FeedNotice(
     /** A node that has not answered this replica may have the records of the gap. */
     UNCONFIRMED,
     /** Every other assigned node has answered that it lacks the last record of the gap. */
-    CONFIRMED
+    CONFIRMED,
+    /** There is no gap, but a node that has not answered this replica may have older records. */
+    START_UNCONFIRMED
   }
 
   /** Creates a notice of the kind {@code HISTORY_MISSING}. */

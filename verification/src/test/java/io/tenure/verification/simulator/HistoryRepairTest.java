@@ -2,15 +2,19 @@ package io.tenure.verification.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.core.manager.health.PartitionHealth;
+import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.protocol.FrameTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A replica that lacks history keeps trying to copy it, and its last copy is kept meanwhile. */
@@ -90,6 +94,106 @@ class HistoryRepairTest {
     assertThat(cluster.getConfig(0).assigned()).contains(primary.getNodeId());
     assertThat(getHealth().action()).startsWith("start " + primary.getName());
 
+    assertHistoryIsRestoredAfterStart();
+  }
+
+  @Test
+  void keepsNodeThatAnsweredFromEmptyMountPoint() {
+    stopNodeWithLastCopy();
+    SimulatedServer.Backup volume = primary.unmountVolume();
+    primary.start();
+    cluster.runFor(SETTLE_TIME);
+    cluster.awaitHealthy();
+    primary.kill();
+    cluster.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getConfig(0).assigned()).hasSize(4);
+    assertThat(getHealth().action()).startsWith("start " + primary.getName());
+
+    volume.restoreDisk();
+
+    assertHistoryIsRestoredAfterStart();
+  }
+
+  @Test
+  void replacesNodeOnItsFirstStoreIfHistoryIsLost() {
+    stopNodeWithLastCopy();
+    primary.wipeDisk();
+    primary.start();
+    cluster.runFor(SETTLE_TIME);
+    cluster.awaitHealthy();
+    primary.kill();
+    cluster.runFor(Duration.ofMinutes(2));
+    cluster.awaitResult(cluster.getOperator().declareLost(primary));
+    cluster.runFor(SETTLE_TIME);
+    assertThat(cluster.getConfig(0).assigned()).hasSize(3).doesNotContain(primary.getNodeId());
+    primary.start();
+    cluster.runFor(SETTLE_TIME);
+
+    SimulatedNode spare = getSpareNode();
+    spare.kill();
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.getConfig(0).assigned()).hasSize(3).doesNotContain(spare.getNodeId());
+  }
+
+  @Test
+  void ignoresReportThatPrecedesJoinOfNewReplica() {
+    stopNodeWithLastCopy();
+    SimulatedNode spare = getSpareNode();
+    cluster
+        .getFrameRules()
+        .dropFrames(
+            frame ->
+                frame.type() == FrameTypes.MANAGER_LINK
+                    && frame.source().equals(spare.getMachine())
+                    && LinkFrame.decodeMessage(frame.body()).getHeartbeat().hasReplicas());
+
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.getConfig(0).inSync()).contains(spare.getMember());
+    assertThat(cluster.getConfig(0).assigned()).contains(primary.getNodeId());
+  }
+
+  @Test
+  void delaysEarliestStartUntilNodeWithLastCopyReturns() {
+    stopNodeWithLastCopy();
+    cluster.runFor(Duration.ofSeconds(2));
+    CompletableFuture<FeedReader> opening =
+        cluster.connectClient().getApi().openFeedAsync(FeedOptions.fromEarliest());
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(opening.isDone()).isFalse();
+
+    primary.start();
+
+    cluster.awaitResult(opening).close();
+  }
+
+  @Test
+  void startsFromEarliestBesideStoppedNodeIfHistoryWasDeleted() {
+    cluster.getSpec().nodeSettings.retention = Duration.ofSeconds(60);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofMinutes(5));
+    assertThat(primary.getFirstRetainedIndex(0)).isGreaterThan(1);
+    secondary.kill();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    CompletableFuture<FeedReader> opening =
+        cluster.connectClient().getApi().openFeedAsync(FeedOptions.fromEarliest());
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(opening.isDone()).isTrue();
+    cluster.awaitResult(opening).close();
+  }
+
+  private SimulatedNode getSpareNode() {
+    return cluster.getNodes().stream()
+        .filter(node -> !node.equals(primary) && !secondaries.contains(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void assertHistoryIsRestoredAfterStart() {
     primary.start();
     cluster.runFor(SETTLE_TIME);
     cluster.awaitHealthy();
@@ -112,10 +216,8 @@ class HistoryRepairTest {
     assertThat(getHealth().state()).isEqualTo(HealthState.HEALTHY);
   }
 
-  /**
-   * Rebuilds both secondaries without their history, and stops the primary until it is replaced.
-   */
-  private void replaceNodeWithLastCopy() {
+  /** Rebuilds both secondaries without their history, and stops the primary. */
+  private void stopNodeWithLastCopy() {
     FrameRules.Rule rule = holdHistoryRequests();
     for (SimulatedNode node : secondaries) {
       node.kill();
@@ -125,6 +227,10 @@ class HistoryRepairTest {
     cluster.runFor(SETTLE_TIME);
     primary.losePower();
     rule.remove();
+  }
+
+  private void replaceNodeWithLastCopy() {
+    stopNodeWithLastCopy();
     cluster.runFor(Duration.ofMinutes(2));
     assertThat(cluster.getConfig(0).inSync()).hasSize(3).allMatch(cluster::isRunning);
     assertThat(cluster.getPrimary(0).getFirstRetainedIndex(0)).isGreaterThan(1);

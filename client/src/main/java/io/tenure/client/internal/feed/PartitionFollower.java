@@ -368,6 +368,7 @@ final class PartitionFollower {
     if (historyMissing
         && ((unresolvedNodeIds.isEmpty() && !round.isRepairPossible())
             || ((phase == Phase.FINDING_EARLIEST || phase == Phase.FINDING_TIME)
+                && round.isStartConfirmed()
                 && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
       handleLostHistory(
           round.getRetainedAfterIndex(),

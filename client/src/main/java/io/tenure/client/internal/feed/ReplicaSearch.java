@@ -26,6 +26,7 @@ final class ReplicaSearch {
   private @Nullable PartitionConfig newestConfig;
   private boolean gapUnconfirmed;
   private boolean gapConfirmed;
+  private boolean startConfirmed;
   private int roundCount;
   private int remainingDelayTicks;
   private int historyMissingTicks;
@@ -55,6 +56,9 @@ final class ReplicaSearch {
     retainedAfterIndexes.put(nodeId, notice.value());
     gapUnconfirmed |= notice.hasGapState(FeedNotice.GapState.UNCONFIRMED);
     gapConfirmed |= notice.hasGapState(FeedNotice.GapState.CONFIRMED);
+    startConfirmed |=
+        !notice.hasGapState(FeedNotice.GapState.UNCONFIRMED)
+            && !notice.hasGapState(FeedNotice.GapState.START_UNCONFIRMED);
     PartitionConfig config = notice.config();
     if (config != null && (newestConfig == null || config.epoch() >= newestConfig.epoch())) {
       newestConfig = config;
@@ -71,6 +75,11 @@ final class ReplicaSearch {
   /** Returns whether a replica may still restore the history from a node that it cannot reach. */
   boolean isRepairPossible() {
     return gapUnconfirmed && !gapConfirmed;
+  }
+
+  /** Returns whether some replica has answered that it does not search for older records. */
+  boolean isStartConfirmed() {
+    return startConfirmed;
   }
 
   /** Returns the candidates that may have the history. */
@@ -106,6 +115,7 @@ final class ReplicaSearch {
     retainedAfterIndexes.clear();
     gapUnconfirmed = false;
     gapConfirmed = false;
+    startConfirmed = false;
     roundCount++;
     remainingDelayTicks = Math.min(1 + roundCount / 3, MAX_DELAY_TICKS);
     delayedTicks += remainingDelayTicks;

@@ -278,6 +278,11 @@ public final class ClusterState {
         && !nodes.get(member.nodeId()).getProcess().getStoreId().equals(findStoreId(member));
   }
 
+  /** Returns whether the node has registered with another store than that of its first start. */
+  public boolean hasChangedStore(int nodeId) {
+    return nodes.get(nodeId).getLossIncarnation() > 1;
+  }
+
   /** Returns whether the operator has stated that the store of {@code member} will not return. */
   public boolean isDeclaredLost(Member member) {
     return isLostForGood(member.nodeId())

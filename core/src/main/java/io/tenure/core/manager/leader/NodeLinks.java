@@ -3,9 +3,11 @@ package io.tenure.core.manager.leader;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.link.LinkTiming;
+import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -116,17 +118,29 @@ final class NodeLinks {
     return session != null && session.hasHeartbeat && !session.diskNearlyFull;
   }
 
-  /** Returns {@code MISSING} until a heartbeat of the node's current session has arrived. */
+  /**
+   * Returns {@code MISSING} until the node's current session has sent a report that it created as
+   * an in-sync member of {@code partition}. An earlier report may describe an empty replica.
+   */
   HistoryState getHistoryState(int nodeId, int partition) {
     NodeSession session = findSession(nodeId);
     if (session == null
         || !session.hasHeartbeat
+        || precedesJoin(session.replicas, partition)
         || session.replicas.getMissingHistoryPartitionsList().contains(partition)) {
       return HistoryState.MISSING;
+    }
+    if (session.replicas.getExhaustedHistoryPartitionsList().contains(partition)) {
+      return HistoryState.SOURCES_EXHAUSTED;
     }
     return session.replicas.getLimitedHistoryPartitionsList().contains(partition)
         ? HistoryState.LIMITED_BY_SPACE
         : HistoryState.COMPLETE;
+  }
+
+  private static boolean precedesJoin(ReplicaReport report, int partition) {
+    return report.hasInSyncPartitions()
+        && !BitSet.valueOf(report.getInSyncPartitions().asReadOnlyByteBuffer()).get(partition);
   }
 
   /** Returns the partitions of which the node is the primary, and that it reports as stalled. */

@@ -63,7 +63,8 @@ final class RedundancyCheck {
   private boolean hasWholeHistory(
       Member member, PartitionConfig config, RedundancyRequest request) {
     NodeSession session = Objects.requireNonNull(links.findSession(member.nodeId()));
-    if (links.getHistoryState(member.nodeId(), config.partition()) != HistoryState.COMPLETE
+    HistoryState history = links.getHistoryState(member.nodeId(), config.partition());
+    if ((history != HistoryState.COMPLETE && history != HistoryState.SOURCES_EXHAUSTED)
         || session.replicas.getShortenedHistoryPartitionsList().contains(config.partition())) {
       return false;
     }

@@ -137,14 +137,28 @@ final class RepairPlanner {
     if (states.contains(HistoryState.COMPLETE) || !states.contains(HistoryState.MISSING)) {
       return targets;
     }
-    boolean hasCompleteSource =
+    List<HistoryState> sourceStates =
         config.inSync().stream()
             .filter(state::isHealthy)
             .map(member -> reports.history().getState(member.nodeId(), config.partition()))
-            .anyMatch(HistoryState.COMPLETE::equals);
+            .toList();
     return config.assigned().stream()
-        .filter(nodeId -> state.isUp(nodeId) || !(hasCompleteSource || state.isLostForGood(nodeId)))
+        .filter(
+            nodeId ->
+                targets.contains(nodeId)
+                    || (state.isUp(nodeId)
+                        ? mayHaveLastCopy(nodeId, states)
+                        : !state.isLostForGood(nodeId) && mayHaveLastCopy(nodeId, sourceStates)))
         .toList();
+  }
+
+  /**
+   * Returns whether the node may have history that the replicas with {@code states} lack. If it has
+   * changed its store, it may have answered them from an empty mount point.
+   */
+  private boolean mayHaveLastCopy(int nodeId, List<HistoryState> states) {
+    return !states.contains(HistoryState.COMPLETE)
+        && (!states.contains(HistoryState.SOURCES_EXHAUSTED) || state.hasChangedStore(nodeId));
   }
 
   private void replaceTarget(PartitionConfig config, boolean blocked) {

@@ -108,7 +108,8 @@ class ArchiveRepairFeedTest extends FeedScenario {
     assertThat(lag.expiredPartitionCount()).isZero();
     assertCode(
         startRead(FeedOptions.from(start), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
-    assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
+    assertCode(
+        startRead(FeedOptions.fromEarliest(), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
   }
 
   @Test
@@ -203,7 +204,8 @@ class ArchiveRepairFeedTest extends FeedScenario {
 
     assertCode(
         startRead(FeedOptions.from(start), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
-    assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
+    assertCode(
+        startRead(FeedOptions.fromEarliest(), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
   }
 
   private FeedOptions createOptions(String startKind) {
