@@ -6,6 +6,6 @@ Found by a model tester of the server's calls. After a million jobs of one queue
 
 **Fix.** A queue's read skips the keys that were due at the time of the last applied record, as a scan does. A later put offers such a key again.
 
-**Cost.** The read still passes over those keys once, 1 MiB at a time.
+**Cost.** The read still passes over those keys once, 1 MiB at a time. The feed can show a grant before the expiry of a job that the claim passed over, so [a check of the simulator changed](weakened_checks.md#claims-among-due-jobs).
 
 **Test.** `MassExpiryTest.claimSkipsDueJobsUntilTheyArePutAgain` fails without the fix.

@@ -55,6 +55,11 @@ Seed 15,223,881 failed `FeedMatchesLog` at ed950929: a start from `earliest` omi
 The check judged their file by its last record, an epoch-start record of 0.8 s. The store took that record to be older, because the primary had adopted a later time after it.
 The check now judges by the last record that can have changes, so it still allows the omission of no change within the retention.
 
+## Claims among due jobs
+
+[The fix for expired jobs](expired_jobs_stall_claims.md) failed `ClaimsMatchLog` in 8 of 2,500 seeds from 15,225,000 on. The check required a job's expiry in the log before any claim passed over it, which is the wait that the fix removes.
+It now takes a job to be gone once a record with a time at or after its deadline has committed. It therefore accepts a grant ahead of that expiry in the feed, and newly rejects a claim of such a job.
+
 ## Still weaker
 
 | Check | What it can miss | Why |

@@ -17,7 +17,8 @@ import java.util.TreeMap;
 
 /**
  * A claim locks the first existing key whose lock is free, at most one however often it is retried,
- * and finds none only if no key was claimable throughout the call.
+ * and finds none only if no key was claimable throughout the call. A key exists no longer once a
+ * record with a time at or after its deadline has committed, because no later primary returns it.
  */
 public final class ClaimsMatchLog extends Invariant {
   public static final String HASH_TAG = "{queue}";
@@ -29,6 +30,8 @@ public final class ClaimsMatchLog extends Invariant {
   /** For each claimable key, the index of the record since which it is. */
   private final NavigableMap<String, Long> claimableIndexes = new TreeMap<>();
 
+  private final Map<String, Long> deadlinesByKey = new HashMap<>();
+  private int queuePartition = -1;
   private final Map<String, Effect.LockChange> grantsByHolder = new HashMap<>();
   private long lastIndex;
   private int callCount;
@@ -88,8 +91,12 @@ public final class ClaimsMatchLog extends Invariant {
         continue;
       }
       lastIndex = record.getIndex();
+      queuePartition = partition;
       switch (effect.kind()) {
-        case PUT -> existingKeys.add(key);
+        case PUT -> {
+          existingKeys.add(key);
+          deadlinesByKey.put(key, ((Effect.Put) effect).deadlineMicros());
+        }
         case DELETE, KEY_EXPIRE -> existingKeys.remove(key);
         case LOCK_GRANT -> addGrant(key, (Effect.LockChange) effect);
         case LOCK_RELEASE, LOCK_EXPIRE -> lockedKeys.remove(key);
@@ -101,6 +108,19 @@ public final class ClaimsMatchLog extends Invariant {
         claimableIndexes.remove(key);
       }
     }
+    if (partition == queuePartition) {
+      removeDueKeys(record.getTimeMicros());
+    }
+  }
+
+  private void removeDueKeys(long timeMicros) {
+    deadlinesByKey.forEach(
+        (key, deadlineMicros) -> {
+          if (deadlineMicros != 0 && deadlineMicros <= timeMicros) {
+            existingKeys.remove(key);
+            claimableIndexes.remove(key);
+          }
+        });
   }
 
   private void addGrant(String key, Effect.LockChange grant) {
