@@ -18,5 +18,6 @@ Status names the node and the command. A running node on a wiped disk delays not
 **Remaining limit** (from reading). A node that is unassigned *while it runs* on the empty mount point, or whose replacement joined before it stopped, still deletes the volume's replica later.
 The leader cannot tell that directory from a wiped disk. Covering it needs a node that offers an unassigned replica's history before deleting it, which was not attempted.
 
-**Test.** `HistoryRepairTest.keepsNodeThatAnsweredFromEmptyMountPoint` and `ignoresReportThatPrecedesJoinOfNewReplica` fail without the fix.
+**Test.** `HistoryRepairTest.keepsNodeThatAnsweredFromEmptyMountPoint` and `NodeLinksTest.ignoresReportThatPrecedesJoin` fail without the fix.
 `replacesNodeOnItsFirstStoreIfHistoryIsLost` checks that the replacement still ends.
+A simulated test that dropped the new replica's reports passed without the fix, because a dropped frame resets the connection.

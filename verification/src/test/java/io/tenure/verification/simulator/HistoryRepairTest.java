@@ -8,7 +8,6 @@ import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.core.manager.health.PartitionHealth;
-import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.protocol.FrameTypes;
 import java.time.Duration;
@@ -134,24 +133,6 @@ class HistoryRepairTest {
     cluster.runFor(Duration.ofMinutes(2));
 
     assertThat(cluster.getConfig(0).assigned()).hasSize(3).doesNotContain(spare.getNodeId());
-  }
-
-  @Test
-  void ignoresReportThatPrecedesJoinOfNewReplica() {
-    stopNodeWithLastCopy();
-    SimulatedNode spare = getSpareNode();
-    cluster
-        .getFrameRules()
-        .dropFrames(
-            frame ->
-                frame.type() == FrameTypes.MANAGER_LINK
-                    && frame.source().equals(spare.getMachine())
-                    && LinkFrame.decodeMessage(frame.body()).getHeartbeat().hasReplicas());
-
-    cluster.runFor(Duration.ofMinutes(2));
-
-    assertThat(cluster.getConfig(0).inSync()).contains(spare.getMember());
-    assertThat(cluster.getConfig(0).assigned()).contains(primary.getNodeId());
   }
 
   @Test
