@@ -229,7 +229,7 @@ final class FakeNode implements CommittedLogs {
             new Class<?>[] {LogStore.class},
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "getFirstIndex", "reserveEarliestIndex" ->
+                  case "getFirstIndex", "getFirstIntactIndex", "reserveEarliestIndex" ->
                       retainedAfterIndexes[(int) arguments[0]] + 1;
                   case "countRecords" ->
                       cluster.countRecords(
