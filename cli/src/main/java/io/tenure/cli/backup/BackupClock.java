@@ -18,6 +18,9 @@ final class BackupClock {
   /** This clock less the monotonic one. */
   private long offsetMillis;
 
+  /** The highest offset so far. A return to it corrects a backward step, and needs no proof. */
+  private long maxOffsetMillis = Long.MIN_VALUE;
+
   /** When this clock last equalled the wall clock, or was compared with a primary's. */
   private long comparisonNanos;
 
@@ -34,7 +37,8 @@ final class BackupClock {
     long nowMillis = wallMillis.getAsLong();
     long nowNanos = monotonicNanos.getAsLong();
     long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
-    if (nowMillis - monotonicMillis - offsetMillis > TimedChange.MAX_CLOCK_SKEW_MILLIS
+    maxOffsetMillis = Math.max(maxOffsetMillis, offsetMillis);
+    if (nowMillis - monotonicMillis - maxOffsetMillis > TimedChange.MAX_CLOCK_SKEW_MILLIS
         && nowNanos - comparisonNanos < UNCONFIRMED_STEP_TIMEOUT.toNanos()) {
       return monotonicMillis + offsetMillis;
     }

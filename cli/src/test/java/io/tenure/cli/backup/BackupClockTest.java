@@ -44,6 +44,15 @@ class BackupClockTest {
   }
 
   @Test
+  void acceptsCorrectionOfBackwardStepAtOnce() {
+    wallOffsetMillis = -STEP_MILLIS;
+    assertThat(clock.getMillis()).isEqualTo(-STEP_MILLIS);
+    elapsedMillis = 3_000;
+    wallOffsetMillis = 0;
+    assertThat(clock.getMillis()).isEqualTo(elapsedMillis);
+  }
+
+  @Test
   void isNeverAheadOfWallClock() {
     clock.recordPrimaryTime(STEP_MILLIS);
     assertThat(clock.getMillis()).isZero();
