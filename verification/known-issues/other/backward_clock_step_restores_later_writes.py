@@ -36,7 +36,7 @@ def find_violation() -> str | None:
                                env=dict(os.environ, **create_shim_environment("backup")), stdout=log_file, stderr=subprocess.STDOUT)
     assert wait_until(lambda: "ready" in open("backup.log").read(), 60)
     time.sleep(3)
-    restore_time = datetime.datetime.now(datetime.timezone.utc).isoformat(timespec="milliseconds")
+    restore_time = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
     time.sleep(3)
     set_wall_offset(STEP_SECONDS)
     put_keys(cluster, "later", 0.03)
