@@ -9,3 +9,10 @@
 **Cost.** Commits pause once for the learner's delay, which each of them takes anyway after the join.
 
 **Test.** `RejoinTest.admitsDistantReplicaUnderSteadyWrites`.
+
+## It showed again
+
+The script failed in 2 of 5 runs at 41fb9cff on a busy machine, and in none of 3 at a3a9b0b6. So the two changes to the join between those commits may have caused it.
+
+I guessed that a replacement of the learner's time falls into each periodic hold. With a replacement at the start of the hold, 8 of 8 runs passed. But so did 6 of 6 without it, at lower write rates,
+and a simulated test of ten phases passed without it too. The cause is therefore unconfirmed, and that change was dropped.
