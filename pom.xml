@@ -6,7 +6,7 @@
 
   <groupId>io.tenure</groupId>
   <artifactId>tenure-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A partitioned, replicated key-value store with locks, leases and a resumable change feed.</description>
 

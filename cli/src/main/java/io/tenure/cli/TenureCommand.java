@@ -4,6 +4,7 @@ import io.tenure.cli.admin.ConsumerCommand;
 import io.tenure.cli.admin.PartitionCommand;
 import io.tenure.cli.admin.StatusCommand;
 import io.tenure.cli.admin.TopCommand;
+import io.tenure.cli.admin.UpgradeCommand;
 import io.tenure.cli.backup.BackupCommand;
 import io.tenure.cli.backup.ExportCommand;
 import io.tenure.cli.backup.ImportCommand;
@@ -135,6 +136,7 @@ public final class TenureCommand {
         NodeCommand.class,
         ManagerCommand.class,
         GatewayCommand.class,
+        UpgradeCommand.class,
         SecurityCommand.class,
         BackupCommand.class,
         RestoreCommand.class,

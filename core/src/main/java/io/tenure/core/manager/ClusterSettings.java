@@ -4,6 +4,7 @@ import io.tenure.core.manager.proto.Bootstrap;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.map.ClusterMode;
 
 /**
  * The settings that are fixed when a cluster is created.
@@ -48,6 +49,11 @@ public record ClusterSettings(
 
   /** Returns the first command of the manager group's log. */
   public byte[] toBootstrapCommand() {
+    return toBootstrapCommand(ClusterMode.MAX_FEATURE_LEVEL);
+  }
+
+  /** With a {@code featureLevel} of 0, returns the command that release 0.2.0 wrote. */
+  public byte[] toBootstrapCommand(int featureLevel) {
     Bootstrap.Builder bootstrap =
         Bootstrap.newBuilder()
             .setPartitionCount(partitionCount)
@@ -57,9 +63,11 @@ public record ClusterSettings(
             .setHoldersStopped(holdersStopped)
             .setAwaitsRestore(baseIndex > 0)
             .setFollowsClockIndex(baseIndex > 0);
-    return Command.newBuilder()
-        .addChanges(Change.newBuilder().setBootstrap(bootstrap))
-        .build()
-        .toByteArray();
+    Command.Builder command =
+        Command.newBuilder().addChanges(Change.newBuilder().setBootstrap(bootstrap));
+    if (featureLevel > 0) {
+      command.addChanges(Change.newBuilder().setInitialFeatureLevel(featureLevel));
+    }
+    return command.build().toByteArray();
   }
 }

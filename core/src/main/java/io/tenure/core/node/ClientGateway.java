@@ -13,11 +13,9 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
-import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
-import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
@@ -170,14 +168,7 @@ final class ClientGateway implements Acceptor.Service {
           "deadline is %d ms ahead; the limit is %d"
               .formatted(call.getRemainingMillis(), MAX_DEADLINE_MILLIS));
     }
-    if (map.getMode().featureLevel() < ClusterMode.INCREMENT_LEVEL
-        && request.operation().hasPart(Mutation.Increment.class::isInstance)) {
-      return new Result.Failure(
-          ErrorCode.UNAVAILABLE,
-          "increment needs feature level %d, which the cluster reaches once every server is upgraded"
-              .formatted(ClusterMode.INCREMENT_LEVEL));
-    }
-    return null;
+    return FeatureGate.findRefusal(map.getMode(), request.operation());
   }
 
   private void routeCall(PendingCall call) {

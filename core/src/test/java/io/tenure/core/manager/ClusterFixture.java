@@ -38,7 +38,9 @@ public final class ClusterFixture {
   private int processCount;
 
   public ClusterFixture(ClusterSettings settings) {
-    commands.add(ManagerMessages.parseMessage(Command.parser(), settings.toBootstrapCommand()));
+    commands.add(
+        ManagerMessages.parseMessage(
+            Command.parser(), settings.toBootstrapCommand(/* featureLevel= */ 0)));
     machine.applyCommand(commands.getFirst());
     state = machine.findState();
   }

@@ -29,7 +29,7 @@ final class ModelManagerGroup {
   List<Address> outdatedAddresses;
 
   ModelManagerGroup(Simulation simulation, ClusterSettings settings) {
-    log.add(settings.toBootstrapCommand());
+    log.add(settings.toBootstrapCommand(/* featureLevel= */ 0));
     for (int i = 0; i < 3; i++) {
       managers.add(new Manager(simulation.addMachine("manager-" + i).startProcess("manager")));
     }

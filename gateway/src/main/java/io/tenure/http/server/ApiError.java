@@ -37,8 +37,10 @@ public enum ApiError {
 
   /** Converts the name of an error code of the protocol or of the client. */
   static ApiError fromCodeName(String name) {
-    return name.equals("CLIENT_CLOSED") || name.equals("UNSUPPORTED_VERSION")
-        ? UNAVAILABLE
-        : valueOf(name);
+    return switch (name) {
+      case "CLIENT_CLOSED" -> UNAVAILABLE;
+      case "UNSUPPORTED_VERSION" -> INVALID_ARGUMENT; // A retry would fail too.
+      default -> valueOf(name);
+    };
   }
 }

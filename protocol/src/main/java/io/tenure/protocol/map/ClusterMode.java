@@ -12,13 +12,27 @@ import io.tenure.runtime.ByteWriter;
  *     name this id are served. It rises with each run of a restore, which fences the earlier runs
  */
 public record ClusterMode(int featureLevel, long restoreId) {
-  /** Level 1 states that every server has run a release after 0.1.0. */
-  public static final int MAX_FEATURE_LEVEL = 2;
+  /** The level of a new cluster. */
+  public static final int MAX_FEATURE_LEVEL = 3;
+
+  /**
+   * The level of release 0.2.0, which a cluster reaches by itself. It stays there, so that a server
+   * can return to that release, until the operator finalizes the upgrade.
+   */
+  public static final int PREVIOUS_FEATURE_LEVEL = 2;
 
   public static final ClusterMode SERVING = new ClusterMode(0, 0);
 
   /** From this level on, a stored result can hold the values of increments. */
   public static final int INCREMENT_LEVEL = 2;
+
+  /**
+   * Returns whether the formats and operations of release 0.3.0 may be written. Maps reach nodes at
+   * different times, so a node must read them whatever its own map says.
+   */
+  public boolean hasLevel3() {
+    return featureLevel >= 3;
+  }
 
   public boolean isRestoring() {
     return restoreId != 0;

@@ -6,6 +6,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request asks of one partition. A {@link Mutation} by itself is the small form of a
@@ -57,6 +58,14 @@ public sealed interface Operation
       }
     }
     return false;
+  }
+
+  /**
+   * Names what this operation, apart from its mutations, uses of feature level 3, such as "a shared
+   * lock". Returns null if it uses nothing.
+   */
+  default @Nullable String findLevel3Feature() {
+    return null;
   }
 
   /** Returns whether this operation keeps or ends a hold. */

@@ -3,6 +3,7 @@ package io.tenure.verification.simulator;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.protocol.map.ClusterMode;
 
 /** The size and settings of a {@link SimulatedCluster}. Not modified after the cluster starts. */
 public final class ClusterSpec {
@@ -12,6 +13,9 @@ public final class ClusterSpec {
   public long gatewayMemoryBytes = 1L << 30;
   public int partitionCount = 1;
   public int scatterWidth = ClusterSettings.DEFAULT_SCATTER_WIDTH;
+
+  /** The level at which the cluster is created. See {@link SimulatedOperator#finalizeUpgrade}. */
+  public int featureLevel = ClusterMode.MAX_FEATURE_LEVEL;
 
   /** The index above which the logs start. It is positive in a restored cluster. */
   public long baseIndex;

@@ -101,7 +101,7 @@ public final class SimulatedCluster {
     byte[] command =
         new ClusterSettings(
                 spec.partitionCount, spec.nodeCount, spec.scatterWidth, spec.baseIndex, false)
-            .toBootstrapCommand();
+            .toBootstrapCommand(spec.featureLevel);
     awaitResult(
         operator
             .createGroupClient()

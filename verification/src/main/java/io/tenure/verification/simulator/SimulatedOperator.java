@@ -10,6 +10,7 @@ import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.runtime.Address;
@@ -47,6 +48,13 @@ public final class SimulatedOperator extends SimulatedHost {
             .setLifecycle(
                 LifecycleRequest.newBuilder().setNodeName(node.getName()).setLifecycle(lifecycle))
             .build());
+  }
+
+  /** Raises the feature level to this release's. */
+  public CompletableFuture<AdminReply> finalizeUpgrade() {
+    cluster.addTraceLine("the operator finalizes the upgrade");
+    return sendRequest(
+        AdminRequest.newBuilder().setFinalizeUpgrade(ClusterMode.MAX_FEATURE_LEVEL).build());
   }
 
   /** States that {@code node} will not return (R7). */

@@ -356,9 +356,13 @@ public final class ClusterState {
   /** A manager that has returned to an older release since it reported the level stops here. */
   void raiseFeatureLevel(int level, boolean skipsDepartedNodes) {
     if (level > mode.featureLevel() && level <= getCommonNodeFeatureLevel(skipsDepartedNodes)) {
-      mode = mode.withFeatureLevel(level);
-      mode.checkSupported();
+      setFeatureLevel(level);
     }
+  }
+
+  void setFeatureLevel(int level) {
+    mode = mode.withFeatureLevel(level);
+    mode.checkSupported();
   }
 
   /** Replaces a node, or adds one if {@code nodeId} is the node count. */

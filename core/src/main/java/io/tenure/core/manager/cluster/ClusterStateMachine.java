@@ -46,6 +46,7 @@ public final class ClusterStateMachine {
         case SUPPRESSION -> nodeRules.applySuppression(change.getSuppression());
         case FEATURE_LEVEL ->
             state.raiseFeatureLevel(change.getFeatureLevel(), command.getLevelSkipsDepartedNodes());
+        case INITIAL_FEATURE_LEVEL -> state.setFeatureLevel(change.getInitialFeatureLevel());
         case LIFECYCLE -> nodeRules.applyLifecycle(change.getLifecycle());
         case LOSS_DECLARATION -> {
           Member member = ManagerMessages.toMember(change.getLossDeclaration());

@@ -52,6 +52,7 @@ final class AdminHandler {
   private final ChangeQueue queue;
   private final PartitionRecovery recovery;
   private final StatusCollector statusCollector;
+  private final FeatureUpgrade upgrade;
 
   AdminHandler(
       EventLoop loop,
@@ -59,13 +60,15 @@ final class AdminHandler {
       NodeLinks links,
       ChangeQueue queue,
       PartitionRecovery recovery,
-      StatusCollector statusCollector) {
+      StatusCollector statusCollector,
+      FeatureUpgrade upgrade) {
     this.loop = loop;
     this.state = state;
     this.links = links;
     this.queue = queue;
     this.recovery = recovery;
     this.statusCollector = statusCollector;
+    this.upgrade = upgrade;
   }
 
   /**
@@ -119,6 +122,7 @@ final class AdminHandler {
           registerConsumer(request.getRegisterConsumer(), request.getConsumerNameHash(), callback);
       case ALLOW_NEW_CONSUMERS ->
           submitChange(Change.newBuilder().setNewConsumersAllowed(true), () -> true, callback);
+      case FINALIZE_UPGRADE -> finalizeUpgrade(request.getFinalizeUpgrade(), callback);
       case GATEWAY_REPORT -> {
         statusCollector.recordGateway(request.getGatewayReport());
         callback.accept(
@@ -202,6 +206,18 @@ final class AdminHandler {
         Change.newBuilder()
             .setLifecycle(LifecycleChange.newBuilder().setNodeId(nodeId).setLifecycle(lifecycle)),
         () -> state.getNode(nodeId).getLifecycle() == lifecycle,
+        callback);
+  }
+
+  private void finalizeUpgrade(int level, Consumer<AdminReply> callback) {
+    String refusal = upgrade.findFinalizeRefusal(level);
+    if (refusal != null) {
+      replyError(callback, ErrorCode.CONDITION_FAILED, refusal);
+      return;
+    }
+    submitChange(
+        Change.newBuilder().setFeatureLevel(level),
+        () -> state.getFeatureLevel() >= level,
         callback);
   }
 

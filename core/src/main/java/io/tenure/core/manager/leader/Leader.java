@@ -17,7 +17,6 @@ import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
-import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
@@ -47,7 +46,6 @@ public final class Leader {
   private static final int MAX_PROPOSAL_BYTES = 384;
 
   private final EventLoop loop;
-  private final Consensus consensus;
   private final ClusterState state;
   private final NodeLinks links;
   private final MapPublisher publisher;
@@ -62,6 +60,7 @@ public final class Leader {
   private final StallRecovery stalls;
   private final PlacementPlanner planner;
   private final StatusCollector statusCollector;
+  private final FeatureUpgrade upgrade;
   private final AdminHandler adminHandler;
 
   /** For each partition, the base epoch of its uncommitted proposal, or 0. */
@@ -75,12 +74,10 @@ public final class Leader {
 
   private boolean evaluationDeferred;
   private boolean planPending;
-  private boolean featureLevelPending;
   private boolean stopped;
 
   public Leader(EventLoop loop, Consensus consensus, ManagerSettings settings, ClusterState state) {
     this.loop = loop;
-    this.consensus = consensus;
     this.state = state;
     links = new NodeLinks(state, loop.getNanos());
     history = new NodeHistory(state, settings, loop.getNanos());
@@ -105,7 +102,8 @@ public final class Leader {
             loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
     statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);
-    adminHandler = new AdminHandler(loop, state, links, queue, recovery, statusCollector);
+    upgrade = new FeatureUpgrade(consensus, state, queue);
+    adminHandler = new AdminHandler(loop, state, links, queue, recovery, statusCollector, upgrade);
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
   }
 
@@ -148,6 +146,9 @@ public final class Leader {
     statusCollector.onMapChanged(change, nowNanos);
     if (affectedNodeIds.isEmpty()) {
       loop.defer(this::sendMapToAffectedNodes);
+    }
+    if (change.modeChanged()) {
+      affectedNodeIds.set(0, state.getNodeCount());
     }
     change.previousConfigs().forEach(this::markAffected);
     change.partitions().forEach(partition -> markAffected(state.getConfig(partition)));
@@ -278,7 +279,7 @@ public final class Leader {
     stalls.evaluatePartitions(loop.getNanos());
     submitPlan();
     revocations.submitChange();
-    raiseFeatureLevel();
+    upgrade.raiseToPreviousLevel();
     if (counters.needsEntry(loop.getNanos())) {
       queue.submitChanges(List.of(), _ -> {});
     }
@@ -293,19 +294,6 @@ public final class Leader {
     if (!changes.isEmpty()) {
       planPending = true;
       queue.submitChanges(changes, _ -> planPending = false);
-    }
-  }
-
-  private void raiseFeatureLevel() {
-    if (featureLevelPending || state.getFeatureLevel() >= ClusterMode.MAX_FEATURE_LEVEL) {
-      return;
-    }
-    int level = Math.min(state.getCommonNodeFeatureLevel(), consensus.getCommonFeatureLevel());
-    if (level > state.getFeatureLevel()) {
-      logger.info("Raising the feature level to {}, which every node and manager supports", level);
-      featureLevelPending = true;
-      queue.submitChange(
-          Change.newBuilder().setFeatureLevel(level), _ -> featureLevelPending = false);
     }
   }
 

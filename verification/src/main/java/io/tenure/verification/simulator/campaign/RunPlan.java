@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.campaign;
 
 import io.tenure.core.NodeSettings;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.fault.FaultSpec;
@@ -11,8 +12,14 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
-/** The sizes, settings and intensities that a seed selects. */
+/**
+ * The sizes, settings and intensities that a seed selects.
+ *
+ * @param finalizeDelay the time from the start of the random faults until the operator finalizes
+ *     the upgrade, or null if the cluster keeps its feature level
+ */
 record RunPlan(
     ClusterSpec cluster,
     WorkloadSpec workload,
@@ -20,7 +27,8 @@ record RunPlan(
     Duration maxNetworkDelay,
     Duration degradedPhase,
     Duration faultPhase,
-    Duration idlePhase) {
+    Duration idlePhase,
+    @Nullable Duration finalizeDelay) {
   private static final List<Integer> GATEWAY_COUNTS = List.of(0, 0, 0, 1, 2, 2);
 
   /** Only the idle phases above 200 s can reach this count. */
@@ -57,6 +65,14 @@ record RunPlan(
             freezesClients);
     cluster.gatewayCount =
         GATEWAY_COUNTS.get(new SplittableRandom(seed + 1).nextInt(GATEWAY_COUNTS.size()));
+    RandomChoices upgradeChoices = new RandomChoices(new SplittableRandom(seed + 2).split());
+    Duration finalizeDelay = null;
+    if (upgradeChoices.drawBoolean(0.2)) {
+      cluster.featureLevel = ClusterMode.PREVIOUS_FEATURE_LEVEL;
+      if (upgradeChoices.drawBoolean(0.7)) {
+        finalizeDelay = upgradeChoices.drawMillis(0, 6_000).multipliedBy(timeScale);
+      }
+    }
     return new RunPlan(
         cluster,
         workload,
@@ -64,7 +80,8 @@ record RunPlan(
         Duration.ofNanos(choices.drawLogUniform(100_000, 8_000_000)),
         choices.drawBoolean(0.25) ? choices.drawMillis(2_000, 10_000) : Duration.ZERO,
         choices.drawMillis(6_000, 16_000).multipliedBy(timeScale),
-        drawIdlePhase(choices));
+        drawIdlePhase(choices),
+        finalizeDelay);
   }
 
   /** Most idle phases outlast the retention of request ids, and a few outlast any lease. */
@@ -128,13 +145,14 @@ record RunPlan(
 
   String describePlan() {
     NodeSettings settings = cluster.nodeSettings;
-    return "%d nodes, %d managers, %d gateways, %d partitions, %d zones, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
+    return "%d nodes, %d managers, %d gateways, %d partitions, %d zones, featureLevel=%d, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
         .formatted(
             cluster.nodeCount,
             cluster.managerCount,
             cluster.gatewayCount,
             cluster.partitionCount,
             cluster.zoneCount,
+            cluster.featureLevel,
             settings.readLease,
             settings.failureTimeout,
             settings.retention,

@@ -8,6 +8,7 @@ import io.tenure.history.check.HistoryChecks;
 import io.tenure.simulation.Simulation;
 import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedOperator;
 import io.tenure.verification.simulator.fault.FaultInjector;
 import io.tenure.verification.simulator.invariant.DeposedPrimariesCannotRead;
 import io.tenure.verification.simulator.invariant.RestartsKeepCommittedRecords;
@@ -29,6 +30,7 @@ public final class SeededRun {
   private static final int MAX_FRAMES_PER_SECOND = 200_000;
 
   private static final Duration IDLE_MARGIN = Duration.ofSeconds(2);
+  private static final Duration FINALIZE_RETRY_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_IDLE_SCRUB_COUNT = 200;
 
   private final RunPlan plan;
@@ -100,6 +102,29 @@ public final class SeededRun {
     cluster.runFor(idleInterval);
   }
 
+  /** Repeats the request until it succeeds, since faults can delay or refuse it. */
+  private void scheduleFinalize(Duration delay) {
+    SimulatedOperator operator = cluster.getOperator();
+    operator
+        .getProcess()
+        .getEventLoop()
+        .schedule(
+            delay.toNanos(),
+            () -> {
+              var _ =
+                  operator
+                      .finalizeUpgrade()
+                      .whenComplete(
+                          (reply, failure) -> {
+                            if (failure != null || reply.hasError()) {
+                              scheduleFinalize(FINALIZE_RETRY_INTERVAL);
+                            } else {
+                              cluster.getCoverage().increment("run.finalized_upgrades");
+                            }
+                          });
+            });
+  }
+
   private void runPhases() {
     cluster.addTraceLine("%s", plan.describePlan());
     cluster
@@ -129,6 +154,9 @@ public final class SeededRun {
       workload.probeAvailability(faults::injectLastingFaults, plan.degradedPhase());
     }
     faults.start();
+    if (plan.finalizeDelay() != null) {
+      scheduleFinalize(plan.finalizeDelay());
+    }
     cluster.runFor(plan.faultPhase().dividedBy(2));
     if (plan.idlePhase().isPositive()) {
       runIdlePhase(workload, faults);
