@@ -33,6 +33,17 @@ record BrokenVariant(String name, String scenario, List<Substitution> substituti
         + scenario.substring(0, scenario.lastIndexOf('.'));
   }
 
+  /** Returns the source file of {@code scenario}. */
+  Path getTestFile() {
+    return getTestSourceDirectory().resolve(getTestClassName(scenario).replace('.', '/') + ".java");
+  }
+
+  private Path getTestSourceDirectory() {
+    return Character.isLowerCase(scenario.charAt(0))
+        ? Path.of("..", scenario.substring(0, scenario.indexOf('.')), "src/test/java")
+        : Path.of("src/test/java");
+  }
+
   /** Compiles the modified classes into {@code outputDirectory}. */
   void compileClasses(Path outputDirectory) throws IOException {
     List<String> arguments =
@@ -45,10 +56,8 @@ record BrokenVariant(String name, String scenario, List<Substitution> substituti
                 outputDirectory.toString()));
     if (Character.isLowerCase(scenario.charAt(0))) {
       // Another module's tests are not on the class path.
-      Path testSources =
-          Path.of("..", scenario.substring(0, scenario.indexOf('.')), "src/test/java");
-      Path testFile = testSources.resolve(getTestClassName(scenario).replace('.', '/') + ".java");
-      arguments.addAll(List.of("-sourcepath", testSources.toString(), testFile.toString()));
+      arguments.addAll(
+          List.of("-sourcepath", getTestSourceDirectory().toString(), getTestFile().toString()));
     }
     for (Substitution substitution : substitutions) {
       Path copy = outputDirectory.resolve(substitution.getSourceFile().getFileName());

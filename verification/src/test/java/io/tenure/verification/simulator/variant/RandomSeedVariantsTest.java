@@ -23,56 +23,8 @@ class RandomSeedVariantsTest {
   @TempDir Path outputDirectory;
 
   static Stream<Arguments> listCases() {
-    return Stream.of(
-        arguments(findVariant("Writes have no order"), "WritesCommitInOrder"),
-        arguments(
-            createVariant("A delete misses an uncommitted put")
-                .replaceSource(
-                    "core.state.serving.WriteEvaluator",
-                    "boolean present =",
-                    "boolean present = state.committed.rows.getCommittedRow(new"
-                        + " Key(key)).isPresent() &&"),
-            "PipelinesMatchModel"),
-        arguments(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
-        arguments(
-            createVariant("A retried claim takes another key")
-                .replaceSource(
-                    "core.state.serving.ClaimEvaluator",
-                    "repeatClaim(call, grant);",
-                    "return true;"),
-            "RequestsTakeEffectOnce"),
-        arguments(
-            createVariant("A released key is not claimed again")
-                .replaceSource("core.state.serving.ClaimQueues", "PUT, LOCK_RELEASE,", "PUT,"),
-            "ClaimsMatchLog"),
-        arguments(
-            createVariant("An increment misses an uncommitted one")
-                .replaceSource(
-                    "core.state.serving.WriteEvaluator",
-                    "Row row = state.getLatestRow(",
-                    "Row row = state.committed.rows.getCommittedRow("),
-            "CountersAreExact"),
-        arguments(findVariant("A token releases any hold"), "HoldsAreExclusive"),
-        arguments(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
-        arguments(
-            createVariant("A wait gets any grant of its lease")
-                .replaceSource(
-                    "core.state.leases.LeaseIndex", "claimId == 0 || claim.id == claimId", "true"),
-            "HoldsAreExclusive"),
-        arguments(findVariant("Snapshot hides removals beyond its last page"), "MirrorEqualsScan"),
-        arguments(findVariant("Closing reports no loss"), "HoldersAreToldFirst"),
-        arguments(findVariant("Failover restarts lease periods"), "LeasesExpireOnTime"));
-  }
-
-  private static BrokenVariant createVariant(String name) {
-    return new BrokenVariant(name, "RandomSeedVariantsTest.catchesVariant");
-  }
-
-  private static BrokenVariant findVariant(String name) {
-    return VariantCatalog.listVariants().stream()
-        .filter(variant -> variant.name().equals(name))
-        .findFirst()
-        .orElseThrow();
+    return RandomSeedVariants.listCases().stream()
+        .map(testCase -> arguments(testCase.variant(), testCase.invariant()));
   }
 
   @ParameterizedTest

@@ -1,0 +1,65 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** The defects that random seeds must catch without a scenario. */
+final class RandomSeedVariants {
+  static final String SCENARIO = "RandomSeedVariantsTest.catchesVariant";
+
+  record Case(BrokenVariant variant, String invariant) {}
+
+  private RandomSeedVariants() {}
+
+  static List<Case> listCases() {
+    return List.of(
+        new Case(findVariant("Writes have no order"), "WritesCommitInOrder"),
+        new Case(
+            createVariant("A delete misses an uncommitted put")
+                .replaceSource(
+                    "core.state.serving.WriteEvaluator",
+                    "boolean present =",
+                    "boolean present = state.committed.rows.getCommittedRow(new"
+                        + " Key(key)).isPresent() &&"),
+            "PipelinesMatchModel"),
+        new Case(findVariant("A get misses an uncommitted fenced write"), "UpdatesAreNotLost"),
+        new Case(
+            createVariant("A retried claim takes another key")
+                .replaceSource(
+                    "core.state.serving.ClaimEvaluator",
+                    "repeatClaim(call, grant);",
+                    "return true;"),
+            "RequestsTakeEffectOnce"),
+        new Case(
+            createVariant("A released key is not claimed again")
+                .replaceSource("core.state.serving.ClaimQueues", "PUT, LOCK_RELEASE,", "PUT,"),
+            "ClaimsMatchLog"),
+        new Case(
+            createVariant("An increment misses an uncommitted one")
+                .replaceSource(
+                    "core.state.serving.WriteEvaluator",
+                    "Row row = state.getLatestRow(",
+                    "Row row = state.committed.rows.getCommittedRow("),
+            "CountersAreExact"),
+        new Case(findVariant("A token releases any hold"), "HoldsAreExclusive"),
+        new Case(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
+        new Case(
+            createVariant("A wait gets any grant of its lease")
+                .replaceSource(
+                    "core.state.leases.LeaseIndex", "claimId == 0 || claim.id == claimId", "true"),
+            "HoldsAreExclusive"),
+        new Case(findVariant("Snapshot hides removals beyond its last page"), "MirrorEqualsScan"),
+        new Case(findVariant("Closing reports no loss"), "HoldersAreToldFirst"),
+        new Case(findVariant("Failover restarts lease periods"), "LeasesExpireOnTime"));
+  }
+
+  private static BrokenVariant createVariant(String name) {
+    return new BrokenVariant(name, SCENARIO);
+  }
+
+  private static BrokenVariant findVariant(String name) {
+    return VariantCatalog.listVariants().stream()
+        .filter(variant -> variant.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+}
