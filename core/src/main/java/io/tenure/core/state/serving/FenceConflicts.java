@@ -4,6 +4,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -17,15 +18,15 @@ import org.agrona.collections.Long2LongCounterMap;
 final class FenceConflicts {
   private final SpeculativeState state;
 
-  /** For each key or lock name, the number of its uses by queued fenced writes. */
+  /** For each key or lock name, the number of its uses by blocking writes. */
   private final Map<Key, Integer> useCountsByName = new HashMap<>();
 
   /** For each client, the number of its queued writes, which its later writes follow (R22). */
   private final Long2LongCounterMap writeCountsByClient = new Long2LongCounterMap(0);
 
   /**
-   * The queued fenced writes that acquire or release a lock. They can change leases, waiters and
-   * keys that they do not name, so they conflict with everything.
+   * The blocking writes that change a lock or lease. They can change leases, waiters and keys that
+   * they do not name, so they conflict with everything.
    */
   private int lockChangeCount;
 
@@ -34,18 +35,24 @@ final class FenceConflicts {
   }
 
   /** Counts a call that enters the queue, with {@code delta} 1, or leaves it, with -1. */
-  void countCall(Request request, KeyAccess access, boolean fenced, int delta) {
+  void countCall(Request request, boolean fenced, int delta) {
     if (request.operation().isWrite()) {
       writeCountsByClient.addAndGet(request.clientId(), delta);
     }
     if (fenced) {
-      access.readKeys().forEach(key -> addCount(useCountsByName, key, delta));
-      access.otherNames().forEach(name -> addCount(useCountsByName, name, delta));
-      for (Mutation mutation : ((Operation.Transaction) request.operation()).mutations()) {
-        if (changesLock(mutation)) {
-          lockChangeCount += delta;
-        }
-      }
+      state.countQueuedFencedWrite(delta);
+    }
+  }
+
+  /** Like {@link #countCall}, for a fenced write or a call that is queued ahead of one. */
+  void countBlockingCall(Operation operation, KeyAccess access, int delta) {
+    if (!operation.isWrite()) {
+      return;
+    }
+    access.readKeys().forEach(key -> addCount(useCountsByName, key, delta));
+    access.otherNames().forEach(name -> addCount(useCountsByName, name, delta));
+    if (operation.hasPart(FenceConflicts::changesLock)) {
+      lockChangeCount += delta;
     }
   }
 
@@ -62,7 +69,8 @@ final class FenceConflicts {
     }
     return lockChangeCount > 0
         || (operation.isWrite() && hasQueuedWrite(request.clientId()))
-        || coversQueuedName(operation);
+        || coversQueuedName(operation)
+        || canBypassLoadingWrite(operation);
   }
 
   private boolean coversQueuedName(Operation operation) {
@@ -116,11 +124,22 @@ final class FenceConflicts {
     return !state.committed.loads.isEmpty() || (grant != null && grant.lease.getKeyCount() > 0);
   }
 
-  private static boolean changesLock(Mutation mutation) {
-    return switch (mutation) {
-      case Mutation.Put _, Mutation.Delete _, Mutation.Increment _ -> false;
-      case Mutation.Acquire _, Mutation.Release _ -> true;
-    };
+  /**
+   * A write that waits for its rows may precede a fenced one. It delays the calls that name its
+   * keys, but neither a scan nor the get of a key that it removes with a lease.
+   */
+  private boolean canBypassLoadingWrite(Operation operation) {
+    return !state.committed.loads.isEmpty()
+        && state.hasUncommittedFencedWrite()
+        && (operation instanceof Operation.Scan
+            || (operation instanceof Operation.Get get
+                && state.leases.getKeyLeaseId(get.key()) != LeaseIds.NONE));
+  }
+
+  private static boolean changesLock(Operation part) {
+    return !(part instanceof Mutation.Put
+        || part instanceof Mutation.Delete
+        || part instanceof Mutation.Increment);
   }
 
   private static void addCount(Map<Key, Integer> counts, Key key, int delta) {

@@ -45,6 +45,9 @@ final class FenceQueue {
     /** The refusal of the first condition whose grant was not current. */
     Result.@Nullable Conflict refusal;
 
+    /** Whether later calls must not bypass this one: it is fenced, or precedes a fenced write. */
+    boolean blocking;
+
     boolean removed;
 
     QueuedCall(ClientCall call, boolean fenced) {
@@ -154,7 +157,10 @@ final class FenceQueue {
     QueuedCall queued = new QueuedCall(call, fenced);
 
     calls.add(queued);
-    conflicts.countCall(call.getRequest(), queued.access, fenced, 1);
+    conflicts.countCall(call.getRequest(), fenced, 1);
+    if (fenced) {
+      markCallsBlocking();
+    }
     if (!queued.access.readKeys().isEmpty() && !loads.isReady(queued.access)) {
       loads.addTask(queued.access, () -> {}); // Loads the rows while the call waits.
     }
@@ -163,7 +169,23 @@ final class FenceQueue {
 
   private void removeCall(QueuedCall queued) {
     queued.removed = true;
-    conflicts.countCall(queued.call.getRequest(), queued.access, queued.fenced, -1);
+    conflicts.countCall(queued.call.getRequest(), queued.fenced, -1);
+    if (queued.blocking) {
+      conflicts.countBlockingCall(queued.call.getRequest().operation(), queued.access, -1);
+    }
+  }
+
+  /** A fenced write takes effect after all queued calls, so no later call may precede those. */
+  private void markCallsBlocking() {
+    for (QueuedCall queued : calls.reversed()) {
+      if (queued.blocking) {
+        return;
+      }
+      queued.blocking = true;
+      if (!queued.removed) {
+        conflicts.countBlockingCall(queued.call.getRequest().operation(), queued.access, 1);
+      }
+    }
   }
 
   private void sendChecks(QueuedCall queued, List<Condition> conditions) {

@@ -94,6 +94,7 @@ final class SpeculativeState {
   private List<ProvenTime> provenTimes = List.of();
   private long lastLeaseChangeIndex;
   private long fencedIndex;
+  private int queuedFencedWriteCount;
 
   SpeculativeState(StateResources resources, CommittedState committed, PrimaryLog log) {
     this.loop = resources.loop;
@@ -166,12 +167,17 @@ final class SpeculativeState {
     fencedIndex = log.getLastIndex();
   }
 
+  /** Counts a write with a fence in another partition that enters (1) or leaves (-1) its queue. */
+  void countQueuedFencedWrite(int delta) {
+    queuedFencedWriteCount += delta;
+  }
+
   /**
-   * Returns whether a write with a fence in another partition may be uncommitted. The next grant
-   * does not wait for that commit, so reads must (R18).
+   * Returns whether a write with a fence in another partition may be queued or uncommitted. The
+   * next grant waits neither for it nor for the records that precede it, so reads must (R18).
    */
   boolean hasUncommittedFencedWrite() {
-    return fencedIndex > committed.header.appliedIndex;
+    return queuedFencedWriteCount > 0 || fencedIndex > committed.header.appliedIndex;
   }
 
   /** Returns the row of a loaded key after all appended records. */

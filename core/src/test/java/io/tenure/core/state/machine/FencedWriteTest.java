@@ -13,6 +13,7 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.WriteOrder;
 import io.tenure.simulation.Simulation;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,18 @@ class FencedWriteTest {
     assertThat(((Result.KeyPage) node.awaitResult(scan)).rows()).isEmpty();
     assertThat(node.awaitResult(get)).isInstanceOf(Result.NotFound.class);
     assertThat(node.awaitResult(delete)).isEqualTo(new Result.Written(2, 1));
+  }
+
+  @Test
+  void keepsScanBehindLoadingWriteThatPrecedesFencedWrite() {
+    node.startCall(new Mutation.Delete(KEY));
+    byte[] otherKey = toBytes("{%s}/other".formatted(new String(KEY, StandardCharsets.UTF_8)));
+    node.startCall(
+        new Operation.Transaction(
+            List.of(new Condition.LockHeld(LOCK, 1)), List.of(new Mutation.Put(otherKey, EMPTY))));
+    FakeCall scan = node.startCall(new Operation.Scan(KEY, EMPTY, 10));
+    answerCheck(0, CURRENT);
+    assertThat(((Result.KeyPage) node.awaitResult(scan)).rows()).isEmpty();
   }
 
   @Test

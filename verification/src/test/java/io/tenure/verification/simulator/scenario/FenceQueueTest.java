@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** R18: no call that starts after the next grant misses a fenced write that lands later. */
@@ -52,6 +53,42 @@ class FenceQueueTest extends RemoteFence {
 
     assertThat(decodeValue(raceWithWrite(successor.getAsync(key), appends).join()))
         .isEqualTo("late");
+  }
+
+  @Test
+  void delaysGetOfUncommittedTransactionThatPrecedesFencedWrite() {
+    FrameRules.Rule appends = holdAppends();
+    appendRecord(() -> successor.transaction().put(key, "a").put(otherKey, "a").commitAsync());
+    FrameRules.Rule answer = queuePutAndMoveLock();
+    var get = successor.getAsync(otherKey);
+    cluster.runFor(STEP);
+    appends.remove();
+    assertThat(decodeValue(raceWithWrite(get, answer).join())).isEqualTo("a");
+    assertThat(readValue(key)).isEqualTo("late");
+  }
+
+  @Test
+  void delaysScanOfUncommittedPutThatPrecedesFencedWriteInPipeline() {
+    FrameRules.Rule appends = holdAppends();
+    appendRecord(() -> holder.putAsync(otherKey, "a"));
+    FrameRules.Rule answer = queuePutAndMoveLock();
+    var scan = successor.scan(otherKey).nextPageAsync();
+    cluster.runFor(STEP);
+    appends.remove();
+    assertThat(raceWithWrite(scan, answer).join()).hasSize(1);
+    assertThat(readValue(key)).isEqualTo("late");
+  }
+
+  @Test
+  void delaysGetOfQueuedTransactionThatPrecedesFencedWrite() {
+    FrameRules.Rule answers = queueWrite(() -> holder.putAsync(key, "first", fenced));
+    var _ = holder.transaction().put(key, "a").put(otherKey, "a").commitAsync();
+    var _ = holder.putAsync(key, "late", fenced);
+    cluster.runFor(ofMillis(10));
+    moveLock();
+    assertThat(decodeValue(raceWithWrite(successor.getAsync(otherKey), answers).join()))
+        .isEqualTo("a");
+    assertThat(readValue(key)).isEqualTo("late");
   }
 
   @Test
@@ -232,16 +269,22 @@ class FenceQueueTest extends RemoteFence {
 
   /** Returns the rule that keeps the put uncommitted. */
   private FrameRules.Rule appendPutAndMoveLock() {
-    FrameRules.Rule appends =
-        rules.holdFrames(
-            frame ->
-                frame.type() == FrameTypes.APPEND
-                    && frame.source().equals(keyPrimary.getMachine()));
-    long index = keyPrimary.getLog(keyPartition).getLastIndex();
-    var _ = holder.putAsync(key, "late", fenced);
-    cluster.runUntil(() -> keyPrimary.getLog(keyPartition).getLastIndex() > index);
+    FrameRules.Rule appends = holdAppends();
+    appendRecord(() -> holder.putAsync(key, "late", fenced));
     moveLock();
     return appends;
+  }
+
+  private FrameRules.Rule holdAppends() {
+    return rules.holdFrames(
+        frame ->
+            frame.type() == FrameTypes.APPEND && frame.source().equals(keyPrimary.getMachine()));
+  }
+
+  private void appendRecord(Supplier<CompletableFuture<?>> write) {
+    long index = keyPrimary.getLog(keyPartition).getLastIndex();
+    var _ = write.get();
+    cluster.runUntil(() -> keyPrimary.getLog(keyPartition).getLastIndex() > index);
   }
 
   private CompletableFuture<List<String>> scanValues() {

@@ -69,6 +69,18 @@ final class FencedWriteVariants {
                 "if (state.hasUncommittedFencedWrite())",
                 "if (false)"),
         new BrokenVariant(
+                "A get misses an uncommitted write that precedes a queued fenced write",
+                "FenceQueueTest.delaysGetOfUncommittedTransactionThatPrecedesFencedWrite")
+            .replaceSource(
+                "core.state.serving.SpeculativeState", "queuedFencedWriteCount > 0 ||", ""),
+        new BrokenVariant(
+                "A get bypasses a write that is queued ahead of a fenced write",
+                "FenceQueueTest.delaysGetOfQueuedTransactionThatPrecedesFencedWrite")
+            .replaceSource(
+                QUEUE,
+                "if (queued.blocking) { return;",
+                "if (queued.blocking || !queued.fenced) { return;"),
+        new BrokenVariant(
                 "A check answers for a write that was queued after it was sent",
                 "GrantCheckTest.usesNoAnswerForWriteThatWasQueuedAfterItsCheck")
             .replaceSource(
