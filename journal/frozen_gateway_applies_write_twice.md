@@ -12,6 +12,8 @@ refusal has the primary's time, and Python and Go adopt it, but never within a c
 The gateway dates an undated attempt by its own wall clock at the arrival, and ignores a step that follows it. After a freeze that
 clock is behind, so the primary refuses. The gateway then uses the primary's time for later arrivals.
 
+(Undated attempts have since been [refused](delayed_http_attempt_applies_twice.md), which removed that part.)
+
 **Rejected.** Monotonic clocks alone: a gateway has no earlier sample of a primary that it contacts for the first time, so each
 write would need a round trip to a third node. Keeping the highest discarded date per partition: it changes the stored format, and
 needs a limit on dates ahead, and so a wall clock, anyway.

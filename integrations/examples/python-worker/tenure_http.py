@@ -52,6 +52,7 @@ class Client:
     def send_request(self, method: str, path: str, body: JsonObject | None = None, secret: str = "") -> JsonObject:
         """Return the response of a call that takes effect at most once, or raise TenureError."""
         headers = {**self._headers, "Idempotency-Key": str(uuid.uuid4())}
+        headers["Tenure-First-Attempt-Ms"] = str(time.time_ns() // 1_000_000)
         if secret:
             headers["Tenure-Release-Secret"] = secret
         payload = None if body is None else json.dumps(body).encode()

@@ -10,7 +10,8 @@ from lib_cluster import *
 def find_violation() -> str | None:
     cluster = Cluster().start()
     node = cluster.nodes[0]
-    request = ("POST", "locks/job", {"ttl_ms": 600_000}, {"Idempotency-Key": os.urandom(16).hex()})
+    headers = {"Idempotency-Key": os.urandom(16).hex(), "Tenure-First-Attempt-Ms": str(time.time_ns() // 1_000_000)}
+    request = ("POST", "locks/job", {"ttl_ms": 600_000}, headers)
     assert node.send_request(*request)[0] == 200
     if not IS_CONTROL:
         cluster.kill()

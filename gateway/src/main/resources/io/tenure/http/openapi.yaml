@@ -56,7 +56,7 @@ paths:
             Tenure-Version: {description: The version of a raw value., schema: {type: integer, format: int64}}
           content:
             application/json: {schema: {$ref: '#/components/schemas/Key'}}
-            application/octet-stream: {}
+            application/octet-stream: {schema: {type: string, format: binary}}
         default: {$ref: '#/components/responses/Error'}
     put:
       operationId: putKey
@@ -71,7 +71,8 @@ paths:
         - $ref: '#/components/parameters/FirstAttempt'
       requestBody:
         description: Up to 1 MiB. The content type is ignored.
-        content: {application/octet-stream: {}}
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         '200':
           description: The value is stored.
@@ -346,6 +347,7 @@ paths:
       operationId: readConsumer
       summary: Run an instance of a named consumer. Each batch waits for the acknowledgement of the one before.
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -374,6 +376,7 @@ paths:
       operationId: acknowledgeBatch
       summary: Mark a batch as processed.
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -392,6 +395,7 @@ paths:
       summary: Move a stopped consumer to a start or a cursor.
       parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -410,6 +414,7 @@ paths:
       summary: Move a stopped consumer past its next change in one partition.
       parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -529,7 +534,7 @@ paths:
       operationId: getMetrics
       summary: Export metrics in Prometheus's text format. Needs the metrics permission.
       responses:
-        '200': {description: The metrics., content: {text/plain: {}}}
+        '200': {description: The metrics., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: '#/components/responses/Error'}
 
 components:
@@ -541,7 +546,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Identical requests with this key take effect once and get the same result, on any node, for 60 s after the first send. Other parameters or another body on the same method, path and partition get 422.
+      description: Needs Tenure-First-Attempt-Ms. Identical requests with this key take effect once and get the same result, on any node, for 60 s after the first send. Other parameters or another body on the same method, path and partition get 422.
       schema: {type: string, minLength: 1, maxLength: 256}
     FirstAttempt:
       name: Tenure-First-Attempt-Ms
@@ -593,7 +598,7 @@ components:
         Events of type `changes` (data: Changes; id: the cursor after them), `failure` (data: Error; ends the stream)
         and `end` (the stream has caught up). A comment is sent after 5 s without an event.
         A consumer with application_cursors also gets `assigned` and `revoked` (data: Shard).
-      content: {text/event-stream: {}}
+      content: {text/event-stream: {schema: {type: string}}}
     Error:
       description: |
         400 invalid_argument, wrong_cluster; 401 not_authenticated; 403 not_authorized, cross_origin;

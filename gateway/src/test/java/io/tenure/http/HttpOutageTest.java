@@ -169,7 +169,7 @@ class HttpOutageTest {
     Socket caller =
         sendRequest(
             "POST /v1/claims",
-            "Idempotency-Key: a\r\n",
+            "Idempotency-Key: a\r\nTenure-First-Attempt-Ms: 0\r\n",
             "{\"prefix\": \"{jobs}/\", \"wait_ms\": 600000}");
     Attempt poll = node.takeAttempt();
     assertThat(poll.channelClosure()).isNotDone();
@@ -184,7 +184,7 @@ class HttpOutageTest {
     Socket caller =
         sendRequest(
             "POST /v1/claims",
-            "Idempotency-Key: a\r\nConnection: close\r\n",
+            "Idempotency-Key: a\r\nTenure-First-Attempt-Ms: 0\r\nConnection: close\r\n",
             "{\"prefix\": \"{jobs}/\"}");
     ScanRow row = new ScanRow("{jobs}/1".getBytes(UTF_8), new byte[0], 1, LeaseIds.NONE, 0);
     node.sendResult(

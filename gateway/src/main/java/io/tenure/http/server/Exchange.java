@@ -26,7 +26,7 @@ public final class Exchange {
 
   /**
    * Counts from before the request's first byte. A result is kept for 90 s, which covers the
-   * caller's 60 s of retries, this delay and a network delay of 10 s.
+   * caller's 60 s of retries and this delay.
    */
   public static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(20);
 
@@ -38,10 +38,9 @@ public final class Exchange {
    */
   private static final Duration MAX_CALLER_CLOCK_LEAD = Duration.ofSeconds(5);
 
-  /** Precedes the request's first byte, on the server's clock and on the wall clock. */
+  /** Precedes the request's first byte, on the server's clock. */
   private final long arrivalNanos;
 
-  private final long arrivalWallMillis;
   private final HttpConnection connection;
   private final Route route;
   private final RequestTarget target;
@@ -73,7 +72,6 @@ public final class Exchange {
     this.headers = headers;
     this.principal = principal;
     this.arrivalNanos = startNanos;
-    this.arrivalWallMillis = connection.getServer().getWallClock().toWallMillis(startNanos);
   }
 
   public Principal getPrincipal() {
@@ -124,8 +122,12 @@ public final class Exchange {
    */
   public @Nullable IdempotencyKey findIdempotencyKey() {
     String key = headers.get("Idempotency-Key");
-    if (key == null && headers.contains(FIRST_ATTEMPT_HEADER)) {
-      throw new IllegalArgumentException(FIRST_ATTEMPT_HEADER + " needs an Idempotency-Key");
+    if ((key != null) != headers.contains(FIRST_ATTEMPT_HEADER)) {
+      throw new IllegalArgumentException(
+          key == null
+              ? FIRST_ATTEMPT_HEADER + " needs an Idempotency-Key"
+              : "Idempotency-Key needs the header %s, the time of the call's first attempt in ms since 1970"
+                  .formatted(FIRST_ATTEMPT_HEADER));
     }
     if (key == null) {
       return null;
@@ -150,10 +152,7 @@ public final class Exchange {
   }
 
   private WallClockWindow computeWindow() {
-    String text = headers.get(FIRST_ATTEMPT_HEADER);
-    if (text == null) {
-      return new WallClockWindow(Long.MIN_VALUE, arrivalWallMillis + MAX_WRITE_DELAY.toMillis());
-    }
+    String text = getHeader(FIRST_ATTEMPT_HEADER);
     if (!text.matches("-?[0-9]{1,18}")) {
       throw new IllegalArgumentException(
           "%s is '%.100s'; expected ms since 1970".formatted(FIRST_ATTEMPT_HEADER, text));
@@ -169,24 +168,11 @@ public final class Exchange {
     if (!(result instanceof Result.OutsideWindow(long wallMillis))) {
       return result;
     }
-    boolean dated = headers.contains(FIRST_ATTEMPT_HEADER);
-    if (!dated) {
-      connection
-          .getServer()
-          .getWallClock()
-          .recordRefusal(arrivalNanos, connection.getNanos(), wallMillis);
-    }
     ApiException failure =
         new ApiException(
             ApiError.UNAVAILABLE,
-            "%s is too far from the primary's clock (%d); this attempt had no effect, but an earlier one may have"
-                .formatted(
-                    dated
-                        ? FIRST_ATTEMPT_HEADER + " " + getHeader(FIRST_ATTEMPT_HEADER)
-                        : "the request's arrival on this server's clock ("
-                            + arrivalWallMillis
-                            + ")",
-                    wallMillis));
+            "%s %s is too far from the primary's clock (%d); this attempt had no effect, but an earlier one may have"
+                .formatted(FIRST_ATTEMPT_HEADER, getHeader(FIRST_ATTEMPT_HEADER), wallMillis));
     failure.getBody().put("server_time_ms", wallMillis);
     throw failure;
   }

@@ -89,7 +89,6 @@ public final class HttpServer {
   private @Nullable Channel serverChannel;
   private final LongSupplier clock;
   private final ArrivalBound acceptQueue;
-  private final WallClockBound wallClock;
   private final StopNotice stopNotice;
   private volatile boolean used;
   private volatile boolean stopping;
@@ -106,7 +105,6 @@ public final class HttpServer {
       LongSupplier clock) {
     this.clock = clock;
     this.acceptQueue = new ArrivalBound(clock.getAsLong());
-    this.wallClock = new WallClockBound(clock.getAsLong(), System.currentTimeMillis());
     this.stopNotice = new StopNotice(clock.getAsLong());
     this.routes = List.copyOf(routes);
     this.security = security;
@@ -198,10 +196,6 @@ public final class HttpServer {
 
   BrowserGuard getGuard() {
     return guard;
-  }
-
-  WallClockBound getWallClock() {
-    return wallClock;
   }
 
   @Nullable String findStreamError() {
@@ -349,7 +343,6 @@ public final class HttpServer {
 
   private void checkConnections() {
     long nowNanos = getNanos();
-    wallClock.recordCheck(nowNanos, System.currentTimeMillis());
     acceptQueue.recordCheck(nowNanos, isAccepting());
     List.copyOf(connections).forEach(connection -> connection.checkLimits(nowNanos));
   }

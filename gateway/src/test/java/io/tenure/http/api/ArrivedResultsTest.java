@@ -98,7 +98,7 @@ class ArrivedResultsTest {
         caller
             .getOutputStream()
             .write(
-                "POST /calls HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: key\r\nContent-Type: application/json\r\n\r\n"
+                "POST /calls HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: key\r\nTenure-First-Attempt-Ms: 0\r\nContent-Type: application/json\r\n\r\n"
                     .getBytes(UTF_8));
         node.sendResult(node.takeAttempt(), result);
         node.sendResult(node.takeAttempt(), result);

@@ -126,7 +126,7 @@ class RequestAgeTest {
 
   private static void sendHeaders(Socket socket, int bodyBytes) throws IOException {
     String headers =
-        "PUT /key HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: a\r\nContent-Length: %d\r\n\r\n"
+        "PUT /key HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: a\r\nTenure-First-Attempt-Ms: 0\r\nContent-Length: %d\r\n\r\n"
             .formatted(bodyBytes);
     socket.getOutputStream().write(headers.getBytes(StandardCharsets.UTF_8));
   }

@@ -77,14 +77,15 @@ final class HttpApi implements Api {
     Message message = HttpRequests.createMessage(request);
     String idempotencyKey = request.isRead() ? "" : UUID.randomUUID().toString();
     long startNanos = System.nanoTime();
-    Result first = sendWithRetries(message, idempotencyKey, request.waitMillis);
+    long firstAttemptMillis = System.currentTimeMillis();
+    Result first = sendWithRetries(message, idempotencyKey, firstAttemptMillis, request.waitMillis);
     Reply reply = createReply(first, startNanos);
     if (!request.isRead()
         && request.waitMillis == 0
         && isFinal(first)
         && (!hasRepeatedCall
             || ThreadLocalRandom.current().nextDouble() < REPETITION_PROBABILITY)) {
-      Result second = sendAttempt(message, idempotencyKey, STREAM_TIMEOUT);
+      Result second = sendAttempt(message, idempotencyKey, firstAttemptMillis, STREAM_TIMEOUT);
       if (isFinal(second)) {
         hasRepeatedCall = true;
         recording.addEvent(new Event.Repetition(request, reply, createReply(second, startNanos)));
@@ -97,7 +98,7 @@ final class HttpApi implements Api {
   public long renewLock(Reply grant) throws InterruptedException {
     String path = "/v1/leases/%s/renew".formatted(Long.toUnsignedString(grant.lease()));
     long startNanos = System.nanoTime();
-    Result result = sendWithRetries(HttpRequests.createPost(path, Map.of()), "", 0);
+    Result result = sendWithRetries(HttpRequests.createPost(path, Map.of()), "", 0, 0);
     return createReply(result, startNanos).deadlineNanos();
   }
 
@@ -110,7 +111,7 @@ final class HttpApi implements Api {
         "/v1/keys?limit=%d&prefix=%s".formatted(PAGE_SIZE, HttpRequests.encodeText(prefix));
     List<Event.Row> rows = new ArrayList<>();
     for (String startAfter = ""; ; ) {
-      Result page = sendWithRetries(new Message("GET", target + startAfter, ""), "", 0);
+      Result page = sendWithRetries(new Message("GET", target + startAfter, ""), "", 0, 0);
       if (page.outcome() != Outcome.OK) {
         requireTransient(page);
         return Optional.empty();
@@ -236,14 +237,19 @@ final class HttpApi implements Api {
     return entries;
   }
 
-  private Result sendWithRetries(Message message, String idempotencyKey, long waitMillis)
+  private Result sendWithRetries(
+      Message message, String idempotencyKey, long firstAttemptMillis, long waitMillis)
       throws InterruptedException {
     Result failure = new Result(Outcome.REFUSED, MAPPER.missingNode());
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       long timeoutMillis =
           TIMEOUTS_MILLIS[ThreadLocalRandom.current().nextInt(TIMEOUTS_MILLIS.length)];
       Result result =
-          sendAttempt(message, idempotencyKey, Duration.ofMillis(waitMillis + timeoutMillis));
+          sendAttempt(
+              message,
+              idempotencyKey,
+              firstAttemptMillis,
+              Duration.ofMillis(waitMillis + timeoutMillis));
       if (isFinal(result)) {
         return result;
       }
@@ -252,11 +258,13 @@ final class HttpApi implements Api {
     return failure;
   }
 
-  private Result sendAttempt(Message message, String idempotencyKey, Duration timeout)
+  private Result sendAttempt(
+      Message message, String idempotencyKey, long firstAttemptMillis, Duration timeout)
       throws InterruptedException {
     HttpRequest.Builder request = buildRequest(message, timeout);
     if (!idempotencyKey.isEmpty()) {
       request.header("Idempotency-Key", idempotencyKey);
+      request.header("Tenure-First-Attempt-Ms", Long.toString(firstAttemptMillis));
     }
     try {
       return createResult(

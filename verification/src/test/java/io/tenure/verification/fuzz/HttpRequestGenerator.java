@@ -83,7 +83,11 @@ final class HttpRequestGenerator {
     StringBuilder headers = new StringBuilder();
     for (JsonNode parameter : route.parameters) {
       String name = parameter.get("name").asText();
-      if (!values.drawBoolean(parameter.path("required").asBoolean() ? 0.99 : 0.3)) {
+      double probability = parameter.path("required").asBoolean() ? 0.99 : 0.3;
+      if (name.equals("Tenure-First-Attempt-Ms")) {
+        probability = headers.indexOf("Idempotency-Key") >= 0 ? 0.95 : 0.02;
+      }
+      if (!values.drawBoolean(probability)) {
         continue;
       }
       JsonNode value =

@@ -42,7 +42,8 @@ record ApiClient(HttpClient client, String baseUrl, Map<String, String> headers)
   }
 
   ApiClient withIdempotencyKey(String key) {
-    return withHeader("Idempotency-Key", key);
+    return withHeader("Idempotency-Key", key)
+        .withHeader("Tenure-First-Attempt-Ms", Long.toString(System.currentTimeMillis()));
   }
 
   HttpResponse<byte[]> sendBytes(String method, String path, byte[] body) {

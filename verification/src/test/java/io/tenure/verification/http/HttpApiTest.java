@@ -176,8 +176,9 @@ class HttpApiTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "Idempotency-Key: waiter\r\n"})
-  void removesWaiterThatDisconnects(String header) throws Exception {
+  @ValueSource(booleans = {false, true})
+  void removesWaiterThatDisconnects(boolean keyed) throws Exception {
+    String header = keyed ? formatIdempotencyHeaders("waiter") : "";
     JsonNode token =
         node.expectSuccess("POST", "/v1/locks/abandoned", "{'ttl_ms': 600000}").get("token");
     String body = "{\"ttl_ms\": 600000, \"wait_ms\": 600000}";
@@ -260,7 +261,7 @@ class HttpApiTest {
     for (int index = 0; index < 20; index++) {
       String request =
           "PUT /v1/keys/concurrent HTTP/1.1\r\n"
-              + "Idempotency-Key: k\r\n"
+              + formatIdempotencyHeaders("k")
               + "Connection: close\r\n"
               + "Content-Length: 2\r\n\r\n"
               + (10 + index);
@@ -450,6 +451,16 @@ class HttpApiTest {
     node.withHeader("Origin", node.baseUrl()).expectSuccess("POST", "/v1/locks/origin", "{}");
   }
 
+  /** A generator gives a body without a schema no parameter, and so sends an empty one. */
+  @Test
+  void openApiFileGivesEveryBodyASchema() {
+    assertThat(OpenApi.DOCUMENT.findValues("content"))
+        .isNotEmpty()
+        .allSatisfy(content -> assertThat(content).allMatch(mediaType -> mediaType.has("schema")));
+    assertThat(OpenApi.DOCUMENT.findValues("requestBody"))
+        .allMatch(body -> OpenApi.resolveReference(body).path("required").asBoolean());
+  }
+
   @Test
   void openApiFileListsExactlyTheRoutesParametersAndConstants() throws IOException {
     assertThat(new YAMLMapper().readTree(node.getText("/openapi.yaml")))
@@ -501,6 +512,11 @@ class HttpApiTest {
         .valueStream()
         .map(name -> name.asText().toUpperCase(Locale.ROOT))
         .toList();
+  }
+
+  private static String formatIdempotencyHeaders(String key) {
+    return "Idempotency-Key: %s\r\nTenure-First-Attempt-Ms: %d\r\n"
+        .formatted(key, System.currentTimeMillis());
   }
 
   private int getWaiterCount(String lockName) throws IOException {

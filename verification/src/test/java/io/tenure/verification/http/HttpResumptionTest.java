@@ -39,6 +39,15 @@ class HttpResumptionTest {
   }
 
   @Test
+  void refusesAnIdempotencyKeyWithoutADate() throws IOException {
+    JsonNode refusal =
+        node.withHeader("Idempotency-Key", "undated")
+            .expectError(400, "invalid_argument", "POST", "/v1/counters/undated", "{}");
+    assertThat(refusal.get("message").asText()).contains(DATE_HEADER);
+    assertThat(node.getStatusCode("/v1/keys/undated")).isEqualTo(404);
+  }
+
+  @Test
   void flagsTheEndOfAWatchsStateAndKeepsItsIdOnResumption() throws Exception {
     String path = "/v1/watch?key=watched";
     ApiClient.Event state;

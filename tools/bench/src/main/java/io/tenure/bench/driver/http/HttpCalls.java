@@ -71,6 +71,7 @@ final class HttpCalls implements AutoCloseable {
         createRequest(method, body).timeout(ATTEMPT_TIMEOUT.plus(waitTime));
     if (!method.equals("GET")) {
       request.header("Idempotency-Key", idempotencyKeyPrefix + callCount.incrementAndGet());
+      request.header("Tenure-First-Attempt-Ms", Long.toString(System.currentTimeMillis()));
       request.header("Tenure-Release-Secret", idempotencyKeyPrefix);
     }
     String failure = "";
