@@ -15,6 +15,7 @@ import io.tenure.cli.bench.DemoCommand;
 import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.OutputException;
+import io.tenure.cli.common.PathArguments;
 import io.tenure.cli.common.RawArguments;
 import io.tenure.cli.data.ClaimCommand;
 import io.tenure.cli.data.DeleteCommand;
@@ -43,6 +44,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
 import java.util.List;
@@ -190,6 +192,7 @@ public final class TenureCommand {
         .setUsageHelpLongOptionsMaxWidth(30)
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .registerConverter(Address.class, createConverter(Address::parse))
+        .registerConverter(Path.class, createConverter(PathArguments::parsePath))
         .setOut(createWriter(FileDescriptor.out))
         .setErr(createWriter(FileDescriptor.err))
         .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))

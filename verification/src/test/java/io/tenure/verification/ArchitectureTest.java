@@ -87,6 +87,31 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** These predicates return false after an I/O error. {@code FileStatus} replaces them. */
+  @Test
+  void serversAndCommandsDoNotTakeFailedStatForAbsence() {
+    Pattern predicates =
+        Pattern.compile(
+            "java\\.(nio\\.file\\.Files|io\\.File)\\.(exists|notExists|isRegularFile|isFile"
+                + "|isDirectory|isSymbolicLink|isReadable|isWritable|canRead|canWrite)\\(.*"
+                + "|java\\.io\\.File\\.(listFiles|length)\\(.*");
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.tenure.storage..",
+            "io.tenure.server..",
+            "io.tenure.gateway..",
+            "io.tenure.http..",
+            "io.tenure.cli..")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it hides an I/O error",
+                (JavaAccess<?> access) ->
+                    predicates.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
   @Test
   void clientDoesNotDependOnServerCode() {
     noClasses()

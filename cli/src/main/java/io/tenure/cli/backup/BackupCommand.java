@@ -8,6 +8,7 @@ import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.BackupStart;
 import io.tenure.protocol.Limits;
 import io.tenure.server.process.DataDirectory;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -145,7 +146,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private void checkDirectoryReusable() throws IOException {
-    if (Files.exists(directory)) {
+    if (FileStatus.exists(directory)) {
       String pattern = continuous ? CONTINUOUS_BACKUP_FILES : INCOMPLETE_BACKUP_FILES;
       try (Stream<Path> entries = Files.list(directory)) {
         if (!entries.allMatch(entry -> entry.getFileName().toString().matches(pattern))) {

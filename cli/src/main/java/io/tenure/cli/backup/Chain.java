@@ -5,6 +5,7 @@ import io.tenure.client.system.Backups;
 import io.tenure.protocol.map.ClockIndex;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +54,7 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
   private static List<Chain> readChains(Path directory, boolean needsLatest) throws IOException {
     Map<Path, RuntimeException> errors = new TreeMap<>();
     List<Chain> chains =
-        Files.isDirectory(directory) ? readSubdirectories(directory, errors::put) : List.of();
+        FileStatus.isDirectory(directory) ? readSubdirectories(directory, errors::put) : List.of();
     errors.forEach(
         (damagedDirectory, error) -> {
           if (chains.isEmpty()) {
@@ -77,7 +78,7 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
         new Chain(
             directory,
             Manifest.readManifest(directory),
-            Files.exists(directory.resolve(Checkpoint.FILE_NAME)) || hasLog(directory)
+            FileStatus.exists(directory.resolve(Checkpoint.FILE_NAME)) || hasLog(directory)
                 ? Checkpoint.readCheckpoint(directory)
                 : null));
   }
@@ -105,16 +106,13 @@ record Chain(Path directory, Manifest manifest, @Nullable Checkpoint checkpoint)
     return chains;
   }
 
-  /**
-   * A log shows that the snapshot was complete, so that a lost manifest counts as damage. An I/O
-   * error is no absence, since a directory without a snapshot is deleted.
-   */
-  static boolean hasSnapshot(Path directory) {
-    return !Files.notExists(directory.resolve(Manifest.FILE_NAME)) || hasLog(directory);
+  /** A log shows that the snapshot was complete, so that a lost manifest counts as damage. */
+  static boolean hasSnapshot(Path directory) throws IOException {
+    return FileStatus.exists(directory.resolve(Manifest.FILE_NAME)) || hasLog(directory);
   }
 
-  private static boolean hasLog(Path directory) {
-    return !Files.notExists(ChangeFile.getSegmentPath(directory, 0));
+  private static boolean hasLog(Path directory) throws IOException {
+    return FileStatus.exists(ChangeFile.getSegmentPath(directory, 0));
   }
 
   static List<Path> listDirectories(Path parent) throws IOException {

@@ -2,6 +2,7 @@ package io.tenure.cli.backup;
 
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Sha256;
+import io.tenure.storage.disk.FileStatus;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -28,7 +29,7 @@ record ChangeFile(Path path, Manifest.Part content) {
   }
 
   void verifySize() throws IOException {
-    long size = Files.exists(path) ? Files.size(path) : 0;
+    long size = FileStatus.exists(path) ? Files.size(path) : 0;
     if (size < content.bytes()) {
       throw new MalformedDataException(
           "%s is damaged: it is missing or truncated, with %d of %d bytes"

@@ -3,8 +3,8 @@ package io.tenure.cli.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -45,7 +45,7 @@ record Checkpoint(
   record Segment(long firstMillis, Manifest.Part content) {}
 
   static Checkpoint readCheckpoint(Path directory) throws IOException {
-    if (!Files.exists(directory.resolve(FILE_NAME))) {
+    if (!FileStatus.exists(directory.resolve(FILE_NAME))) {
       throw new MalformedDataException(
           "%s is damaged: it has no %s, so its log cannot be read".formatted(directory, FILE_NAME));
     }
@@ -69,8 +69,8 @@ record Checkpoint(
   private Checkpoint limitToCopiedSegments(Path directory) throws IOException {
     int copiedCount = segments.size();
     while (copiedCount > 0
-        && Files.notExists(ChangeFile.getSegmentPath(directory, copiedCount - 1))
-        && Files.notExists(getNumberedPath(directory, copiedCount))) {
+        && !FileStatus.exists(ChangeFile.getSegmentPath(directory, copiedCount - 1))
+        && !FileStatus.exists(getNumberedPath(directory, copiedCount))) {
       copiedCount--;
     }
     if (copiedCount == segments.size()) {
@@ -78,7 +78,7 @@ record Checkpoint(
     }
     // A segment is created up to one checkpoint before its numbered checkpoint.
     for (int count = copiedCount; count >= Math.max(0, copiedCount - 1); count--) {
-      if (Files.exists(getNumberedPath(directory, count))) {
+      if (FileStatus.exists(getNumberedPath(directory, count))) {
         Checkpoint last = readFile(getNumberedPath(directory, count));
         LOG.warn(
             "{} has {} of {} segments, as a copy of a running backup does; it is complete up to {}",
@@ -101,7 +101,7 @@ record Checkpoint(
 
   /** Call this before {@link #writeFile} if the number of segments may have changed. */
   void writeNumberedFiles(Path directory) throws IOException {
-    if (Files.exists(directory.resolve(FILE_NAME))) {
+    if (FileStatus.exists(directory.resolve(FILE_NAME))) {
       readCheckpoint(directory).writeNumberedFile(directory);
     }
     writeNumberedFile(directory);

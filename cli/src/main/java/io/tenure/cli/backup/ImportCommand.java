@@ -4,10 +4,12 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.cli.common.PathArguments;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -38,7 +40,7 @@ import picocli.CommandLine.Spec;
     })
 public final class ImportCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The lines, or - for standard input.")
-  Path file;
+  String source;
 
   @Option(
       names = "--overwrite",
@@ -57,8 +59,8 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (TenureClient client = arguments.connect();
-        FileChannel input = openInput()) {
+    try (FileChannel input = openInput();
+        TenureClient client = arguments.connect()) {
       long lineCount = countValidLines(input);
       PartTasks.runTasks(
           1,
@@ -89,11 +91,12 @@ public final class ImportCommand implements Callable<Integer> {
 
   /** The input is read twice, so a pipe is copied to a temporary file that has no name. */
   private FileChannel openInput() throws IOException {
-    if (Files.isDirectory(file)) {
+    boolean standardInput = source.equals("-");
+    Path file = standardInput ? Path.of("/dev/stdin") : PathArguments.parsePath(source);
+    if (FileStatus.isDirectory(file)) {
       throw new IllegalArgumentException("%s is a directory; expected JSON lines".formatted(file));
     }
-    boolean standardInput = file.toString().equals("-");
-    if (!standardInput && Files.isRegularFile(file)) {
+    if (!standardInput && FileStatus.isRegularFile(file)) {
       return FileChannel.open(file);
     }
     try (InputStream pipe = standardInput ? System.in : Files.newInputStream(file)) {

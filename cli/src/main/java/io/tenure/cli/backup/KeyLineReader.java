@@ -1,5 +1,6 @@
 package io.tenure.cli.backup;
 
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -68,7 +69,11 @@ final class KeyLineReader {
       }
       return null;
     } catch (JsonProcessingException exception) {
-      throw createError("it is not JSON: " + exception.getOriginalMessage(), exception);
+      JsonLocation location = exception.getLocation();
+      throw createError(
+          "it is not JSON%s; expected one complete object with unique field names"
+              .formatted(location == null ? "" : " near column " + location.getColumnNr()),
+          exception);
     } catch (IllegalArgumentException exception) {
       throw createError(String.valueOf(exception.getMessage()), exception);
     }

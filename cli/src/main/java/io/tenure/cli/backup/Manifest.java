@@ -1,8 +1,8 @@
 package io.tenure.cli.backup;
 
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ record Manifest(
 
   static Manifest readManifest(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    if (!Files.exists(file)) {
+    if (!FileStatus.exists(file)) {
       throw new IllegalArgumentException(
           "%s is not a complete backup: it has no %s".formatted(directory, FILE_NAME));
     }

@@ -4,6 +4,7 @@ import io.tenure.client.Credentials;
 import io.tenure.client.system.ClientNetworks;
 import io.tenure.runtime.Network;
 import io.tenure.server.security.AccessTokens;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +21,7 @@ public final class CredentialArguments {
       names = "--ca-file",
       paramLabel = "FILE",
       description = "The cluster's ca.pem; enables TLS. Default: TENURE_CA_FILE.")
-  @Nullable Path caFile = findPathVariable("TENURE_CA_FILE");
+  @Nullable Path caFile;
 
   @Option(
       names = "--certificate-file",
@@ -52,11 +53,12 @@ public final class CredentialArguments {
   private @Nullable Credentials loadCredentials(
       @Nullable Path certificatePath, @Nullable Path tokenPath, @Nullable String defaultToken) {
     String token = tokenPath == null ? defaultToken : readToken(tokenPath);
-    if (caFile == null && (certificatePath != null || token != null)) {
+    Path caPath = caFile == null ? findPathVariable("TENURE_CA_FILE") : caFile;
+    if (caPath == null && (certificatePath != null || token != null)) {
       throw new IllegalArgumentException(
           "a certificate or access token needs --ca-file or TENURE_CA_FILE to verify the server");
     }
-    return caFile == null ? null : ClientNetworks.loadCredentials(caFile, certificatePath, token);
+    return caPath == null ? null : ClientNetworks.loadCredentials(caPath, certificatePath, token);
   }
 
   public Network createNetwork(NettyEventLoop loop) {
@@ -64,11 +66,11 @@ public final class CredentialArguments {
   }
 
   private static String readToken(Path file) {
-    if (file.toString().startsWith(AccessTokens.PREFIX) && !Files.exists(file)) {
-      throw new IllegalArgumentException(
-          "the access token file does not exist; pass a token itself in TENURE_ACCESS_TOKEN");
-    }
     try {
+      if (file.toString().startsWith(AccessTokens.PREFIX) && !FileStatus.exists(file)) {
+        throw new IllegalArgumentException(
+            "the access token file does not exist; pass a token itself in TENURE_ACCESS_TOKEN");
+      }
       return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -76,7 +78,7 @@ public final class CredentialArguments {
   }
 
   private static @Nullable Path findPathVariable(String name) {
-    return findVariable(name).map(Path::of).orElse(null);
+    return findVariable(name).map(PathArguments::parsePath).orElse(null);
   }
 
   private static Optional<String> findVariable(String name) {

@@ -3,6 +3,7 @@ package io.tenure.cli.data;
 import io.tenure.client.FeedCursor;
 import io.tenure.protocol.Limits;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,9 +26,9 @@ final class CursorFile {
 
   /** Reads {@code file} if it exists. Its directory must exist, and so must a link's target. */
   CursorFile(Path file) throws IOException {
-    if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+    if (!FileStatus.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       path = file.toAbsolutePath();
-    } else if (Files.notExists(file)) {
+    } else if (!FileStatus.exists(file)) {
       throw new IllegalArgumentException(
           "--cursor-file %s is a link to %s, which does not exist. Mount its volume, or name the target to start at --from"
               .formatted(file, Files.readSymbolicLink(file)));
@@ -36,14 +37,14 @@ final class CursorFile {
       savedCursor = readCursor(file);
     }
     Path parent = Objects.requireNonNull(path.getParent());
-    if (!Files.isDirectory(parent)) {
+    if (!FileStatus.isDirectory(parent)) {
       throw new NoSuchFileException(parent.toString());
     }
   }
 
   private static FeedCursor readCursor(Path file) throws IOException {
     try {
-      if (!Files.isRegularFile(file)) {
+      if (!FileStatus.isRegularFile(file)) {
         throw new IllegalArgumentException("not a regular file");
       }
       Limits.checkRange("size in bytes", Files.size(file), 0, MAX_FILE_BYTES);

@@ -2,12 +2,13 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.common.Libc;
 import io.tenure.client.Change;
+import io.tenure.storage.disk.FileStatus;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
@@ -18,7 +19,7 @@ final class OutputSink implements ChangeSink {
   private static final Path OUTPUT_PATH = Libc.getDescriptorPath(1);
 
   private final ClientCommand command;
-  private final boolean regularFile = Files.isRegularFile(OUTPUT_PATH);
+  private final boolean regularFile = FileStatus.isRegularFile(OUTPUT_PATH);
   private boolean syncFailed;
 
   /** Refuses to save a cursor for a pipe or socket, whose reader can fail with unread changes. */
@@ -36,7 +37,7 @@ final class OutputSink implements ChangeSink {
   }
 
   private static boolean endsWithPartialLine() throws IOException {
-    if (!Files.isReadable(OUTPUT_PATH)) {
+    if (!FileStatus.isAccessible(OUTPUT_PATH, AccessMode.READ)) {
       return false;
     }
     try (FileChannel output = FileChannel.open(OUTPUT_PATH)) {

@@ -3,6 +3,7 @@ package io.tenure.cli.data;
 import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.Libc;
 import io.tenure.cli.local.JavaCommand;
+import io.tenure.storage.disk.FileStatus;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ final class Watchdog {
       List<Integer> descriptors,
       Duration gracePeriod)
       throws IOException {
-    if (!Files.exists(Path.of("/proc/thread-self/children"))) {
+    if (!FileStatus.exists(Path.of("/proc/thread-self/children"))) {
       throw new IOException(
           "/proc/thread-self/children does not exist; running a command needs a kernel with"
               + " CONFIG_PROC_CHILDREN");

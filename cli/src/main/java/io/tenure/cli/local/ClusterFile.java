@@ -1,6 +1,7 @@
 package io.tenure.cli.local;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import io.tenure.cli.common.PathArguments;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
@@ -8,9 +9,9 @@ import io.tenure.http.HttpConfig;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.server.settings.SettingsBinder;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.yaml.StrictYaml;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -79,7 +80,7 @@ public final class ClusterFile {
    */
   public static ClusterFile readFile(Path path) throws IOException {
     String source = "cluster file " + path;
-    if (!Files.isRegularFile(path)) {
+    if (!FileStatus.isRegularFile(path)) {
       throw new IllegalArgumentException(source + " does not exist or is not a regular file");
     }
     ClusterFile file =
@@ -136,7 +137,7 @@ public final class ClusterFile {
   }
 
   Path getDataDirectory(Host host) {
-    return Path.of(Objects.requireNonNullElse(host.dataDir, dataDir));
+    return PathArguments.parsePath(Objects.requireNonNullElse(host.dataDir, dataDir));
   }
 
   private void validate() {

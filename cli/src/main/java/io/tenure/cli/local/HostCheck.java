@@ -1,5 +1,6 @@
 package io.tenure.cli.local;
 
+import io.tenure.cli.common.PathArguments;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ManagerSettings;
 import io.tenure.server.security.CertificateKind;
@@ -8,7 +9,6 @@ import io.tenure.server.settings.SettingsBinder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -81,7 +81,7 @@ public final class HostCheck {
           exception);
     }
     if (file.securityDir != null) {
-      var _ = new ServerSecurity(Path.of(file.securityDir), kind);
+      var _ = new ServerSecurity(PathArguments.parsePath(file.securityDir), kind);
     }
     if (kind == CertificateKind.NODE) {
       checkJavaOptions();

@@ -5,6 +5,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.http.HttpConfig;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.DataDirectory;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -29,7 +30,7 @@ public final class HostControl {
     this.marker = new StopMarker(process);
     this.timeout = timeout;
     Path pidFile = processes.dataDirectory().resolve(DataDirectory.PID_FILE);
-    if (!Files.exists(pidFile)
+    if (!FileStatus.exists(pidFile)
         || ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip())).isEmpty()) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
@@ -66,7 +67,7 @@ public final class HostControl {
                   process.getName(),
                   timeout.toMillis(),
                   process.getLogFile(),
-                  Files.exists(process.getLogFile()) ? process.readLogTail() : ""));
+                  FileStatus.exists(process.getLogFile()) ? process.readLogTail() : ""));
     }
   }
 

@@ -2,9 +2,9 @@ package io.tenure.cli.local;
 
 import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.DataDirectory;
+import io.tenure.storage.disk.FileStatus;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class HostLock implements Closeable {
       if (directory != null && !isCurrent(directory)) {
         close();
       }
-      if (directory == null && Files.isDirectory(path)) {
+      if (directory == null && FileStatus.isDirectory(path)) {
         directory = DataDirectory.lockDirectory(path);
       }
     } catch (IOException | ConfigurationException _) {

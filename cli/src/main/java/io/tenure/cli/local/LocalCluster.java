@@ -20,6 +20,7 @@ import io.tenure.server.raft.AlreadyInitializedException;
 import io.tenure.server.raft.GroupClient;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.settings.SettingsBinder;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -161,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     SecurityDirectory security =
         new SecurityDirectory(path.toAbsolutePath().resolve(SECURITY_DIRECTORY));
-    if (secure && !Files.exists(security.path())) {
+    if (secure && !FileStatus.exists(security.path())) {
       try (var _ = DataDirectory.lockDirectory(path)) {
         security.initialize(List.of(), Instant.now().plus(CERTIFICATE_VALIDITY));
       }
@@ -172,7 +173,7 @@ public final class LocalCluster implements AutoCloseable {
             layout,
             settings,
             nodeJavaOptions,
-            Files.exists(security.path()) ? security : null);
+            FileStatus.exists(security.path()) ? security : null);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "cluster-shutdown"));
     return cluster;
   }
@@ -181,7 +182,7 @@ public final class LocalCluster implements AutoCloseable {
   public static Optional<ClusterLayout> readLayout(Path path) throws IOException {
     Path file = path.resolve(LAYOUT_FILE);
     try {
-      return Files.exists(file)
+      return FileStatus.exists(file)
           ? Optional.of(new ObjectMapper().readValue(file.toFile(), ClusterLayout.class))
           : Optional.empty();
     } catch (JsonProcessingException exception) {
@@ -197,7 +198,7 @@ public final class LocalCluster implements AutoCloseable {
     if (security != null && count > 0) {
       arguments.add("--security-dir=" + security.path());
       String name = CertificateKind.GATEWAY.toString();
-      if (!Files.exists(security.getCertificateFile(name))) { // Release 0.1.0 created none.
+      if (!FileStatus.exists(security.getCertificateFile(name))) { // Release 0.1.0 created none.
         security.issueServerCertificate(
             CertificateKind.GATEWAY,
             name,

@@ -4,6 +4,7 @@ import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.Libc;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.DataDirectory;
+import io.tenure.storage.disk.FileStatus;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -121,7 +122,7 @@ public final class LocalProcess {
     if (clusterClosed || isAlive()) {
       throw new IllegalStateException(getName() + " is running, or its cluster is closed");
     }
-    if (Files.isSymbolicLink(directory) && !Files.exists(directory)) {
+    if (FileStatus.isSymbolicLink(directory) && !FileStatus.exists(directory)) {
       throw new IOException(
           "%s links to %s, which is missing; mount its volume"
               .formatted(directory, Files.readSymbolicLink(directory)));

@@ -6,6 +6,7 @@ import io.tenure.server.security.AccessTokens;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.transport.PemFile;
 import io.tenure.transport.ReloadingFiles;
 import java.io.IOException;
@@ -246,9 +247,9 @@ public record SecurityDirectory(Path path) {
     return key.certificate().getSerialNumber().toString(16);
   }
 
-  private static void checkAbsent(Collection<Path> files) throws FileAlreadyExistsException {
+  private static void checkAbsent(Collection<Path> files) throws IOException {
     for (Path file : files) {
-      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      if (FileStatus.exists(file, LinkOption.NOFOLLOW_LINKS)) {
         throw new FileAlreadyExistsException(file.toString());
       }
     }

@@ -7,10 +7,10 @@ import io.tenure.core.manager.proto.LeaderRecord;
 import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.ManagerConfig;
 import io.tenure.server.raft.StoreRecovery;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,7 @@ final class ManagerRecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path raftDirectory = dataDirectory.resolve(ManagerConfig.RAFT_DIRECTORY);
-    if (!Files.isDirectory(raftDirectory)) {
+    if (!FileStatus.isDirectory(raftDirectory)) {
       throw new IllegalArgumentException(
           "--data-dir %s is not a manager's data directory".formatted(dataDirectory));
     }

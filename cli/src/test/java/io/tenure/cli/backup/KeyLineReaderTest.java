@@ -38,7 +38,7 @@ class KeyLineReaderTest {
           """
           {'key':'a','value':'trunc                    | not JSON
           {'key':'a','value':'1'}{'key':'b'}           | not JSON
-          {'key':'a','key':'b','value':'1'}            | Duplicate field
+          {'key':'a','key':'b','value':'1'}            | unique field names
           ['a']                                        | one JSON object
           {'value':'1'}                                | key is missing
           {'key':'','value':'1'}                       | key length

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -65,7 +66,7 @@ public final class BootClock {
     Path offsetsPath = Path.of("/proc/self/timens_offsets");
     String origin =
         Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst()
-            + (Files.exists(offsetsPath) ? Files.readAllLines(offsetsPath) : "");
+            + (FileStatus.exists(offsetsPath) ? Files.readAllLines(offsetsPath) : "");
     return UUID.nameUUIDFromBytes(origin.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -2,6 +2,7 @@ package io.tenure.server.process;
 
 import io.tenure.core.NodeSettings;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -71,14 +72,14 @@ final class DamagedCopies {
   void assignIdentities(UUID clusterId, String nodeName) throws IOException {
     for (int number : listNumbers(root, "")) {
       Path copy = getCopyPath(root, number);
-      if (Files.exists(copy.resolve(NodeDirectory.IDENTITY_FILE))) {
+      if (FileStatus.exists(copy.resolve(NodeDirectory.IDENTITY_FILE))) {
         continue;
       }
       try (DataDirectory directory = DataDirectory.lockDirectory(copy)) {
         // Its first start writes new owner files.
         for (StoreVolume volume : volumes) {
           Path store = copy.resolve(volume.name);
-          if (Files.isDirectory(store)) {
+          if (FileStatus.isDirectory(store)) {
             Files.deleteIfExists(store.resolve(StoreOwner.FILE_NAME));
             FileSystemDirectory.syncDirectory(store);
           }
@@ -125,11 +126,11 @@ final class DamagedCopies {
       lastNumber = Math.max(lastNumber, findLastNumber(parent, ""));
     }
     Path last = getCopyPath(root, lastNumber);
-    boolean used = Files.exists(last.resolve(NodeDirectory.IDENTITY_FILE));
+    boolean used = FileStatus.exists(last.resolve(NodeDirectory.IDENTITY_FILE));
     for (StoreVolume volume : movedVolumes) {
       used |=
-          Files.exists(last.resolve(volume.name), LinkOption.NOFOLLOW_LINKS)
-              || Files.exists(getCopyPath(volume.path, lastNumber));
+          FileStatus.exists(last.resolve(volume.name), LinkOption.NOFOLLOW_LINKS)
+              || FileStatus.exists(getCopyPath(volume.path, lastNumber));
     }
     return used ? lastNumber + 1 : lastNumber;
   }
@@ -139,7 +140,7 @@ final class DamagedCopies {
     Path target = copy.resolve(volume.name);
     Path retained = getCopyPath(volume.path, number);
     Path source = retained.resolveSibling(number + TEMPORARY_SUFFIX);
-    if (!Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+    if (!FileStatus.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       FileSystemDirectory sourceDirectory = FileSystemDirectory.open(source);
       for (Path entry : StoreVolume.listEntries(volume.path)) {
         Files.move(entry, source.resolve(entry.getFileName()));
@@ -150,14 +151,14 @@ final class DamagedCopies {
         // A mount point moves with the data directory, whereas a link's target stays.
         Files.createSymbolicLink(
             target,
-            Files.isSymbolicLink(volume.path)
+            FileStatus.isSymbolicLink(volume.path)
                 ? getCopyPath(volume.path.toRealPath(), number)
                 : copy.relativize(retained));
       }
     }
     FileSystemDirectory.syncDirectory(copy);
     Path parent = volume.path.resolve(DIRECTORY);
-    if (Files.isSymbolicLink(target)) {
+    if (FileStatus.isSymbolicLink(target)) {
       Files.move(source, retained);
     } else {
       FileOperations.deleteTree(source);

@@ -1,6 +1,7 @@
 package io.tenure.server.process;
 
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class DataDirectory implements Closeable {
    */
   public static synchronized DataDirectory lockDirectory(Path path) throws IOException {
     checkLinks(path);
-    if (Files.exists(path) && !Files.isDirectory(path)) {
+    if (FileStatus.exists(path) && !FileStatus.isDirectory(path)) {
       throw new ConfigurationException("data directory %s is not a directory".formatted(path));
     }
     FileSystemDirectory directory = FileSystemDirectory.open(path);
@@ -92,7 +93,7 @@ public final class DataDirectory implements Closeable {
   /** A missing target is no error of the configuration, so a supervisor tries again. */
   private static void checkLinks(Path path) throws IOException {
     for (Path part = path.toAbsolutePath(); part != null; part = part.getParent()) {
-      if (Files.isSymbolicLink(part) && !Files.exists(part)) {
+      if (FileStatus.isSymbolicLink(part) && !FileStatus.exists(part)) {
         throw new IOException(
             "%s links to %s, which is missing; mount its volume"
                 .formatted(part, Files.readSymbolicLink(part)));
@@ -103,7 +104,9 @@ public final class DataDirectory implements Closeable {
   private static ConfigurationException createLockedError(Path path) throws IOException {
     Path pidFile = path.resolve(PID_FILE);
     String owner =
-        Files.exists(pidFile) ? "process " + Files.readString(pidFile).strip() : "another process";
+        FileStatus.exists(pidFile)
+            ? "process " + Files.readString(pidFile).strip()
+            : "another process";
     return new ConfigurationException("data directory %s is in use by %s".formatted(path, owner));
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.server.process;
 
 import io.tenure.runtime.Address;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -33,7 +34,7 @@ final class ManagerAddressFile {
     this.path = dataDirectory.resolve(NAME);
     this.configuredAddresses = configuredAddresses;
     try {
-      List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
+      List<String> lines = FileStatus.exists(path) ? Files.readAllLines(path) : List.of();
       if (lines.size() == 2 && lines.getFirst().equals(formatAddresses(configuredAddresses))) {
         learnedAddresses = Address.parseList(lines.getLast());
       }

@@ -8,11 +8,11 @@ import io.tenure.server.raft.RaftManager;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -63,7 +63,7 @@ public final class ManagerProcess extends ServerProcess {
     ServerSecurity security =
         securityConfig.loadSecurity(CertificateKind.MANAGER, config.listenAddress());
     Ports.checkAvailable(config.listenAddress());
-    if (Files.exists(config.dataDirectory().resolve(NodeDirectory.IDENTITY_FILE))) {
+    if (FileStatus.exists(config.dataDirectory().resolve(NodeDirectory.IDENTITY_FILE))) {
       throw new ConfigurationException(
           "data directory %s belongs to a node".formatted(config.dataDirectory()));
     }

@@ -9,12 +9,12 @@ import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.storage.log.DiskLogStore;
 import io.tenure.storage.state.StateStores;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -234,10 +234,11 @@ final class NodeDirectory implements NodeStorage, Closeable {
 
   /** Refuses a directory in which {@link #resetStores} would move another program's files. */
   private static void checkOwnership(Path path) throws IOException {
-    if (Files.exists(path.resolve(ManagerConfig.RAFT_DIRECTORY))) {
+    if (FileStatus.exists(path.resolve(ManagerConfig.RAFT_DIRECTORY))) {
       throw new ConfigurationException("data directory %s belongs to a manager".formatted(path));
     }
-    if (Files.exists(path.resolve(LockFile.NAME)) || Files.exists(path.resolve(IDENTITY_FILE))) {
+    if (FileStatus.exists(path.resolve(LockFile.NAME))
+        || FileStatus.exists(path.resolve(IDENTITY_FILE))) {
       return;
     }
     for (String name : STORE_DIRECTORIES) {
@@ -252,7 +253,7 @@ final class NodeDirectory implements NodeStorage, Closeable {
   /** Every reason to refuse the directory is checked before anything counts as damage. */
   private void loadIdentity(ContentReader reader) throws IOException {
     Path file = resolvePath(IDENTITY_FILE);
-    boolean hasIdentityFile = Files.exists(file);
+    boolean hasIdentityFile = FileStatus.exists(file);
     List<DataDamagedException> damages = new ArrayList<>();
     try {
       identity = hasIdentityFile ? NodeIdentity.decode(file, reader.readFile(file)) : null;
@@ -298,12 +299,13 @@ final class NodeDirectory implements NodeStorage, Closeable {
     boolean present;
     if (identity == null || identity.storeId() == null) {
       present =
-          StoreVolume.hasEntries(volume.path) || Files.exists(volume.path.resolve(LockFile.NAME));
+          StoreVolume.hasEntries(volume.path)
+              || FileStatus.exists(volume.path.resolve(LockFile.NAME));
     } else {
       present =
           StoreVolume.hasEntries(volume.path)
               && (!identity.hasOwnerFiles()
-                  || Files.exists(volume.path.resolve(StoreOwner.FILE_NAME)));
+                  || FileStatus.exists(volume.path.resolve(StoreOwner.FILE_NAME)));
     }
     if (!present && volume.needsVolume()) {
       throw new IOException(
@@ -318,7 +320,8 @@ final class NodeDirectory implements NodeStorage, Closeable {
   private void checkStore(StoreVolume volume, ContentReader reader) throws IOException {
     UUID storeId = getStoreId();
     Path file = volume.path.resolve(StoreOwner.FILE_NAME);
-    StoreOwner owner = Files.exists(file) ? StoreOwner.decode(file, reader.readFile(file)) : null;
+    StoreOwner owner =
+        FileStatus.exists(file) ? StoreOwner.decode(file, reader.readFile(file)) : null;
     if (owner != null) {
       if (!owner.nodeName().equals(nodeName)
           || !owner.storeName().equals(volume.name)

@@ -101,7 +101,7 @@ public final class NodeProcess extends ServerProcess {
             Stream.of(dataDirectory),
             NodeDirectory.STORE_DIRECTORIES.stream().map(dataDirectory::resolve))
         .map(Path::toFile)
-        .filter(File::exists)
+        .filter(file -> file.getTotalSpace() > 0)
         .min(
             Comparator.comparingDouble(
                 file -> (double) file.getUsableSpace() / file.getTotalSpace()))

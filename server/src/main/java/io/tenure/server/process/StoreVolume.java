@@ -1,6 +1,7 @@
 package io.tenure.server.process;
 
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class StoreVolume implements Closeable {
 
   /** Returns the files and directories of the store in {@code directory}, which may be absent. */
   static List<Path> listEntries(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!FileStatus.isDirectory(directory)) {
       return List.of();
     }
     try (Stream<Path> entries = Files.list(directory)) {
@@ -56,15 +57,15 @@ final class StoreVolume implements Closeable {
   }
 
   /** Returns whether the store is a link, or was last seen on a volume of its own. */
-  boolean needsVolume() {
-    return Files.isSymbolicLink(path) || Files.exists(getMarkerPath());
+  boolean needsVolume() throws IOException {
+    return FileStatus.isSymbolicLink(path) || FileStatus.exists(getMarkerPath());
   }
 
   /** Records whether the store, which must exist, is on a volume of its own. */
   void updateMarker() throws IOException {
     if (!isSeparate()) {
       Files.deleteIfExists(getMarkerPath());
-    } else if (!Files.exists(getMarkerPath())) {
+    } else if (!FileStatus.exists(getMarkerPath())) {
       dataDirectory.replaceFile(markerName, new byte[0]);
     }
   }
@@ -75,7 +76,7 @@ final class StoreVolume implements Closeable {
    * @throws ConfigurationException if another node has locked it
    */
   void lockDirectory() throws IOException {
-    if (lock == null && Files.isDirectory(path)) {
+    if (lock == null && FileStatus.isDirectory(path)) {
       lock = LockFile.tryLock(path);
       if (lock == null) {
         throw new ConfigurationException(
@@ -87,7 +88,7 @@ final class StoreVolume implements Closeable {
 
   /** Deletes a store whose creation did not end. */
   void deleteIncompleteStore() throws IOException {
-    if (Files.exists(path.resolve(INCOMPLETE_FILE))) {
+    if (FileStatus.exists(path.resolve(INCOMPLETE_FILE))) {
       for (Path entry : listEntries(path)) {
         FileOperations.deleteTree(entry);
       }
@@ -110,7 +111,7 @@ final class StoreVolume implements Closeable {
 
   /** Returns whether the directory is a link or a mount point, which cannot be renamed. */
   boolean isSeparate() throws IOException {
-    return Files.isSymbolicLink(path) || isMountPoint();
+    return FileStatus.isSymbolicLink(path) || isMountPoint();
   }
 
   /** Releases the lock. */
@@ -131,7 +132,7 @@ final class StoreVolume implements Closeable {
             .replace(" ", "\\040")
             .replace("\t", "\\011")
             .replace("\n", "\\012");
-    return Files.exists(mounts)
+    return FileStatus.exists(mounts)
         && Files.readString(mounts, StandardCharsets.ISO_8859_1).contains(" " + field + " ");
   }
 

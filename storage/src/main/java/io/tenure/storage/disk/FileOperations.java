@@ -3,12 +3,14 @@ package io.tenure.storage.disk;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 
 import io.tenure.runtime.DiskFile;
+import io.tenure.storage.DiskErrors;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -54,12 +56,10 @@ public final class FileOperations {
     Path temporaryFile = file.resolveSibling(temporaryName);
     Files.deleteIfExists(temporaryFile);
     PosixFileAttributes original =
-        Files.exists(file) ? Files.readAttributes(file, PosixFileAttributes.class) : null;
+        FileStatus.exists(file) ? Files.readAttributes(file, PosixFileAttributes.class) : null;
     try {
-      if (original != null && Files.isReadable(file)) {
-        // Only a copy carries the ACL and the SELinux label over.
-        Files.copy(file, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
-        getAttributeView(temporaryFile).setPermissions(PRIVATE_MODE);
+      if (original != null && FileStatus.isAccessible(file, AccessMode.READ)) {
+        copyAttributes(file, temporaryFile);
       }
       try (DiskFile output = new FileSystemFile(temporaryFile)) {
         if (original != null) {
@@ -82,6 +82,18 @@ public final class FileOperations {
       Files.deleteIfExists(temporaryFile);
     }
     FileSystemDirectory.syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Only a copy carries the ACL and the SELinux label over. A bad sector forfeits them. */
+  private static void copyAttributes(Path file, Path copy) throws IOException {
+    try {
+      Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
+      getAttributeView(copy).setPermissions(PRIVATE_MODE);
+    } catch (IOException failure) {
+      if (!DiskErrors.reportsUnreadableData(failure)) {
+        throw failure;
+      }
+    }
   }
 
   /** Gives {@code file} the group and owner of {@code model}, and returns false if it may not. */
@@ -153,7 +165,7 @@ public final class FileOperations {
 
   /** Deletes {@code root} and everything below it, if it exists. */
   public static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
+    if (FileStatus.exists(root)) {
       for (Path path : listTree(root).reversed()) {
         Files.delete(path);
       }

@@ -4,6 +4,9 @@ import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessMode;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -11,10 +14,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
 /**
  * A {@link Directory} of the operating system.
@@ -61,13 +64,17 @@ public final class FileSystemDirectory implements Directory {
   @Override
   public List<String> listFiles() throws IOException {
     checkPath();
-    try (Stream<Path> entries = Files.list(path)) {
-      return entries
-          .filter(Files::isRegularFile)
-          .map(entry -> entry.getFileName().toString())
-          .sorted()
-          .toList();
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+      for (Path entry : entries) {
+        if (FileStatus.isRegularFile(entry)) {
+          names.add(entry.getFileName().toString());
+        }
+      }
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
     }
+    return names.stream().sorted().toList();
   }
 
   @Override
@@ -96,7 +103,8 @@ public final class FileSystemDirectory implements Directory {
     try (FileChannel channel = FileChannel.open(filePath, StandardOpenOption.WRITE)) {
       // An operator's copy may be a link to the same blocks.
       boolean linked =
-          Files.isSymbolicLink(filePath) || (int) Files.getAttribute(filePath, "unix:nlink") > 1;
+          FileStatus.isSymbolicLink(filePath)
+              || (int) Files.getAttribute(filePath, "unix:nlink") > 1;
       Files.delete(filePath);
       for (long size = linked ? 0 : channel.size(); size > DELETION_STEP_BYTES; ) {
         long startNanos = System.nanoTime();
@@ -139,12 +147,12 @@ public final class FileSystemDirectory implements Directory {
 
   private static void createDirectoryDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (parent != null && !FileStatus.isDirectory(directory)) {
       createDirectoryDurably(parent);
       Files.createDirectories(directory);
     }
     // Whoever created an existing directory may not have synced its entry.
-    if (parent != null && Files.isReadable(parent) && Files.isWritable(parent)) {
+    if (parent != null && FileStatus.isAccessible(parent, AccessMode.READ, AccessMode.WRITE)) {
       syncDirectory(parent);
     }
   }

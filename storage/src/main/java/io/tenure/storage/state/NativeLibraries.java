@@ -1,9 +1,11 @@
 package io.tenure.storage.state;
 
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessMode;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +59,7 @@ public final class NativeLibraries {
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(temporaryDirectory, DIRECTORY_PREFIX + "*")) {
       for (Path directory : directories) {
-        if (Files.isWritable(directory)
+        if (FileStatus.isAccessible(directory, AccessMode.WRITE)
             && Files.getLastModifiedTime(directory).toInstant().isBefore(cutoff)) {
           FileOperations.deleteTree(directory);
         }
@@ -70,7 +72,7 @@ public final class NativeLibraries {
 
   /** LZ4 does not expose the path of its copy, but the process has mapped it. */
   private static void deleteLz4Copy(Path temporaryDirectory) throws IOException {
-    if (!Files.exists(MEMORY_MAP)) {
+    if (!FileStatus.exists(MEMORY_MAP)) {
       return;
     }
     String pathPrefix = temporaryDirectory.resolve("liblz4-java-").toString();

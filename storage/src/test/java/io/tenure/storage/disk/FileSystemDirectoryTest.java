@@ -34,6 +34,32 @@ class FileSystemDirectoryTest {
   }
 
   @Test
+  void failsToListAnEntryWhoseStatFails() throws IOException {
+    Path link = root.resolve("journal-0000000001");
+    Files.createSymbolicLink(link, link);
+    assertThatThrownBy(FileSystemDirectory.open(root)::listFiles)
+        .hasMessageContaining(link.toString());
+  }
+
+  @Test
+  void takesOnlyAMissingPathForAbsent() throws IOException {
+    Path file = Files.createFile(root.resolve("file"));
+    assertThat(FileStatus.exists(file)).isTrue();
+    assertThat(FileStatus.exists(root.resolve("missing"))).isFalse();
+    assertThat(FileStatus.exists(file.resolve("child/grandchild"))).isFalse();
+    assertThatThrownBy(() -> FileStatus.exists(root.resolve("x".repeat(300))))
+        .isInstanceOf(IOException.class);
+  }
+
+  /** Reading {@code /proc/self/mem} at offset 0 fails with EIO. */
+  @Test
+  void replacesAFileWhoseContentIsUnreadable() throws IOException {
+    Path file = Files.createSymbolicLink(root.resolve("identity"), Path.of("/proc/self/mem"));
+    FileOperations.replaceFile(file, "identity.tmp", new byte[] {7});
+    assertThat(file).hasBinaryContent(new byte[] {7});
+  }
+
+  @Test
   void readsAndWritesAtOffsets() throws IOException {
     try (DiskFile file = FileSystemDirectory.open(root.resolve("a/b")).openFile("segment")) {
       file.write(2, ByteBuffer.wrap(new byte[] {9, 1, 2, 3}).position(1));
