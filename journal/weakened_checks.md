@@ -68,3 +68,9 @@ It now takes a job to be gone once a record with a time at or after its deadline
 | `FeedMatchesLog` under `retention_bytes` | A store that is over its limit, and omits more checkpointed files than it must | The check does not know which file holds a record |
 
 `StaleRouteTest` has the earlier trigger of `stale_route_gives_unknown_outcome`. One more case has no strict test yet: the recovery of 70 partitions within the default timeout.
+
+## The reference log after a forced recovery
+
+Seed 15575668 ended one token twice. The forced recovery had chosen a deposed primary, whose records 586 to 641 of epoch 1 the simulator appended behind the lost records 583 to 585 of epoch 2.
+The reference is now truncated at the first record in which the chosen replica differs, and `GrantsAreExclusive` undoes the lost records, so it checks the chosen history whole.
+Leaving the deposed primary's records out also passed, but checks less. On commit `81454e76` the seed fails, and passes with only this change.

@@ -94,11 +94,32 @@ public final class ClusterMonitor {
     if (log.isLost(record)) {
       return;
     }
+    if (replacesLostRecord(node, partition, record)) {
+      List<LogRecord> lostRecords = List.copyOf(log.getRecordsFrom(record.getPreviousIndex() + 1));
+      log.acceptLossAfter(record.getPreviousIndex());
+      notifyObservers(observer -> observer.onRecordsLost(partition, lostRecords));
+    }
     notifyObservers(observer -> observer.onReplicaCommitted(node, partition, record));
     if (record.getIndex() > log.getLastIndex()) {
       log.appendRecord(record);
       List<Effect> effects = CommittedLog.decodeEffects(record);
       notifyObservers(observer -> observer.onCommitted(partition, record, effects));
     }
+  }
+
+  /**
+   * Returns whether a forced recovery (R15) is committing a deposed primary's {@code record}, at
+   * which its history diverges from the reference.
+   */
+  private boolean replacesLostRecord(SimulatedNode node, int partition, LogRecord record) {
+    PartitionConfig config = map.findConfig(partition);
+    CommittedLog log = getCommittedLog(partition);
+    return config != null
+        && record.getIndex() <= config.generationIndex()
+        && log.getLastIndex() <= config.generationIndex()
+        && record.getPreviousIndex() < log.getLastIndex()
+        && !record.equals(log.findRecord(record.getIndex()))
+        && log.findRecord(record.getPreviousIndex()) != null
+        && config.primary().nodeId() == node.getNodeId();
   }
 }

@@ -39,6 +39,9 @@ public interface ClusterObserver {
   /** The first replica has committed {@code record}, which now ends the {@link CommittedLog}. */
   default void onCommitted(int partition, LogRecord record, List<Effect> effects) {}
 
+  /** A forced recovery has removed {@code records} from the end of the {@link CommittedLog}. */
+  default void onRecordsLost(int partition, List<LogRecord> records) {}
+
   /** The machine of {@code host} and its clock have stopped. */
   default void onFrozen(SimulatedHost host) {}
 

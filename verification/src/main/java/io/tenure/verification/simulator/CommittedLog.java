@@ -74,8 +74,8 @@ public final class CommittedLog {
   }
 
   /**
-   * Gives up the records after {@code index}. Only a scenario that deliberately exceeds the fault
-   * model calls this.
+   * Gives up the records after {@code index}. Only a forced recovery, or a scenario that exceeds
+   * the fault model, does that.
    */
   public void acceptLossAfter(long index) {
     lostRecords.addAll(getRecordsFrom(index + 1));

@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.invariant;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -50,6 +51,24 @@ final class GrantsAreExclusive extends Invariant {
             change.token(),
             name,
             grant);
+      }
+    }
+  }
+
+  /**
+   * Undoes {@code records}, so that those that replace them are checked against their own history.
+   */
+  @Override
+  public void onRecordsLost(int partition, List<LogRecord> records) {
+    for (LogRecord record : records.reversed()) {
+      for (Effect effect : CommittedLog.decodeEffects(record).reversed()) {
+        if (effect instanceof Effect.LockChange change && change.token() != 0) {
+          LogRecord grant =
+              change.kind() == EffectKind.LOCK_GRANT
+                  ? null
+                  : cluster.getCommittedLog(partition).findRecord(change.token());
+          grantsByLock.compute(new String(change.key(), StandardCharsets.UTF_8), (_, _) -> grant);
+        }
       }
     }
   }
