@@ -15,3 +15,6 @@ shown time in the second. A holder may count its deadline from that answer, and 
 and not for a read within one heartbeat of the freeze. I did not build that.
 
 **Test.** `MissedTimeTest.endsLeaseAtTheTimeThatWasShown`, for both orders.
+
+**Reversed.** The proof above assumes that a holder may count its deadline from a read, which no interface allows. A read no longer delays an expiry, and the time that it shows is an estimate
+([rule 6](record-ages.md)). That test went, and `endsLeaseOnTimeAfterPollAndRead` replaces it.

@@ -138,3 +138,20 @@ Stored samples are tied to a hash of the boot id and the time namespace. Those o
 
 A freeze stops the primary's clock, so its read lease looks valid after it was deposed. The primary now compares the lease with the caller's sample and upper estimate (R21). The model needs both: the estimate misses
 a freeze before the sample, and the sample misses one after it. Confirming only the first read after each sample fails for pipelined reads. A call without a range costs one round trip.
+
+## A learner that is paused or restarts as it joins
+
+An audit examined two failing seeds, and showed the first on real processes with only SIGSTOP and SIGKILL: a lock of 30 s ended 20 s late.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 15526874 | A learner acknowledged, was paused, and joined on that answer. On resuming it handled a queued commit index, which replaces a learner's time and needs no answer | A join needs an answer that follows the last append with a new commit index |
+| 15537415 | A snapshot lowered a learner's time, which was synced. The raise that followed was not, when the node joined and was killed | A raise of over 100 ms requests a sync, and a learner does not acknowledge before it |
+
+The first rule alone starves a learner under steady writes: each of its acknowledgements advances the commit index, which the next append carries. So while commits wait for a learner, it gets no new commit index.
+The variant "An awaited learner keeps getting commit indexes" shows the starvation at a round trip of 150 ms.
+
+For the second rule the audit proposed a new field with the synced time. Withholding the acknowledgement needs none, and so also protects a learner whose primary runs 0.2.0.
+My first version tracked syncs only on learners, so every evicted member needed one more sync, and one with a stuck disk never answered.
+
+Replies now state 10 ms less, the [lead that a stored time may have](old_disk_clock_ends_lock_early.md#the-tolerated-lead).

@@ -278,7 +278,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     }
     Membership.JoinObstacle obstacle = membership.findJoinObstacle(learner);
     if ((obstacle == Membership.JoinObstacle.COMMIT_INDEX
-            || obstacle == Membership.JoinObstacle.TTL)
+            || obstacle == Membership.JoinObstacle.OLD_ANSWER)
         && clock.getNanos() - holdStartRunningNanos >= JOIN_HOLD_INTERVAL_NANOS) {
       holdStartRunningNanos = clock.getNanos();
       holdNanos =
@@ -287,7 +287,7 @@ final class MembershipPolicy implements MembershipAdvisor {
       awaitedLearner = learner;
       learner.requestAcknowledgement(); // A write that sets a TTL may have left no record.
     } else if (obstacle == Membership.JoinObstacle.TIME
-        || obstacle == Membership.JoinObstacle.TTL) {
+        || obstacle == Membership.JoinObstacle.OLD_ANSWER) {
       learner.requestClockSample();
     }
     return obstacle == Membership.JoinObstacle.NONE;

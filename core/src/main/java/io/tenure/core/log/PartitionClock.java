@@ -3,6 +3,7 @@ package io.tenure.core.log;
 import io.tenure.core.store.ClockSample;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's partition time (R11). It advances with the node's clock, and stands at 0 until it is
@@ -13,12 +14,27 @@ public final class PartitionClock {
   /** A restart forgets raises of up to this much in total. */
   private static final long SAVE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A replica joins only if a restart would lose at most this much of its saved time. */
+  private static final long MAX_UNSYNCED_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long NO_OFFSET = Long.MIN_VALUE;
+
   private final Consumer<ClockSample> sampleStore;
+  private final Consumer<Runnable> syncRequester;
+  private @Nullable Runnable syncListener;
+  private boolean syncRequested;
   private boolean running;
   private long offsetNanos;
   private long savedOffsetNanos;
 
-  PartitionClock(Consumer<ClockSample> sampleStore) {
+  /** The lowest offset that a restart could restore. */
+  private long syncedOffsetNanos = NO_OFFSET;
+
+  /** What {@link #syncedOffsetNanos} becomes when the requested sync ends. */
+  private long syncingOffsetNanos = NO_OFFSET;
+
+  PartitionClock(Consumer<ClockSample> sampleStore, Consumer<Runnable> syncRequester) {
+    this.syncRequester = syncRequester;
     this.sampleStore = sampleStore;
   }
 
@@ -50,21 +66,61 @@ public final class PartitionClock {
     boolean lowered = running && unsavedNanos < 0;
     if (!running || lowered || unsavedNanos > SAVE_THRESHOLD_NANOS) {
       savedOffsetNanos = offsetNanos;
+      syncedOffsetNanos = Math.min(syncedOffsetNanos, offsetNanos);
+      syncingOffsetNanos = Math.min(syncingOffsetNanos, offsetNanos);
       sampleStore.accept(new ClockSample(timeMicros, nowNanos));
     }
     running = true;
+    syncNotableGain();
     return lowered;
+  }
+
+  /**
+   * Returns whether a restart would keep the time. Otherwise {@code listener} replaces any earlier
+   * one, and runs after the next sync.
+   */
+  public boolean checkSynced(Runnable listener) {
+    if (hasUnsyncedGain()) {
+      syncListener = listener;
+    }
+    return !hasUnsyncedGain();
+  }
+
+  private boolean hasUnsyncedGain() {
+    return running && savedOffsetNanos > syncedOffsetNanos + MAX_UNSYNCED_GAIN_NANOS;
+  }
+
+  private void syncNotableGain() {
+    if (!syncRequested && hasUnsyncedGain()) {
+      syncRequested = true;
+      syncingOffsetNanos = savedOffsetNanos;
+      syncRequester.accept(this::handleSync);
+    }
+  }
+
+  private void handleSync() {
+    syncRequested = false;
+    syncedOffsetNanos = syncingOffsetNanos;
+    syncNotableGain();
+    Runnable listener = syncListener;
+    syncListener = null;
+    if (listener != null) {
+      listener.run();
+    }
   }
 
   /** Continues from the sample that an earlier process saved. */
   void restoreSample(ClockSample sample) {
     offsetNanos = sample.timeMicros() * 1000 - sample.localNanos();
     savedOffsetNanos = offsetNanos;
+    syncedOffsetNanos = offsetNanos;
     running = true;
   }
 
   /** Forgets the time, as the store does when the replica is deleted. */
   void clear() {
     running = false;
+    syncedOffsetNanos = NO_OFFSET;
+    syncingOffsetNanos = NO_OFFSET;
   }
 }

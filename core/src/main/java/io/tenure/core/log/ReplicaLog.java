@@ -62,7 +62,8 @@ public final class ReplicaLog {
     this.logs = logs;
     this.store = store;
     this.state = state;
-    this.clock = new PartitionClock(sample -> store.saveClockSample(partition, sample));
+    this.clock =
+        new PartitionClock(sample -> store.saveClockSample(partition, sample), store::requestSync);
     moveToState();
   }
 

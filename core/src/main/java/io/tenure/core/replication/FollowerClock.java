@@ -2,6 +2,7 @@ package io.tenure.core.replication;
 
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.state.PrimaryLog;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,12 +17,12 @@ final class FollowerClock {
    */
   private static final long MAX_JOIN_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
-  /** Covers the drift during a slow sync, which would otherwise prevent every join. */
-  private static final long MAX_STORED_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
-
   private long replacementCount;
   private long replacementNanos;
   private boolean replacementDue = true;
+
+  /** The primary's time in the last append whose commit index can replace the learner's time. */
+  private long lastCommitOrderMicros = Long.MIN_VALUE;
 
   void startRound() {
     replacementCount = 0;
@@ -44,6 +45,19 @@ final class FollowerClock {
     return Append.TimeOrder.REPLACE;
   }
 
+  /** Notes an append at {@code timeMicros} that advances the learner's commit index. */
+  void recordCommitOrder(long timeMicros) {
+    lastCommitOrderMicros = timeMicros;
+  }
+
+  /**
+   * Returns whether {@code acknowledgement} follows every such append. One that is still in flight
+   * would lower the time by its delay, which is unbounded if the learner is paused.
+   */
+  boolean followsCommitOrders(Acknowledgement acknowledgement) {
+    return acknowledgement.appendTimeMicros() > lastCommitOrderMicros;
+  }
+
   /** Returns whether the follower has carried out a replacement within {@code intervalNanos}. */
   boolean isRecentlyReplaced(Acknowledgement acknowledgement, long nowNanos, long intervalNanos) {
     return !replacementDue
@@ -59,7 +73,8 @@ final class FollowerClock {
   static boolean isStoredTimeAhead(Acknowledgement acknowledgement) {
     Acknowledgement.StoredTime storedTime = acknowledgement.storedTime();
     return storedTime != null
-        && storedTime.maxTimeMicros() - acknowledgement.timeMicros() > MAX_STORED_LEAD_MICROS;
+        && storedTime.maxTimeMicros() - acknowledgement.timeMicros()
+            > PrimaryLog.MAX_STORED_LEAD_MICROS;
   }
 
   /**

@@ -196,7 +196,7 @@ public final class FollowerStream {
   /** Sends the commit index if no append has carried it. */
   void sendCommitIndex() {
     if (mode == Mode.STREAMING
-        && sentCommitIndex < Math.min(log.getCommitIndex(), sentPosition.index())) {
+        && sentCommitIndex < Math.min(getStatedCommitIndex(), sentPosition.index())) {
       sendAppend(Append.Order.COMMIT, List.of());
     }
   }
@@ -334,6 +334,19 @@ public final class FollowerStream {
                 lastAcknowledgement, node.loop().getNanos(), link.getFailureTimeoutNanos()));
   }
 
+  /** Returns whether no append in flight can lower the follower's time (R11). */
+  boolean hasAnsweredCommitOrders() {
+    return lastAcknowledgement != null && clock.followsCommitOrders(lastAcknowledgement);
+  }
+
+  /**
+   * A learner that commits wait for gets no new commit index, so that its answer can follow the
+   * last one.
+   */
+  private long getStatedCommitIndex() {
+    return primary.isAwaitingLearner() && !isListed() ? sentCommitIndex : log.getCommitIndex();
+  }
+
   /**
    * Returns whether no reply can have been sent by a time that was behind this follower's. Before
    * the epoch starts, that also holds for a learner that has every record, because its time was
@@ -454,6 +467,7 @@ public final class FollowerStream {
     mode = Mode.WAITING;
     matched = false;
     syncedIndex = 0;
+    sentCommitIndex = 0;
     clock.startRound();
     releaseWindow();
   }
@@ -465,6 +479,12 @@ public final class FollowerStream {
 
   private void sendAppend(Append.Order order, List<LogRecord> records) {
     PartitionConfig config = primary.getMembership().getConfig();
+    long commitIndex = getStatedCommitIndex();
+    long timeMicros = primary.getTimeMicros();
+    Append.TimeOrder timeOrder = selectTimeOrder();
+    if (timeOrder == Append.TimeOrder.REPLACE_BEFORE_COMMIT && commitIndex > sentCommitIndex) {
+      clock.recordCommitOrder(timeMicros);
+    }
     link.sendAppend(
         new Append(
             config.partition(),
@@ -473,15 +493,15 @@ public final class FollowerStream {
             round,
             order,
             sentPosition,
-            log.getCommitIndex(),
-            primary.getTimeMicros(),
-            selectTimeOrder(),
+            commitIndex,
+            timeMicros,
+            timeOrder,
             matched ? List.of() : config.window().recoveries(),
             records,
             !isListed() && primary.getMembership().isBlocked()));
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();
     }
-    sentCommitIndex = Math.min(log.getCommitIndex(), sentPosition.index());
+    sentCommitIndex = Math.min(commitIndex, sentPosition.index());
   }
 }

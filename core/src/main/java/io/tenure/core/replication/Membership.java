@@ -31,8 +31,11 @@ public final class Membership {
     TIME,
     /** It has not acknowledged the commit index (R6). */
     COMMIT_INDEX,
-    /** Its answer is older than a write whose TTL is counted from a time without it (R11). */
-    TTL
+    /**
+     * Its answer is older than an append that can lower its time, or than a write whose TTL is
+     * counted from a time without it (R11).
+     */
+    OLD_ANSWER
   }
 
   /** Exceeds the time that the eviction of one of two secondaries takes. */
@@ -280,7 +283,8 @@ public final class Membership {
       return JoinObstacle.COMMIT_INDEX;
     }
     return acknowledgement.appendTimeMicros() < primary.getTtlConfirmations().getLastStartMicros()
-        ? JoinObstacle.TTL
+            || !learner.hasAnsweredCommitOrders()
+        ? JoinObstacle.OLD_ANSWER
         : JoinObstacle.NONE;
   }
 

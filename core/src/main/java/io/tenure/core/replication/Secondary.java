@@ -102,9 +102,16 @@ public final class Secondary {
     }
   }
 
-  /** Acknowledges the records that are both matched and durable. */
+  /**
+   * Acknowledges the records that are both matched and durable. A learner's acknowledgement allows
+   * its join, so its time must be durable too (R11).
+   */
   public void acknowledgeRecords() {
-    if (matchedIndex >= 0 && !resendRequested && !transfer.isReplacing()) {
+    if (!closed
+        && matchedIndex >= 0
+        && !resendRequested
+        && !transfer.isReplacing()
+        && (listed || log.getClock().checkSynced(this::acknowledgeRecords))) {
       sendAcknowledgement(
           transfer.isHistoryIncomplete()
               ? Acknowledgement.Status.SYNCED_WITHOUT_HISTORY

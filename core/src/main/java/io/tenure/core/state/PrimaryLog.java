@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What replication offers to the state of a serving primary. */
 public interface PrimaryLog {
+  /**
+   * By how much the stored time of a member may be ahead of the clock (R11). It covers the drift
+   * during a slow sync, which would otherwise prevent every join.
+   */
+  long MAX_STORED_LEAD_MICROS = 10_000;
+
   int getPartitionCount();
 
   /**
@@ -32,14 +38,13 @@ public interface PrimaryLog {
   interface MissedTimeListener {
     /**
      * Reports that the clock would show at least {@code provenMicros} now, had it kept running
-     * since it showed {@code sampleMicros}. That says nothing about a deadline set or stated since
-     * then. The records up to {@code sampleIndex} had been appended by then.
+     * since it showed {@code sampleMicros}. That says nothing about a deadline set since then. The
+     * records up to {@code sampleIndex} had been appended by then.
      */
     void onTimeMissed(long sampleMicros, long sampleIndex, long provenMicros);
 
     /**
-     * Reports the same for the TTLs of the records up to {@code lastIndex}, possibly many times. It
-     * holds for no lease, because an earlier primary may have stated its time left since.
+     * Reports the same for the TTLs of the records up to {@code lastIndex}, possibly many times.
      */
     void onTtlTimeProven(long lastIndex, long provenMicros);
   }

@@ -12,7 +12,7 @@ class PartitionClockTest {
   private static final long SECOND_MICROS = 1_000_000;
 
   private final List<ClockSample> savedSamples = new ArrayList<>();
-  private final PartitionClock clock = new PartitionClock(savedSamples::add);
+  private final PartitionClock clock = new PartitionClock(savedSamples::add, Runnable::run);
 
   @Test
   void ignoresDelayedSampleHoweverOldItsBestSampleIs() {
@@ -49,7 +49,7 @@ class PartitionClockTest {
 
   @Test
   void gainsNothingFromExchangingTimesWithoutDelay() {
-    PartitionClock peerClock = new PartitionClock(_ -> {});
+    PartitionClock peerClock = new PartitionClock(_ -> {}, Runnable::run);
     clock.raiseTime(0, 0);
     long nowNanos = 0;
     for (int i = 0; i < 100_000; i++) {

@@ -42,6 +42,7 @@ final class ClaimRequest {
   /** Blocks until a key is claimed, and returns the response. */
   ObjectNode claimNext() {
     IdempotencyKey key = exchange.findIdempotencyKey();
+    long previousElapsedMillis = 0;
     for (int pollIndex = 0; ; pollIndex++) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos() - startNanos);
       // An empty result proves that no copy had a record yet, so none is forgotten by this time.
@@ -71,8 +72,10 @@ final class ClaimRequest {
       }
       boolean ended = exchange.checkInWindow(result) instanceof Result.NotFound;
       if (!ended && !(result instanceof Result.Written)) {
+        // Another copy may have written the claim, but only after the last empty poll began (R13).
         return createResponse(
-            ResultJson.requireResult(result, Result.Claimed.class), elapsedMillis);
+            ResultJson.requireResult(result, Result.Claimed.class),
+            key == null ? elapsedMillis : previousElapsedMillis);
       }
       if (ended || !poll.isLongPoll()) {
         throw new ApiException(
@@ -86,6 +89,7 @@ final class ClaimRequest {
             "the connection is closing; repeat the request on another server");
       }
       key = key == null ? null : key.withDeadline(nextDeadlineNanos);
+      previousElapsedMillis = elapsedMillis;
     }
   }
 

@@ -316,13 +316,14 @@ final class LockRequest {
 
   /**
    * Renews the lease, and returns a time from the request's arrival that precedes its deadline. The
-   * caller counts from its first send (R13).
+   * caller counts from its first send (R13). Returns 0 without a renewal, because the time left
+   * that a poll states is only an estimate.
    */
   private long restartPeriod(Result.LockGranted grant) {
     long elapsedMillis = getElapsedMillis();
     CompletableFuture<Result> pendingRenewal = startRenewal(grant.leaseId());
     if (pendingRenewal == null) {
-      return grant.remainingMillis();
+      return 0;
     }
     Result renewal = pendingRenewal.join();
     if (!(renewal instanceof Result.LeaseGranted)) {

@@ -28,9 +28,6 @@ public final class Lease extends MetadataRow<Lease> {
   /** As of the last applied record, or 0 if that precedes the lease's grant. */
   public long committedDeadlineMicros;
 
-  /** On a primary, a time by which every call had arrived that it told the time left. */
-  public long statedMicros;
-
   boolean committedRevoked;
 
   /** The index in the {@link DeadlineHeap}. */

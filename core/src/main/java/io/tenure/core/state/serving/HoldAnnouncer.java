@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Completes each result that tells a caller of its lease or grant, at the moment when it is sent.
- * The result states the committed lease's time left (R11), which is 0 if the hold has ended.
+ * The result states the committed lease's time left (R11), which is 0 if the hold has ended. A
+ * holder may count it only from the first send of a request that wrote the lease's grant or renewal
+ * (R13).
  */
 final class HoldAnnouncer {
   private final SpeculativeState state;
@@ -38,40 +40,30 @@ final class HoldAnnouncer {
 
   /** Like {@link #completeResult}, when the call's own record has just committed. */
   Result completeRecordedResult(ClientCall call, Result result) {
-    long arrivalMicros = state.committed.header.appliedTimeMicros;
     return result instanceof Result.LockGranted grant
             && call.getRequest().operation() instanceof Mutation.Acquire
-        ? addTimeLeft(grant, arrivalMicros)
-        : completeResult(call, result, arrivalMicros);
+        ? addTimeLeft(grant)
+        : completeResult(call, result);
   }
 
   Result completeResult(ClientCall call, Result result) {
-    return completeResult(call, result, log.getTimeMicros());
-  }
-
-  /** {@code arrivalMicros} is a partition time by which {@code call} had arrived. */
-  private Result completeResult(ClientCall call, Result result, long arrivalMicros) {
     if (result instanceof Result.Written written) {
       return call.getRequest().operation() instanceof Operation.Transaction transaction
-          ? announceGrants(transaction, written, arrivalMicros)
+          ? announceGrants(transaction, written)
           : written;
     }
     if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant)) {
       return new Result.Claimed(
           row,
           new Result.LockGranted(
-              grant.token(),
-              grant.leaseId(),
-              getGrantMillis(row.key(), grant.token(), arrivalMicros)));
+              grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())));
     }
     if (result instanceof Result.LeaseGranted lease) {
       return new Result.LeaseGranted(
-          lease.leaseId(),
-          lease.periodMillis(),
-          getRemainingMillis(lease.leaseId(), arrivalMicros));
+          lease.leaseId(), lease.periodMillis(), getRemainingMillis(lease.leaseId()));
     }
     if (result instanceof Result.LockGranted grant && isForHolder(call)) {
-      return announceGrant(call, grant, arrivalMicros);
+      return announceGrant(call, grant);
     }
     if (result instanceof Result.Queued queued) {
       // Release 0.1.0 stored no claim id, so a poll could get another request's grant.
@@ -89,7 +81,7 @@ final class HoldAnnouncer {
         unclaimedGrants.recordContact(claim);
       }
       return new Result.Queued(
-          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId(), arrivalMicros));
+          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId()));
     }
     return result;
   }
@@ -175,7 +167,7 @@ final class HoldAnnouncer {
     return new Result.Conflict(ErrorCode.OUTCOME_UNKNOWN, message, -1, 0, lock);
   }
 
-  private Result announceGrant(ClientCall call, Result.LockGranted grant, long arrivalMicros) {
+  private Result announceGrant(ClientCall call, Result.LockGranted grant) {
     Claim claim = state.leases.findGrant(getLockName(call), grant.token());
     if (claim == null) {
       return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
@@ -184,21 +176,19 @@ final class HoldAnnouncer {
       claim.unannouncedPeriod = 0;
     }
     if (unclaimedGrants.mayBeAnnounced(claim)) {
-      return addTimeLeft(grant, arrivalMicros);
+      return addTimeLeft(grant);
     }
     unclaimedGrants.recordContact(claim);
     unclaimedGrants.watchGrant(claim.name, claim.index);
     return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
   }
 
-  private Result announceGrants(
-      Operation.Transaction transaction, Result.Written written, long arrivalMicros) {
+  private Result announceGrants(Operation.Transaction transaction, Result.Written written) {
     long remainingMillis = Long.MAX_VALUE;
     for (int i = 0; i < transaction.mutations().size(); i++) {
       if (transaction.mutations().get(i) instanceof Mutation.Acquire acquire) {
         remainingMillis =
-            Math.min(
-                remainingMillis, getGrantMillis(acquire.name(), written.index(), arrivalMicros));
+            Math.min(remainingMillis, getGrantMillis(acquire.name(), written.index()));
       }
     }
     return remainingMillis == Long.MAX_VALUE
@@ -212,26 +202,24 @@ final class HoldAnnouncer {
   }
 
   /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */
-  private long getGrantMillis(byte[] name, long token, long arrivalMicros) {
+  private long getGrantMillis(byte[] name, long token) {
     Claim claim = state.leases.findGrant(name, token);
-    return claim == null || token <= log.getBaseIndex()
-        ? 0
-        : getRemainingMillis(claim.lease.id, arrivalMicros);
+    return claim == null || token <= log.getBaseIndex() ? 0 : getRemainingMillis(claim.lease.id);
   }
 
-  private Result addTimeLeft(Result.LockGranted grant, long arrivalMicros) {
+  private Result addTimeLeft(Result.LockGranted grant) {
     return new Result.LockGranted(
-        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId(), arrivalMicros));
+        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId()));
   }
 
   /** Reads the clock anew, because an acknowledgement may have raised it since the evaluation. */
-  private long getRemainingMillis(long leaseId, long arrivalMicros) {
+  private long getRemainingMillis(long leaseId) {
     Lease lease = state.leases.findLease(leaseId);
     if (lease == null) {
       return 0;
     }
-    lease.statedMicros = Math.max(lease.statedMicros, arrivalMicros);
-    return Math.max(0, (lease.committedDeadlineMicros - log.getTimeMicros()) / 1000);
+    long latestMicros = log.getTimeMicros() + PrimaryLog.MAX_STORED_LEAD_MICROS;
+    return Math.max(0, (lease.committedDeadlineMicros - latestMicros) / 1000);
   }
 
   private static boolean isForHolder(ClientCall call) {

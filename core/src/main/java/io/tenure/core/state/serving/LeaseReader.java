@@ -57,7 +57,9 @@ final class LeaseReader {
             ? List.of()
             : List.of(
                 state.leases.describeGrant(
-                    grant, missedTime.recordShownTime(grant.lease), LockStatus.MAX_LISTED_WAITERS)),
+                    grant,
+                    missedTime.getShownTimeMicros(grant.lease),
+                    LockStatus.MAX_LISTED_WAITERS)),
         false);
   }
 
@@ -100,7 +102,7 @@ final class LeaseReader {
         sendPage(call, locks, true);
         return;
       }
-      locks.add(state.leases.describeGrant(grant, missedTime.recordShownTime(grant.lease), 0));
+      locks.add(state.leases.describeGrant(grant, missedTime.getShownTimeMicros(grant.lease), 0));
     }
     sendPage(call, locks, false);
   }
@@ -124,7 +126,7 @@ final class LeaseReader {
     return new Result.LeaseStatus(
         leaseId,
         lease.periodMillis,
-        lease.getRemainingMillis(missedTime.recordShownTime(lease)),
+        lease.getRemainingMillis(missedTime.getShownTimeMicros(lease)),
         lease.revoked,
         lease.owner,
         keys,

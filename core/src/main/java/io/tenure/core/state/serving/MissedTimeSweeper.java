@@ -78,10 +78,9 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
 
   /**
    * Returns the time from which a reader is shown the time left of {@code lease}. It includes the
-   * missed time that has been proven. Without a proof, the reader counts as told, so a later one
-   * leaves the lease as it was shown.
+   * missed time that has been proven.
    */
-  long recordShownTime(Lease lease) {
+  long getShownTimeMicros(Lease lease) {
     long nowMicros = Math.min(state.getTimeMicros(), lease.deadlineMicros);
     OptionalLong remainingNanos =
         sweeps.stream()
@@ -89,7 +88,7 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
             .mapToLong(sweep -> sweep.getRemainingNanos(lease))
             .min();
     if (remainingNanos.isEmpty()) {
-      lease.statedMicros = Math.max(lease.statedMicros, nowMicros);
+
       return nowMicros;
     }
     long remainingMicros = TimeUnit.NANOSECONDS.toMicros(Math.max(0, remainingNanos.getAsLong()));
@@ -119,12 +118,11 @@ final class MissedTimeSweeper implements PrimaryLog.MissedTimeListener {
           .forEach(leases::add);
     }
 
-    /** A holder that was told a time since the sample may have counted it from after the freeze. */
+    /** A renewal since the sample may have followed the freeze. */
     private boolean isCovered(Lease lease) {
       long renewalMicros =
           lease.deadlineMicros - TimeUnit.MILLISECONDS.toMicros(lease.periodMillis);
-      return Math.max(renewalMicros, lease.statedMicros) < sampleMicros
-          && lease.equals(state.leases.findLease(lease.id));
+      return renewalMicros < sampleMicros && lease.equals(state.leases.findLease(lease.id));
     }
 
     /** Drops the leases that have ended or were renewed, and returns the next one, if any. */

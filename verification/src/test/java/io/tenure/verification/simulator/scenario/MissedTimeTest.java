@@ -66,45 +66,32 @@ class MissedTimeTest extends ScriptedPartition {
   }
 
   @Test
-  void keepsLeaseForTheTimeThatAReplyStatedAfterTheFreeze() {
+  void endsLeaseOnTimeAfterPollAndRead() {
     freezeMembers();
-    long sendNanos = cluster.getNanos();
-    Result.LockGranted grant =
-        (Result.LockGranted)
-            submitOperation(
-                new Operation.AwaitGrant(
-                    "old".getBytes(StandardCharsets.UTF_8),
-                    oldLock.leaseId(),
-                    1,
-                    oldLock.fencingToken()));
-
+    submitOperation(
+        new Operation.AwaitGrant(toBytes("old"), oldLock.leaseId(), 1, oldLock.fencingToken()));
+    submitOperation(new Operation.ShowLease(oldLock.leaseId()));
     cluster.healNetwork();
 
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
-    assertThat(Duration.ofNanos(cluster.getNanos() - sendNanos).toMillis())
-        .isGreaterThan(grant.remainingMillis() * 998 / 1000);
+
+    timeline.assertExpiredOnTime(oldLock, PERIOD);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void endsLeaseAtTheTimeThatWasShown(boolean proven) {
+  @Test
+  void showsProvenTimeLeftOfLease() {
     freezeMembers();
-    if (proven) {
-      cluster.healNetwork();
-      cluster.awaitHealthy();
-    }
+    cluster.healNetwork();
+    cluster.awaitHealthy();
     long sendNanos = cluster.getNanos();
     Result.LeaseStatus status =
         (Result.LeaseStatus) submitOperation(new Operation.ShowLease(oldLock.leaseId()));
 
-    cluster.healNetwork();
-
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
+
     assertThat(Duration.ofNanos(cluster.getNanos() - sendNanos).toMillis())
         .isBetween(status.remainingMillis() * 998 / 1000, status.remainingMillis() + 500);
-    if (proven) {
-      timeline.assertExpiredOnTime(oldLock, PERIOD);
-    }
+    timeline.assertExpiredOnTime(oldLock, PERIOD);
   }
 
   @Test

@@ -90,7 +90,7 @@ final class HoldVariants {
         new BrokenVariant(
                 "A reply states the time left at its evaluation",
                 "HoldRulesTest.countsTheTimeLeftThatAFrozenPrimaryStates")
-            .replaceSource(ANNOUNCER, "- log.getTimeMicros()", "- state.getTimeMicros()"),
+            .replaceSource(ANNOUNCER, "= log.getTimeMicros() +", "= state.getTimeMicros() +"),
         new BrokenVariant(
                 "A cancellation is not repeated",
                 "HoldRulesTest.leavesTheQueueAfterAnOutageThatOutlastsTheCallTimeout")
@@ -112,10 +112,7 @@ final class HoldVariants {
             .replaceSource(ANNOUNCER, "if (unclaimedGrants.mayBeAnnounced(claim))", "if (true)"),
         new BrokenVariant(
                 "An announced grant is withdrawn", "HoldRulesTest.keepsAGrantThatWasPolledLate")
-            .replaceSource(
-                ANNOUNCER,
-                "claim.unannouncedPeriod = 0;",
-                "return addTimeLeft(grant, arrivalMicros);"),
+            .replaceSource(ANNOUNCER, "claim.unannouncedPeriod = 0;", "return addTimeLeft(grant);"),
         new BrokenVariant(
                 "A grant below the base index is announced",
                 "HoldRulesTest.announcesNoGrantFromBeforeARestartOfEveryReplica")

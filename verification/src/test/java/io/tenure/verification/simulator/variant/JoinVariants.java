@@ -49,7 +49,8 @@ final class JoinVariants {
                 "Learner progress survives an epoch change",
                 "JoinRulesTest.discardsLearnerProgressFromEarlierEpoch")
             .replaceSource(MEMBERSHIP, "stream.restart();", "")
-            .replaceSource(MEMBERSHIP, "|| acknowledgement.epoch() != config.epoch()", ""),
+            .replaceSource(MEMBERSHIP, "|| acknowledgement.epoch() != config.epoch()", "")
+            .replaceSource(MEMBERSHIP, "|| !learner.hasAnsweredCommitOrders()", ""),
         new BrokenVariant(
                 "Snapshot discards a longer log",
                 "JoinRulesTest.keepsAcknowledgedRecordsWhenOlderSnapshotArrives")

@@ -45,7 +45,7 @@ final class ServerClockVariants {
                 "A learner joins on an answer that is older than a TTL",
                 "TtlJoinTest.keepsKeyWhenLearnersAnswerFromBeforeFreezeArrives")
             .replaceSource(
-                "core.replication.Membership", "? JoinObstacle.TTL", "? JoinObstacle.NONE"),
+                "core.replication.Membership", "? JoinObstacle.OLD_ANSWER", "? JoinObstacle.NONE"),
         new BrokenVariant(
                 "A TTL does not wait for a joining learner",
                 "TtlJoinTest.admitsDistantLearnerBesideContinuousPutsWithTtl")
@@ -76,12 +76,28 @@ final class ServerClockVariants {
                 "Math.min(proof.index(), inheritedPosition.index())",
                 "proof.index()"),
         new BrokenVariant(
-                "Missed time ends a lease whose time left was stated since",
-                "MissedTimeTest.keepsLeaseForTheTimeThatAReplyStatedAfterTheFreeze")
+                "Missed time ends a lease that was renewed since",
+                "MissedTimeTest.keepsLeaseThatIsRenewedAfterTheProof")
             .replaceSource(
-                "core.state.serving.MissedTimeSweeper",
-                "Math.max(renewalMicros, lease.statedMicros)",
-                "renewalMicros"),
+                "core.state.serving.MissedTimeSweeper", "renewalMicros < sampleMicros", "true"),
+        new BrokenVariant(
+                "A learner joins while an append can lower its time",
+                "JoinClockTest.endsLeaseOnTimeAfterLearnerIsPausedBeforeCommitOrder")
+            .replaceSource(CLOCK, "> lastCommitOrderMicros", "> Long.MIN_VALUE"),
+        new BrokenVariant(
+                "An awaited learner keeps getting commit indexes",
+                "JoinClockTest.admitsDistantLearnerUnderSteadyWrites")
+            .replaceSource(STREAM, "? sentCommitIndex :", "? log.getCommitIndex() :"),
+        new BrokenVariant(
+                "A learner joins before its raised time is synced",
+                "JoinClockTest.keepsTimeOfLearnerThatRestartsJustAfterItsJoin")
+            .replaceSource(
+                SECONDARY, "log.getClock().checkSynced(this::acknowledgeRecords)", "true"),
+        new BrokenVariant(
+                "The time left includes a member's stored lead",
+                "JoinClockTest.statesTimeLeftWithoutToleratedLead")
+            .replaceSource(
+                "core.state.serving.HoldAnnouncer", "+ PrimaryLog.MAX_STORED_LEAD_MICROS", ""),
         new BrokenVariant(
                 "A TTL counts from a frozen primary's time",
                 "PartitionClockRulesTest.keepsKeyForWholeTtlAfterPrimaryWasFrozen")
@@ -153,6 +169,8 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A replica joins before its lowered time is synced",
                 "PartitionClockRulesTest.admitsNoLearnerUntilItsLoweredTimeIsDurable")
+            .replaceSource(
+                SECONDARY, "log.getClock().checkSynced(this::acknowledgeRecords)", "true")
             .replaceSource(SECONDARY, "log.getAcknowledgeableIndex()", "log.getSyncedIndex()")
             .replaceSource("core.log.ReplicaLog", "(nowNanos + offsetNanos) / 1000", "0"),
         new BrokenVariant(
