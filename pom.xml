@@ -31,6 +31,8 @@
     <module>verification/simulation</module>
     <module>verification/testing</module>
     <module>verification</module>
+    <!-- It must depend, directly or not, on every other module. -->
+    <module>verification/runner</module>
   </modules>
 
   <properties>
@@ -39,8 +41,9 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- ./tenure overrides this, so that its builds and `mvn verify` do not share class files. -->
     <tenure.build.directory>target</tenure.build.directory>
-    <!-- Test JVMs per module. Many test classes run a cluster, which needs several cores. -->
+    <!-- Surefire's JVMs per module. Many test classes run a cluster, which needs several cores. -->
     <tenure.test.forks>0.2C</tenure.test.forks>
+    <tenure.test.options>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</tenure.test.options>
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
     <format.mode>--dry-run --set-exit-if-changed</format.mode>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
@@ -312,7 +315,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>${tenure.test.options}</argLine>
             <systemPropertyVariables>
               <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>
             </systemPropertyVariables>
@@ -326,6 +329,11 @@
               </configurationParameters>
             </properties>
           </configuration>
+        </plugin>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
         </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>
@@ -370,6 +378,50 @@
   </build>
 
   <profiles>
+    <!-- A build of the whole project leaves the tests to verification/runner. With -Dtest or -pl, or from another directory, Surefire runs them. -->
+    <profile>
+      <id>test-pool</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+        <file>
+          <exists>${user.dir}/verification/runner</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipExec>${session.request.selectedProjects.empty}</skipExec>
+            </configuration>
+          </plugin>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>write-test-class-path</id>
+                <inherited>true</inherited>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>echo</executable>
+                  <classpathScope>test</classpathScope>
+                  <arguments>
+                    <classpath/>
+                  </arguments>
+                  <outputFile>${project.build.directory}/test-class-path.txt</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Format check, Error Prone and NullAway. `-Dquick` skips them. -->
     <profile>
       <id>static-analysis</id>
@@ -476,7 +528,6 @@
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>exec-maven-plugin</artifactId>
-            <version>3.6.4</version>
             <inherited>false</inherited>
             <executions>
               <execution>

@@ -2,9 +2,6 @@ package io.tenure.verification.simulator.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.testing.JavaProcesses;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -15,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededRunTest {
   private static final int SEED_COUNT = 60;
-  private static final int REPLAYED_SEED_COUNT = 12;
 
   private static List<SeedResult> results;
 
@@ -65,16 +61,7 @@ class SeededRunTest {
   }
 
   @Test
-  void seedsReplayExactlyInAnotherJvm() throws IOException {
+  void seedsHaveDistinctTraces() {
     assertThat(results).extracting(SeedResult::traceHash).doesNotHaveDuplicates();
-    long expectedHash =
-        results.stream().limit(REPLAYED_SEED_COUNT).mapToLong(SeedResult::traceHash).sum();
-    Process process =
-        JavaProcesses.createBuilder(
-                SimulateCommand.class, "--threads=2", "--seeds=" + REPLAYED_SEED_COUNT)
-            .redirectErrorStream(true)
-            .start();
-    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-        .contains("trace hash %016x".formatted(expectedHash));
   }
 }

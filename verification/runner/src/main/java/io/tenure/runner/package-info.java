@@ -1,0 +1,2 @@
+/** Runs the test classes of all modules in one pool of JVMs. */
+package io.tenure.runner;
