@@ -40,9 +40,8 @@ final class RunnerMain {
 
     List<TestClass> classes = listClasses(TestModule.listModules(rootDirectory, arguments[1]));
     if (isEnabled(properties, "fast")) {
-      List<TestClass> tier = classes.stream().filter(TestClass::isInFastTier).toList();
-      System.out.printf("The fast tier has %d of %d classes%n", tier.size(), classes.size());
-      classes = tier;
+      System.out.println("The fast tier omits real-time classes, and tests with the tag 'slow'");
+      classes = classes.stream().filter(testClass -> !testClass.realTime()).toList();
     }
     Runtime.getRuntime()
         .addShutdownHook(

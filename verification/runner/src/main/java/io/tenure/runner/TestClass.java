@@ -10,15 +10,7 @@ record TestClass(TestModule module, String name, boolean realTime, int recordedS
   /** A real-time class usually runs a cluster, whose timeouts need spare CPU time. */
   private static final int REAL_TIME_CPU_COUNT = 3;
 
-  private static final int FAST_TIER_MAX_SECONDS = 60;
-
   int getReservedCpuCount() {
     return realTime ? REAL_TIME_CPU_COUNT : 1;
-  }
-
-  boolean isInFastTier() {
-    return !realTime
-        && (recordedSeconds <= FAST_TIER_MAX_SECONDS
-            || recordedSeconds == Durations.UNKNOWN_SECONDS);
   }
 }

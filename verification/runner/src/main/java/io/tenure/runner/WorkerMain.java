@@ -12,6 +12,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import org.junit.platform.launcher.TagFilter;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 
@@ -45,10 +46,12 @@ final class WorkerMain {
         new PrintStream(reportDirectory.resolve(className + "-output.txt").toFile(), UTF_8)) {
       System.setOut(log);
       System.setErr(log);
-      LauncherFactory.create()
-          .execute(
-              LauncherDiscoveryRequestBuilder.request().selectors(selectClass(className)).build(),
-              listener);
+      LauncherDiscoveryRequestBuilder request =
+          LauncherDiscoveryRequestBuilder.request().selectors(selectClass(className));
+      if (Boolean.getBoolean("fast")) {
+        request.filters(TagFilter.excludeTags("slow"));
+      }
+      LauncherFactory.create().execute(request.build(), listener);
     } finally {
       System.setOut(standardOutput);
       System.setErr(standardError);

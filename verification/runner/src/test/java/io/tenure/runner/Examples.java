@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,15 @@ final class Examples {
 
     @Test
     void passes() {}
+  }
+
+  static class PartlySlow {
+    @Test
+    void passes() {}
+
+    @Test
+    @Tag("slow")
+    void passesSlowly() {}
   }
 
   static class Exiting {

@@ -61,6 +61,14 @@ class WorkerPoolTest {
   }
 
   @Test
+  void omitsSlowTestsOnlyInFastTier() throws Exception {
+    TestClass testClass = createClass(Examples.PartlySlow.class, 1);
+
+    assertThat(runClasses(List.of(), testClass).getFirst().passedCount()).isEqualTo(2);
+    assertThat(runClasses(List.of("-Dfast=true"), testClass).getFirst().passedCount()).isOne();
+  }
+
+  @Test
   void classifiesClassByTheTypesThatItReaches() throws Exception {
     Path classDirectory =
         Path.of(Worker.class.getProtectionDomain().getCodeSource().getLocation().toURI());

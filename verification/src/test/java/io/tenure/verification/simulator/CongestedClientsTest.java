@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
  * Many clients with leases share one network link while a zone is cut off. Their watches, probes,
  * reconnects and map requests must not keep that link congested.
  */
+@Tag("slow")
 class CongestedClientsTest {
   private static final Logger LOG = LoggerFactory.getLogger(CongestedClientsTest.class);
   private static final int CLIENT_COUNT = 20;

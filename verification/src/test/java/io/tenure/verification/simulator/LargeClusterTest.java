@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
  * The reference cluster's size. {@code -Dtenure.nodes} and {@code -Dtenure.partitions} select
  * another.
  */
+@Tag("slow")
 class LargeClusterTest {
   private static final Logger LOG = LoggerFactory.getLogger(LargeClusterTest.class);
   private static final int CLUSTER_SIZE = Integer.getInteger("tenure.nodes", 150);

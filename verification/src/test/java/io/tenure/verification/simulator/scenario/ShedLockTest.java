@@ -31,9 +31,11 @@ import java.util.function.Consumer;
 import net.javacrumbs.shedlock.core.LockConfiguration;
 import net.javacrumbs.shedlock.core.SimpleLock;
 import net.javacrumbs.shedlock.support.LockException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The ShedLock provider's blocking calls under stalls, unknown outcomes and interrupts. */
+@Tag("slow")
 class ShedLockTest {
   private static final int SEED_COUNT = Integer.getInteger("tenure.shedlock.seeds", 10);
   private static final Duration CALL_TIMEOUT = ofSeconds(2);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the checks can fail, and prints what catches each variant. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class BrokenVariantsTest {
   /** The number of random seeds that are also tried on each variant, for the report only. */
   private static final int SEED_COUNT = Integer.getInteger("tenure.variant.seeds", 0);

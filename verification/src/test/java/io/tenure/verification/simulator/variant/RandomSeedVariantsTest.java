@@ -5,6 +5,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the random campaign, without any scenario, finds a violation of each property. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class RandomSeedVariantsTest {
   /**
    * Far above the few seeds that a variant needs, so that any change of the product may shift them.
