@@ -42,6 +42,11 @@ public class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
+    startCluster();
+  }
+
+  /** With {@link #stopCluster}, for a cluster that is not registered as an extension. */
+  public void startCluster() throws IOException {
     directory = Files.createTempDirectory("tenure-test-");
     ClusterLayout layout = ClusterLayout.createOnFreePorts(nodeCount, managerCount, partitionCount);
     cluster = LocalCluster.open(directory, layout, settings, List.of(), secure);
@@ -54,6 +59,10 @@ public class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void afterAll(ExtensionContext context) throws IOException {
+    stopCluster();
+  }
+
+  public void stopCluster() throws IOException {
     cluster.close();
     FileOperations.deleteTree(directory);
   }

@@ -63,8 +63,6 @@ final class AdminCommandsTest {
   @Test
   void drainsAndRemovesNodeAndThenReportsWithoutManagers() throws Exception {
     startCluster(4, 8);
-    // Partitions serve before all of their replicas are in sync.
-    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
     assertThat(runJsonCommand("partition show key").get("in_sync")).hasSize(3);
     assertOutput("partition show --partition 8", ExitCodes.INVALID_INPUT, "the limit is 0 to 7");
     assertOutput("node drain node-9", ExitCodes.INVALID_INPUT, "no node is named 'node-9'");
@@ -112,7 +110,6 @@ final class AdminCommandsTest {
   @Test
   void waitsForEarlierDirectoriesOfRunningNodesUntilTheyAreDeclaredLost() throws Exception {
     startCluster(3, 1);
-    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
     runJsonCommand("put key stored-value");
     stopNodesAndRemoveDirectories(0, 1);
     startNodes();
@@ -214,7 +211,6 @@ final class AdminCommandsTest {
   @Test
   void exitsWithoutChangingVolumeThatIsMountedOverItsDirectory() throws Exception {
     startCluster(3, 1);
-    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
     stopNodesAndRemoveDirectories(0);
     LocalProcess node = cluster.getNodes().getFirst();
     Path volume = directory.resolve(node.getName());
@@ -245,6 +241,8 @@ final class AdminCommandsTest {
             Map.of("primary_balance_delay", "100ms"),
             List.of());
     cluster.start();
+    // Partitions serve before all of their replicas are in sync.
+    Polling.waitUntil(() -> runJsonCommand("status").get("health").asText().equals("healthy"));
   }
 
   private void startNodes() throws IOException {
@@ -266,7 +264,13 @@ final class AdminCommandsTest {
   }
 
   private void awaitStatus(String... expectedTexts) throws InterruptedException {
-    while (!Arrays.stream(expectedTexts).allMatch(runCommand("status").getAllOutput()::contains)) {
+    while (true) {
+      String status = runCommand("status").getAllOutput();
+      if (Arrays.stream(expectedTexts).allMatch(status::contains)) {
+        return;
+      }
+      // After a timeout, the test's output shows what was missing.
+      System.out.println(status);
       Thread.sleep(100);
     }
   }
