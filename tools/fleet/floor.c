@@ -20,7 +20,9 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { GET, PUT, GET_REPLY, PUT_REPLY, APPEND, ACK, SUBSCRIBE, FEED, HELLO };
+// A call's reply has its type plus GET_REPLY. A get is confirmed by both secondaries, and a fenced put first asks one other node.
+enum { GET, PUT, UNCONFIRMED_GET, FENCED_PUT, GET_REPLY, PUT_REPLY, UNCONFIRMED_GET_REPLY, FENCED_PUT_REPLY, APPEND, ACK, PING, CHECK, CHECK_REPLY, SUBSCRIBE, FEED, HELLO };
+enum { CALL_TYPE_COUNT = GET_REPLY };
 enum { MAX_NODES = 1024, RING_SIZE = 1 << 16, BASE_PORT = 9000, JOURNAL_BYTES = 64 << 20 };
 enum { TRIPLE_COUNT = 7, FEED_INTERVAL_MS = 100, FEED_BYTES_PER_OPERATION = 81 };
 typedef struct { uint32_t length; uint16_t type, node; uint64_t id; } Header;
@@ -29,18 +31,18 @@ typedef struct {
   char *input, *output;
   size_t input_size, input_capacity, output_size, output_capacity;
 } Link;
-typedef struct { Link *client; uint64_t id; int missing_count; } PendingPut;
+typedef struct { Link *client; uint64_t id; int type, missing_count; } PendingCall;
 typedef struct { int node; uint64_t id; } SyncWaiter;
 
 static int node_count, nodes_per_host, self, feed_bytes, epoll_fd, sync_request_fd, sync_done_fd, is_syncing, is_server;
 static struct sockaddr_in addresses[MAX_NODES];
 static Link *peers[MAX_NODES], *dirty[RING_SIZE], *readers[4096];
 static int dirty_count, reader_count, waiter_counts[2], open_batch;
-static PendingPut pending[RING_SIZE];
+static PendingCall pending[RING_SIZE];
 static SyncWaiter waiters[2][RING_SIZE];
-static uint64_t next_put_id, measure_from, measure_to;
-static uint32_t *samples[2];
-static size_t sample_counts[2];
+static uint64_t next_call_id, measure_from, measure_to;
+static uint32_t *samples[CALL_TYPE_COUNT];
+static size_t sample_counts[CALL_TYPE_COUNT];
 static char filler[1 << 20] __attribute__((aligned(4096)));
 
 static double get_option(const char *name, double fallback) { const char *text = getenv(name); return text ? atof(text) : fallback; }
@@ -84,8 +86,8 @@ static void flush_links(void) {
 }
 
 static void count_ack(uint64_t id) {
-  PendingPut *put = &pending[id % RING_SIZE];
-  if (--put->missing_count == 0) send_message(put->client, PUT_REPLY, put->id, 32);
+  PendingCall *call = &pending[id % RING_SIZE];
+  if (--call->missing_count == 0) send_message(call->client, call->type + GET_REPLY, call->id, call->type == GET ? 560 : 32);
 }
 
 static void finish_sync(SyncWaiter waiter) {
@@ -102,22 +104,35 @@ static int get_secondary(int triple, int offset) {
   return target * zone_size + ((self % zone_size + (target - zone) * triple) % zone_size + zone_size) % zone_size;
 }
 
+static void send_to_secondaries(int secondary_count, int type, uint64_t id, uint32_t length) {
+  int triple = random() % TRIPLE_COUNT;
+  for (int offset = 1; offset <= secondary_count; offset++) if (peers[get_secondary(triple, offset)]) send_message(peers[get_secondary(triple, offset)], type, id, length);
+}
+
+static uint64_t add_pending_call(Link *client, Header header, int missing_count) {
+  pending[next_call_id % RING_SIZE] = (PendingCall){client, header.id, header.type, missing_count};
+  return next_call_id++;
+}
+
+static void replicate_put(uint64_t id) {
+  send_to_secondaries(2, APPEND, id, 620);
+  wait_for_sync(self, id);
+}
+
 static void handle_message(Link *link, Header header) {
   switch (header.type) {
-    case GET: send_message(link, GET_REPLY, header.id, 560); break;
-    case PUT: {
-      uint64_t id = next_put_id++;
-      int triple = random() % TRIPLE_COUNT;
-      pending[id % RING_SIZE] = (PendingPut){link, header.id, 3};
-      for (int offset = 1; offset <= 2; offset++) if (peers[get_secondary(triple, offset)]) send_message(peers[get_secondary(triple, offset)], APPEND, id, 620);
-      wait_for_sync(self, id);
-      break;
-    }
+    case GET: send_to_secondaries(2, PING, add_pending_call(link, header, 2), 32); break;
+    case PUT: replicate_put(add_pending_call(link, header, 3)); break;
+    case UNCONFIRMED_GET: send_message(link, UNCONFIRMED_GET_REPLY, header.id, 560); break;
+    case FENCED_PUT: send_to_secondaries(1, CHECK, add_pending_call(link, header, 3), 64); break;
+    case PING: send_message(link, ACK, header.id, 32); break;
+    case CHECK: send_message(link, CHECK_REPLY, header.id, 32); break;
+    case CHECK_REPLY: replicate_put(header.id); break;
     case APPEND: wait_for_sync(header.node, header.id); break;
     case ACK: count_ack(header.id); break;
     case HELLO: peers[header.node] = link; break;
     case SUBSCRIBE: readers[reader_count++] = link; break;
-    case GET_REPLY: case PUT_REPLY:
+    case GET_REPLY: case PUT_REPLY: case UNCONFIRMED_GET_REPLY: case FENCED_PUT_REPLY:
       if (header.id >= measure_from && header.id < measure_to) samples[header.type - GET_REPLY][sample_counts[header.type - GET_REPLY]++] = get_now() - header.id;
   }
 }
@@ -209,29 +224,30 @@ static void run_clients(uint64_t start, uint64_t load_start, uint64_t end) {
   int link_count = node_count, feed_count = get_option("READERS", 0) * node_count;
   double rate = get_option("RATE", 0), next_send = rate > 0 ? load_start : end;
   Link **links = calloc(link_count, sizeof *links);
-  size_t sent_counts[2] = {0};
+  size_t sent_counts[CALL_TYPE_COUNT] = {0};
   for (int i = 0; i < link_count + feed_count; i++) {
     uint64_t due = start + (load_start - start) * 0.7 * i / (link_count + feed_count);
     while (get_now() < due) { flush_links(); poll_events(due - get_now(), NULL, NULL); }
     Link *link = open_link((i + self) % node_count);
     if (i < link_count) links[i] = link;
-    send_message(link, i < link_count ? GET : SUBSCRIBE, 0, 64);
+    send_message(link, i < link_count ? UNCONFIRMED_GET : SUBSCRIBE, 0, 64);
   }
   measure_from = load_start + 5000000, measure_to = end - 2000000;
-  for (int i = 0; i < 2; i++) samples[i] = malloc(rate * (end - load_start) / 1e6 * sizeof(uint32_t) + 4096);
+  for (int i = 0; i < CALL_TYPE_COUNT; i++) samples[i] = malloc(rate * (end - load_start) / 1e6 * sizeof(uint32_t) + 4096);
   for (uint64_t now; (now = get_now()) < end;) {
     for (; next_send <= now; next_send -= log(1 - drand48()) * 1e6 / rate) {
-      int is_put = drand48() < 0.28;
-      sent_counts[is_put] += (uint64_t)next_send >= measure_from && (uint64_t)next_send < measure_to;
-      send_message(links[random() % link_count], is_put ? PUT : GET, next_send, is_put ? 600 : 64);
+      double draw = drand48();
+      int type = draw < 0.71 ? GET : draw < 0.72 ? UNCONFIRMED_GET : draw < 0.99 ? PUT : FENCED_PUT;
+      sent_counts[type] += (uint64_t)next_send >= measure_from && (uint64_t)next_send < measure_to;
+      send_message(links[random() % link_count], type, next_send, type == PUT || type == FENCED_PUT ? 600 : 64);
     }
     flush_links();
     poll_events(next_send - now, NULL, NULL);
   }
   // Prints every thousandth of each distribution, in microseconds; -1 is an unanswered request.
-  for (int i = 0; i < 2 && rate > 0; i++) {
+  for (int i = 0; i < CALL_TYPE_COUNT && rate > 0; i++) {
     qsort(samples[i], sample_counts[i], sizeof(uint32_t), compare_samples);
-    printf(i ? "put" : "get");
+    fputs((char *[]){"get", "put", "unconfirmed_get", "fenced_put"}[i], stdout);
     for (size_t rank = 0; rank < 1000; rank++) {
       size_t index = (rank + 0.5) * sent_counts[i] / 1000;
       printf(" %d", index < sample_counts[i] ? (int)samples[i][index] : -1);

@@ -39,6 +39,7 @@ class Machine:
         self.host_directory = self.directory / "host"
         self.cluster_file = self.directory / "cluster.yaml"
         self.sync_delay_file = self.directory / "delay-syncs"
+        self.start_seconds_file = self.directory / "start-seconds.txt"
         self.is_collector = address == self.inventory.get_collector()
         self.tls_context = ssl.create_default_context(cafile=bundle.security_directory / "ca.pem")
         self.tls_context.load_cert_chain(bundle.security_directory / "admin.pem")
@@ -47,10 +48,14 @@ class Machine:
         bundle.write_cluster_file(self.cluster_file, self.host_directory, self.inventory.list_hosts() if address in self.inventory.spares else self.inventory.servers)
 
     def start(self) -> None:
+        start_time = time.monotonic()
         if self.address in self.inventory.servers or self.host_directory.exists():
             self.start_host()
         if self.is_collector:
             self.initialize_cluster()
+        if self.address in self.inventory.servers:
+            wait_until("the nodes are ready", lambda: all(self.fetch_text(self.address, NODE_PORT + HTTP_PORT_OFFSET + index, "/readyz") for index in range(self.inventory.nodes_per_host)))
+            self.start_seconds_file.write_text(str(time.monotonic() - start_time))
         if self.address in self.inventory.list_generators():
             wait_until("the cluster is healthy", lambda: json.loads(self.run_admin_command("status", "--json") or "{}").get("health") == "healthy")
         if self.address in self.inventory.workers:

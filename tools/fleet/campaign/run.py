@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -21,8 +22,9 @@ FEED_READER_COUNT = 60
 # Clients start at once and at the full rate. The report shows these seconds as the cold start.
 COLD_START_SECONDS = 30
 PRELOAD_TIMEOUT_SECONDS = 3600
+PRELOAD_END_KEY = "fleet/preload-end"
 FLOOR_CONNECT_SECONDS = 8
-FLOOR_LOAD_SECONDS = 27
+FLOOR_LOAD_SECONDS = 47
 
 
 @contextlib.contextmanager
@@ -56,15 +58,28 @@ def run_scenario(machine: Machine, scenario: Scenario, scale: float, direct: boo
             load = ["--scale=0.001", "--clients=1", f"--output={directory}"] if is_preload else [
                 f"--scale={scale}", f"--clients={machine.inventory.clients}", f"--history={directory}", "--history-sample=0.0005", "--history-hot-keys=0", "--skip-preload"]
             run_bench(machine, direct or is_preload, directory, *load, f"--start-at={start_time}", f"--warmup={warmup_seconds}s", f"--duration={scenario.get_duration_seconds()}s")
+            if is_preload and machine.address == machine.inventory.workers[0]:
+                machine.run_admin_command("put", PRELOAD_END_KEY, str(start_time))
+        elif is_preload and machine.address in machine.inventory.servers:
+            wait_for_preload(machine, start_time)
         faults.join()
         sleep_until(origin_time + scenario.get_duration_seconds())
         if probe.is_alive():
             probe.join()
         (directory / "clock-offset.txt").write_text(str(measure_offset_seconds(machine)))
+        if machine.start_seconds_file.exists():
+            machine.start_seconds_file.rename(directory / machine.start_seconds_file.name)
         (directory / "samples.json").write_text(json.dumps(list(sampler.samples)))
     if not machine.is_collector:
         return 0
     return write_report(machine.bundle, scenario, origin_time, directory.parent, output_directory / f"{start_time}-{scenario.name}")
+
+
+def wait_for_preload(machine: Machine, start_time: int) -> None:
+    """Keeps a server sampling until the generators have finished."""
+    deadline = time.monotonic() + PRELOAD_TIMEOUT_SECONDS
+    while machine.read_key(PRELOAD_END_KEY) != str(start_time) and time.monotonic() < deadline:
+        time.sleep(2)
 
 
 def inject_faults(machine: Machine, scenario: Scenario, origin_time: int) -> None:

@@ -1,17 +1,15 @@
 """Samples a machine's CPU use and its processes' metrics."""
 import collections
 import contextlib
-import os
 import threading
 import time
-from pathlib import Path
 
 from .inventory import HTTP_PORT_OFFSET, MANAGER_PORT, NODE_PORT
 from .machine import Machine
+from .resources import read_machine_counters, read_process_seconds, read_thread_seconds
 
 SAMPLE_INTERVAL_SECONDS = 2
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-NODE_COUNTERS = ("evictions_proposed_total", "failovers_total", "handovers_proposed_total", "overload_refusals_total", "requests_total", "reads_delayed_total",
+NODE_COUNTERS = ("evictions_proposed_total", "failovers_total", "handovers_proposed_total", "overload_refusals_total", "requests_total", "reads_delayed_total", "journal_syncs_total",
                  "request_duration_seconds_sum", "request_duration_seconds_count", "journal_sync_duration_seconds_sum", "journal_sync_duration_seconds_count")
 
 Sample = dict[str, float]
@@ -43,19 +41,22 @@ class Sampler(threading.Thread):
 
     def take_sample(self) -> Sample:
         sample: Sample = collections.defaultdict(float, time=time.time())
-        ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-        self.add_counter(sample, "busy_cpu_seconds", None, (sum(ticks[:3]) + sum(ticks[5:7])) / TICKS_PER_SECOND)
-        self.add_counter(sample, "stolen_cpu_seconds", None, ticks[7] / TICKS_PER_SECOND)
-        memory_counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
-        self.add_counter(sample, "disk_read_mib_total", None, int(memory_counters["pgpgin"]) / 1024)
+        self.add_counter(sample, "elapsed_seconds", None, time.monotonic())
+        for name, value in read_machine_counters().items():
+            self.add_counter(sample, name, None, value)
         for name, process_id in self.machine.list_process_ids().items():
             role, _, index = name.partition("-")
             with contextlib.suppress(OSError):
-                fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-                self.add_counter(sample, f"{role}_cpu_seconds", process_id, (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND)
+                user_seconds, kernel_seconds = read_process_seconds(process_id)
+                self.add_counter(sample, f"{role}_user_seconds", process_id, user_seconds)
+                self.add_counter(sample, f"{role}_kernel_seconds", process_id, kernel_seconds)
+                for counter, value in read_thread_seconds(process_id).items() if role in ("node", "gateway") else ():
+                    self.add_counter(sample, f"{role}_{counter}", process_id, value)
             if role == "node":
                 metrics = read_metrics(self.machine, NODE_PORT + int(index))
                 for counter in metrics.keys() & NODE_COUNTERS:
+                    if (counter, process_id) not in self.counters and not self.samples:
+                        sample[f"earlier_{counter}"] += metrics[counter]
                     self.add_counter(sample, counter, process_id, metrics[counter])
             elif role == "manager" and (metrics := read_metrics(self.machine, MANAGER_PORT)).get("manager_is_leader") == 1:
                 sample["degraded_partitions"] = metrics['partitions{health="degraded"}'] + metrics['partitions{health="unavailable"}']
