@@ -37,6 +37,7 @@ import io.tenure.cli.server.ManagerCommand;
 import io.tenure.cli.server.NodeCommand;
 import io.tenure.cli.server.ServerCommand;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.Release;
 import io.tenure.runtime.Units;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -180,9 +181,7 @@ public final class TenureCommand {
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     CommandLine commandLine = new CommandLine(new TenureCommand());
     subcommands.forEach(commandLine::addSubcommand);
-    commandLine
-        .getCommandSpec()
-        .version("tenure " + TenureCommand.class.getPackage().getImplementationVersion());
+    commandLine.getCommandSpec().version("tenure " + Release.VERSION);
     return commandLine
         .setExpandAtFiles(false) // A key or value may start with '@'.
         .setPosixClusteredShortOptionsAllowed(false) // Otherwise '-hello' would mean '-h'.

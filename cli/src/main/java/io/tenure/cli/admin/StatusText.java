@@ -5,6 +5,8 @@ import io.tenure.cli.common.PlainText;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -12,6 +14,7 @@ import java.util.stream.Collectors;
 record StatusText(PrintWriter out) {
   private static final int MAX_PRINTED_PROBLEMS = 20;
   private static final int MAX_PRINTED_PARTITIONS = 8;
+  private static final int MAX_PRINTED_SERVERS = 3;
   private static final int MAX_PRINTED_FAILOVERS = 5;
 
   void printStatus(JsonNode status) {
@@ -44,6 +47,8 @@ record StatusText(PrintWriter out) {
         status.path("unavailable_partitions"),
         status.path("degraded_partitions"),
         status.path("moving_partitions"));
+    out.printf(
+        "versions    %s; feature level %s%n", formatVersions(status), status.path("feature_level"));
     JsonNode managers = status.path("manager_details");
     out.printf(
         "managers    %s%n",
@@ -51,6 +56,25 @@ record StatusText(PrintWriter out) {
     if (!status.path("gateways").isEmpty()) {
       out.printf("gateways    %s%n", formatServers(status.path("gateways"), "up"));
     }
+  }
+
+  /** Counts the servers of each version, and names them if they are few. */
+  private static String formatVersions(JsonNode status) {
+    Map<String, List<String>> serversByVersion = new TreeMap<>();
+    for (String field : List.of("nodes", "manager_details", "gateways")) {
+      for (JsonNode server : status.path(field)) {
+        serversByVersion
+            .computeIfAbsent(server.path("version").asText("unknown"), _ -> new ArrayList<>())
+            .add(server.path(server.has("name") ? "name" : "address").asText());
+      }
+    }
+    return serversByVersion.entrySet().stream()
+        .map(
+            entry ->
+                entry.getValue().size() <= MAX_PRINTED_SERVERS && serversByVersion.size() > 1
+                    ? "%s on %s".formatted(entry.getKey(), String.join(" and ", entry.getValue()))
+                    : "%s on %d servers".formatted(entry.getKey(), entry.getValue().size()))
+        .collect(Collectors.joining(", "));
   }
 
   private static String formatServers(JsonNode servers, String ordinaryState) {

@@ -6,6 +6,7 @@ import io.tenure.cli.common.Libc;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.core.manager.link.NodeRejectedException;
 import io.tenure.http.server.HttpServer;
+import io.tenure.runtime.Release;
 import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.ServerProcess;
@@ -40,6 +41,7 @@ final class ForegroundServer {
       Libc.ignoreSignal(Libc.SIGINT);
       Libc.ignoreSignal(Libc.SIGHUP);
     }
+    LOG.info("Running Tenure {}", Release.VERSION);
     AtomicReference<Optional<HttpServer>> http = new AtomicReference<>(Optional.empty());
     Runtime.getRuntime()
         .addShutdownHook(

@@ -12,6 +12,7 @@ import io.tenure.protocol.map.NodeInfo;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
+import io.tenure.runtime.Release;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -79,6 +80,7 @@ public final class Gateway {
         () ->
             GatewayReport.newBuilder()
                 .setAddress(address)
+                .setVersion(Release.VERSION)
                 .setSecurity(securitySupplier.get())
                 .setClientCount(measureUsage().clientCount())
                 .build());

@@ -70,6 +70,7 @@ final class MetricList {
     addGauge("nodes", upCount, "state", "up");
     addGauge("nodes", nodes.size() - upCount, "state", "down");
     addGauge("partitions_moving", health.countMoves());
+    addGauge("feature_level", health.getMap().getMode().featureLevel());
     addGauge("map_version", health.getMap().getVersion());
   }
 

@@ -15,6 +15,7 @@ import io.tenure.http.server.ApiException;
 import io.tenure.http.server.HttpServer;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Route;
+import io.tenure.runtime.Release;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.transport.NettyEventLoop;
@@ -147,6 +148,7 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
 
   private MetricSnapshots collectMetrics() {
     MetricList metrics = new MetricList();
+    metrics.addFlag("release", true, "version", Release.VERSION);
     metrics.addFlag("ready", findReadinessError() == null);
     if (dataDirectory != null) {
       File fullest = NodeProcess.findFullestDirectory(dataDirectory);

@@ -12,13 +12,16 @@ import io.tenure.core.manager.health.NodeHealth;
 import io.tenure.core.manager.health.Problem;
 import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.http.server.Json;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.NodeInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a cluster's health, which {@code tenure status} and the status page render. */
 public final class StatusJson {
@@ -34,12 +37,14 @@ public final class StatusJson {
   public static ObjectNode toJson(UUID clusterId, ClusterHealth health, HealthReport report) {
     ManagerStatus status =
         Objects.requireNonNullElse(health.findManagerStatus(), ManagerStatus.getDefaultInstance());
+    ClusterMode mode = health.getMap().getMode();
     ObjectNode json =
         Json.createObject()
             .put("health", formatConstant(report.getState()))
             .put("safe_to_restart", report.isSafeToRestart())
             .put("cluster_id", clusterId.toString())
             .put("map_version", health.getMap().getVersion())
+            .put("feature_level", mode.featureLevel())
             .put("partitions", health.getMap().getPartitionCount())
             .put("unavailable_partitions", report.countPartitions(HealthState.UNAVAILABLE))
             .put("degraded_partitions", report.countPartitions(HealthState.DEGRADED))
@@ -49,18 +54,24 @@ public final class StatusJson {
                 health.findManagerStatus() == null ? null : status.getLeaderAddress());
     status.getMemberAddressesList().forEach(json.putArray("managers")::add);
     json.putArray("manager_details")
-        .addAll(health.computeManagerHealth().stream().map(StatusJson::toJson).toList());
+        .addAll(
+            health.computeManagerHealth().stream()
+                .map(manager -> toJson(manager, status))
+                .toList());
     json.putArray("nodes")
         .addAll(
             health.computeNodeHealth().stream()
                 .sorted(Comparator.comparing(entry -> entry.node().name(), NAME_ORDER))
-                .map(StatusJson::toJson)
+                .map(entry -> toJson(entry, status))
                 .toList());
     json.putArray("problems").addAll(report.problems().stream().map(StatusJson::toJson).toList());
     json.putArray("failovers")
         .addAll(status.getFailoversList().reversed().stream().map(StatusJson::toJson).toList());
     ArrayNode warnings = json.putArray("warnings");
-    if (health.getMap().getMode().isRestoring()) {
+    if (mode.featureLevel() == ClusterMode.PREVIOUS_FEATURE_LEVEL) {
+      warnings.add("once every server runs this release, run 'tenure upgrade finalize'");
+    }
+    if (mode.isRestoring()) {
       warnings.add("the cluster serves no application until 'tenure restore' has completed");
     }
     addGateways(status.getGatewaysList(), json.putArray("gateways"), warnings);
@@ -78,6 +89,7 @@ public final class StatusJson {
       rows.addObject()
           .put("address", address)
           .put("state", silent ? "down" : "up")
+          .put("version", toNullable(gateway.getReport().getVersion()))
           .put("clients", silent ? 0 : gateway.getReport().getClientCount());
       if (silent) {
         warnings.add(
@@ -87,13 +99,14 @@ public final class StatusJson {
     }
   }
 
-  private static ObjectNode toJson(ManagerHealth manager) {
+  private static ObjectNode toJson(ManagerHealth manager, ManagerStatus status) {
     return Json.createObject()
         .put("address", manager.address())
-        .put("state", formatConstant(manager.state()));
+        .put("state", formatConstant(manager.state()))
+        .put("version", findVersion(status, ManagerHealth.formatName(manager.address())));
   }
 
-  private static ObjectNode toJson(NodeHealth entry) {
+  private static ObjectNode toJson(NodeHealth entry, ManagerStatus status) {
     NodeInfo node = entry.node();
     return Json.createObject()
         .put("name", node.name())
@@ -102,9 +115,22 @@ public final class StatusJson {
         .put("zone", node.zone())
         .put("state", formatConstant(entry.state()))
         .put("lifecycle", formatConstant(node.lifecycle()))
+        .put("version", findVersion(status, node.name()))
         .put("incarnation", node.incarnation())
         .put("replicas", entry.replicaCount())
         .put("primaries", entry.primaryCount());
+  }
+
+  /** Returns null for a server that does not report to the leader, or that runs 0.2.0. */
+  private static @Nullable String findVersion(ManagerStatus status, String serverName) {
+    return toNullable(
+        status
+            .getReportsByServerOrDefault(serverName, ServerReport.getDefaultInstance())
+            .getVersion());
+  }
+
+  private static @Nullable String toNullable(String text) {
+    return text.isEmpty() ? null : text;
   }
 
   private static ObjectNode toJson(Problem problem) {

@@ -4,6 +4,7 @@ import io.tenure.core.manager.leader.ManagerService;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.Network;
+import io.tenure.runtime.Release;
 import io.tenure.server.raft.RaftManager;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
@@ -101,6 +102,7 @@ public final class ManagerProcess extends ServerProcess {
     }
     ServerReport report =
         ServerReport.newBuilder()
+            .setVersion(Release.VERSION)
             .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
             .build();
     runtime.awaitAny(

@@ -13,6 +13,7 @@ import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Network;
+import io.tenure.runtime.Release;
 import io.tenure.server.process.ReadFailureRecovery.Action;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
@@ -253,6 +254,7 @@ public final class NodeProcess extends ServerProcess {
     ServerSecurity security = findSecurity();
     report =
         ServerReport.newBuilder()
+            .setVersion(Release.VERSION)
             .setRevocations(
                 security == null ? Revocations.getDefaultInstance() : security.getRevocations())
             .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))

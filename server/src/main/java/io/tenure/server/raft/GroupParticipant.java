@@ -187,6 +187,7 @@ final class GroupParticipant implements RaftReplica.Listener {
                         .setAccessFileHash(report.getAccessFileHash())
                         .setError(report.getSecurityError()))
                 .putAllSettings(report.getSettingsMap())
+                .setVersion(report.getVersion())
                 .setVoting(report.getPhase() == Phase.CURRENT && voters.contains(entry.member()))
                 .build());
       }
@@ -632,6 +633,7 @@ final class GroupParticipant implements RaftReplica.Listener {
             .setAccessFileHash(reportSupplier.get().getSecurity().getAccessFileHash())
             .setSecurityError(reportSupplier.get().getSecurity().getError())
             .putAllSettings(reportSupplier.get().getSettingsMap())
+            .setVersion(reportSupplier.get().getVersion())
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm())
             .addAllLostMembers(recovery == null ? List.of() : recovery.getLostMembers());
     if (store != null && !closed) {
