@@ -11,13 +11,17 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of Linux's C library that the JDK does not offer. Each character of a command or an
@@ -27,6 +31,7 @@ public final class Libc {
   public static final int SIGHUP = 1;
   public static final int SIGINT = 2;
   public static final int SIGQUIT = 3;
+  public static final int SIGCHLD = 17;
   public static final int SIGCONT = 18;
   public static final int SIGSTOP = 19;
 
@@ -45,8 +50,15 @@ public final class Libc {
   private static final int SIG_DFL = 0;
   private static final int SIG_IGN = 1;
   private static final int SIGNAL_SET_BYTES = 128;
+  private static final int WALL = 0x40000000;
+  private static final int WNOHANG = 1;
+  private static final int MAX_ARGUMENT_COUNT = 6;
+  private static final Map<String, MethodHandle> FUNCTIONS = new ConcurrentHashMap<>();
 
   public record Pipe(int readDescriptor, int writeDescriptor) {}
+
+  /** A result of {@code waitpid}. */
+  public record WaitStatus(int pid, int status) {}
 
   private Libc() {}
 
@@ -66,6 +78,26 @@ public final class Libc {
       MemorySegment status = arena.allocate(JAVA_INT);
       return call("waitpid", pid, status.address(), 0) == pid && status.get(JAVA_INT, 0) == 0;
     }
+  }
+
+  /** Waits for a change of any child or tracee. Returns null if there is no such process. */
+  public static @Nullable WaitStatus waitForEvent() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(JAVA_INT);
+      int pid;
+      do {
+        pid = call("waitpid", -1, status.address(), WALL);
+        if (pid < 0) { // Only a call that blocks can be interrupted.
+          pid = call("waitpid", -1, status.address(), WALL | WNOHANG);
+        }
+      } while (pid == 0);
+      return pid < 0 ? null : new WaitStatus(pid, status.get(JAVA_INT, 0));
+    }
+  }
+
+  /** Calls {@code ptrace}. It does nothing if it is refused, or if the process was killed. */
+  public static void traceProcess(int request, long pid, int data) {
+    call("ptrace", request, pid, 0, data);
   }
 
   /** Returns the session of the process {@code pid}, or -1 if it does not exist. */
@@ -165,9 +197,13 @@ public final class Libc {
     call("signal", signal, SIG_IGN);
   }
 
+  public static void resetSignal(int signal) {
+    call("signal", signal, SIG_DFL);
+  }
+
   /** Ends this process by {@code signal}, without shutdown hooks. */
   public static void exitBySignal(int signal) {
-    call("signal", signal, SIG_DFL);
+    resetSignal(signal);
     call("raise", signal);
   }
 
@@ -236,19 +272,24 @@ public final class Libc {
    * Calls a function whose arguments are integers or addresses, which 64-bit Linux passes alike.
    */
   private static int call(String name, long... arguments) {
-    Linker linker = Linker.nativeLinker();
-    MemoryLayout[] layouts =
-        Collections.nCopies(arguments.length, JAVA_LONG).toArray(MemoryLayout[]::new);
     try {
       return (int)
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow(name),
-                  FunctionDescriptor.of(JAVA_INT, layouts))
-              .asSpreader(long[].class, arguments.length)
-              .invokeExact(arguments);
+          FUNCTIONS
+              .computeIfAbsent(name, Libc::linkFunction)
+              .invokeExact(Arrays.copyOf(arguments, MAX_ARGUMENT_COUNT));
     } catch (Throwable exception) {
       throw new IllegalStateException("cannot call " + name, exception);
     }
+  }
+
+  /** A function ignores the registers of surplus arguments, so all share one signature. */
+  private static MethodHandle linkFunction(String name) {
+    Linker linker = Linker.nativeLinker();
+    MemoryLayout[] layouts =
+        Collections.nCopies(MAX_ARGUMENT_COUNT, JAVA_LONG).toArray(MemoryLayout[]::new);
+    return linker
+        .downcallHandle(
+            linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, layouts))
+        .asSpreader(long[].class, MAX_ARGUMENT_COUNT);
   }
 }

@@ -34,7 +34,7 @@ final class CommandSink implements ChangeSink {
     requestPipe = Libc.createPipe();
     watchdog =
         new Watchdog(
-            "batch-runner.bash",
+            SubreaperLauncher.Runner.BATCH,
             requestPipe.readDescriptor(),
             Map.of("tenure_command", command),
             List.of(requestPipe.readDescriptor()),

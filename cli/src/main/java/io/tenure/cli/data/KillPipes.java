@@ -27,11 +27,12 @@ final class KillPipes implements AutoCloseable {
   /** The watchdog can only inherit pipes, so their number is fixed at its start. */
   private static final int DESCENDANT_PIPE_COUNT = 64;
 
+  private static final int FIXED_PIPE_COUNT = 3;
   private static final int MAX_LISTING_COUNT = 10;
 
   private final long ownPid = ProcessHandle.current().pid();
 
-  /** The first is the command's, and the second that of this process's own group. */
+  /** The first are those of the command, this process's own group and the runner. */
   private final List<Libc.Pipe> pipes = new ArrayList<>();
 
   private final Deque<Libc.Pipe> freePipes = new ArrayDeque<>();
@@ -41,11 +42,11 @@ final class KillPipes implements AutoCloseable {
   KillPipes() throws IOException {
     // Most of a low limit stays available to the JVM.
     long pipeCount = Math.min(DESCENDANT_PIPE_COUNT, Libc.countFreeDescriptors() / 8);
-    for (int index = 0; index < pipeCount + 2; index++) {
+    for (int index = 0; index < pipeCount + FIXED_PIPE_COUNT; index++) {
       pipes.add(Libc.createPipe());
       Libc.minimizeCapacity(pipes.getLast());
     }
-    freePipes.addAll(pipes.subList(2, pipes.size()));
+    freePipes.addAll(pipes.subList(FIXED_PIPE_COUNT, pipes.size()));
   }
 
   List<Integer> listDescriptors() {
@@ -58,6 +59,13 @@ final class KillPipes implements AutoCloseable {
   synchronized void setCommandTarget(int target) {
     if (!closed) {
       Libc.killOnLastClose(pipes.getFirst(), target);
+    }
+  }
+
+  /** Targets the runner, whose death kills every process that it traces. */
+  synchronized void setRunnerTarget(int pid) {
+    if (!closed) {
+      Libc.killOnLastClose(pipes.get(2), pid);
     }
   }
 

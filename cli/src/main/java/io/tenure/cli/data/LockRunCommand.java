@@ -20,6 +20,7 @@ import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -37,6 +38,14 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
   String name;
 
   @Mixin AcquireArguments acquisition;
+
+  /** Tracing costs a debugger and, unless as root, sudo. See journal/lock-run.md. */
+  @Option(
+      names = "--no-trace",
+      description =
+          "Do not trace the command, so that it can use sudo or a debugger. A descendant may then"
+              + " outlive the lock.")
+  boolean untraced;
 
   @Parameters(
       index = "1..*",
@@ -118,7 +127,8 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
             command.size(),
             Map.of("TENURE_LOCK", name, "TENURE_ENDPOINTS", arguments.getEndpoints()),
             listCallerDescriptors(),
-            gracePeriod);
+            gracePeriod,
+            !untraced);
     return supervisedProcess;
   }
 

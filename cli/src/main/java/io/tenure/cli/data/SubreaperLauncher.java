@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.Libc;
+import io.tenure.cli.local.JavaCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,12 +13,22 @@ import java.util.List;
  * and replaces itself with the watchdog in a session of its own.
  */
 public final class SubreaperLauncher {
+  enum Runner {
+    /** {@code batch-runner.bash}. */
+    BATCH,
+
+    /** A {@link CommandRunner} that traces its command. */
+    TRACED_COMMAND,
+
+    UNTRACED_COMMAND
+  }
+
   private SubreaperLauncher() {}
 
   /**
-   * Takes the runner's script and its last two arguments, the grace period in centiseconds, the
-   * number of the kill pipes' descriptors, and then descriptors: the control pipe, the status pipe,
-   * the kill pipes, and those that the runner inherits.
+   * Takes the {@link Runner}, the client's pid, the runner's own argument, the grace period in
+   * centiseconds, the number of the kill pipes' descriptors, and then descriptors: the control
+   * pipe, the status pipe, the kill pipes, and those that the runner inherits.
    */
   public static void main(String[] arguments) throws IOException {
     List<Integer> descriptors = Arrays.stream(arguments).skip(5).map(Integer::valueOf).toList();
@@ -28,17 +39,20 @@ public final class SubreaperLauncher {
     Libc.unblockSignals();
     Libc.Pipe startPipe = Libc.createPipe();
 
+    List<Integer> callerDescriptors = descriptors.subList(killPipesEndIndex, descriptors.size());
     List<Integer> runnerDescriptors =
         new ArrayList<>(List.of(startPipe.readDescriptor(), statusDescriptor));
-    runnerDescriptors.addAll(descriptors.subList(killPipesEndIndex, descriptors.size()));
+    runnerDescriptors.addAll(callerDescriptors);
     Libc.setInheritedDescriptors(runnerDescriptors);
     Libc.spawnProcess(
-        createShellCommand(
-            Scripts.readScript("environment.bash") + Scripts.readScript(arguments[0]),
-            Integer.toString(startPipe.readDescriptor()),
-            Integer.toString(statusDescriptor),
-            arguments[1],
-            arguments[2]),
+        createRunnerCommand(
+            Runner.valueOf(arguments[0]),
+            List.of(
+                Integer.toString(startPipe.readDescriptor()),
+                Integer.toString(statusDescriptor),
+                arguments[1],
+                arguments[2]),
+            callerDescriptors),
         ByteStrings.readEnvironment());
 
     Libc.createSession();
@@ -47,18 +61,40 @@ public final class SubreaperLauncher {
     watchdogDescriptors.addAll(descriptors.subList(2, killPipesEndIndex));
     Libc.setInheritedDescriptors(watchdogDescriptors);
     Libc.execute(
-        createShellCommand(
-            Scripts.readScript("watchdog.bash"),
-            Integer.toString(controlDescriptor),
-            Integer.toString(startPipe.writeDescriptor()),
-            arguments[3]),
+        Scripts.createCommand(
+            List.of("watchdog.bash"),
+            List.of(
+                Integer.toString(controlDescriptor),
+                Integer.toString(startPipe.writeDescriptor()),
+                arguments[3])),
         ByteStrings.readEnvironment().stream().filter(entry -> entry.startsWith("PATH=")).toList());
   }
 
-  private static List<String> createShellCommand(String script, String... arguments) {
-    // With -p, bash ignores BASH_ENV and exported functions.
-    List<String> command = new ArrayList<>(List.of("bash", "-p", "-c", script, "tenure"));
-    command.addAll(List.of(arguments));
-    return command;
+  private static List<String> createRunnerCommand(
+      Runner runner, List<String> arguments, List<Integer> callerDescriptors) throws IOException {
+    if (runner == Runner.BATCH) {
+      return Scripts.createCommand(List.of("environment.bash", "batch-runner.bash"), arguments);
+    }
+    List<Object> allArguments = new ArrayList<>(arguments);
+    allArguments.add(runner == Runner.TRACED_COMMAND);
+    allArguments.addAll(callerDescriptors);
+    return createJavaCommand(CommandRunner.class, allArguments);
+  }
+
+  /** Returns the command of a small JVM, encoded for {@link Libc#spawnProcess}. */
+  static List<String> createJavaCommand(Class<?> mainClass, List<?> arguments) {
+    return JavaCommand.createCommand(
+            List.of(
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-MaxFDLimit",
+                "-Xmx32m",
+                "-cp",
+                System.getProperty("java.class.path")),
+            mainClass.getName(),
+            arguments.stream().map(String::valueOf).toList())
+        .stream()
+        .map(ByteStrings::encodeText)
+        .toList();
   }
 }

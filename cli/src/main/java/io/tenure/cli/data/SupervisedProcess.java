@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A command that ends, with all its descendants, by a deadline that the caller keeps extending.
  *
- * <p>Its parent is a runner, which reports its pid and exit code. The runner's parent is a {@link
- * Watchdog}, which enforces the deadline also when this JVM is killed or paused.
+ * <p>Its parent is a {@link CommandRunner}, which reports its pid and exit code. The runner's
+ * parent is a {@link Watchdog}, which enforces the deadline also when this JVM is killed or paused.
  */
 final class SupervisedProcess implements AutoCloseable {
   private final Duration gracePeriod;
@@ -35,16 +35,26 @@ final class SupervisedProcess implements AutoCloseable {
    *
    * @param commandLength how many of this process's last arguments are the command
    * @param descriptors what the command inherits beside the standard three
+   * @param traced whether a {@link ProcessTracer} follows the descendants
    */
   SupervisedProcess(
       int commandLength,
       Map<String, String> variables,
       List<Integer> descriptors,
-      Duration gracePeriod)
+      Duration gracePeriod,
+      boolean traced)
       throws IOException {
     this.gracePeriod = gracePeriod;
     boolean isAloneInSession = KillPipes.isAloneInSession();
-    watchdog = new Watchdog("runner.bash", commandLength, variables, descriptors, gracePeriod);
+    watchdog =
+        new Watchdog(
+            traced
+                ? SubreaperLauncher.Runner.TRACED_COMMAND
+                : SubreaperLauncher.Runner.UNTRACED_COMMAND,
+            commandLength,
+            variables,
+            descriptors,
+            gracePeriod);
     if (isAloneInSession) {
       watchdog.targetOwnGroup();
     }
@@ -54,6 +64,7 @@ final class SupervisedProcess implements AutoCloseable {
 
   private void readStatus() {
     try {
+      watchdog.setRunnerTarget(watchdog.readStatus());
       commandPid.complete(watchdog.readStatus());
       exitCode.complete(watchdog.readStatus());
     } catch (IOException _) {

@@ -2,7 +2,6 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.common.ByteStrings;
 import io.tenure.cli.common.Libc;
-import io.tenure.cli.local.JavaCommand;
 import io.tenure.storage.disk.FileStatus;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -60,13 +59,13 @@ final class Watchdog {
   private boolean closed;
 
   /**
-   * @param runnerScript takes the start and status descriptors, this process's pid and {@code
+   * @param runner takes the start and status descriptors, this process's pid and {@code
    *     runnerArgument}
    * @param descriptors what the runner inherits beside the standard three
    * @param gracePeriod the time from SIGTERM to SIGKILL
    */
   Watchdog(
-      String runnerScript,
+      SubreaperLauncher.Runner runner,
       int runnerArgument,
       Map<String, String> variables,
       List<Integer> descriptors,
@@ -90,30 +89,19 @@ final class Watchdog {
             .flatMap(List::stream)
             .toList();
     List<String> launcherCommand =
-        JavaCommand.createCommand(
-            List.of(
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-MaxFDLimit",
-                "-Xmx32m",
-                "-cp",
-                System.getProperty("java.class.path")),
-            SubreaperLauncher.class.getName(),
+        SubreaperLauncher.createJavaCommand(
+            SubreaperLauncher.class,
             Stream.concat(
-                    Stream.of(
-                        runnerScript,
+                    Stream.<Object>of(
+                        runner,
                         ProcessHandle.current().pid(),
                         runnerArgument,
                         gracePeriod.toMillis() / 10,
                         killPipes.listDescriptors().size()),
                     inheritedDescriptors.stream())
-                .map(String::valueOf)
                 .toList());
     Libc.setInheritedDescriptors(inheritedDescriptors);
-    long pid =
-        Libc.spawnProcess(
-            launcherCommand.stream().map(ByteStrings::encodeText).toList(),
-            createEnvironment(variables));
+    long pid = Libc.spawnProcess(launcherCommand, createEnvironment(variables));
     process = ProcessHandle.of(pid).orElseThrow();
     exit = process.onExit();
     pipeEnds.forEach(Libc::closeDescriptor);
@@ -175,6 +163,11 @@ final class Watchdog {
    */
   void setKillTarget(int target) {
     killPipes.setCommandTarget(target);
+  }
+
+  /** See {@link KillPipes#setRunnerTarget}. */
+  void setRunnerTarget(int pid) {
+    killPipes.setRunnerTarget(pid);
   }
 
   /** See {@link KillPipes#targetOwnGroup}. */

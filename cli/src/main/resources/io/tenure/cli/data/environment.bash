@@ -1,4 +1,4 @@
-# Precedes each runner's script.
+# Precedes each script that starts a user's command.
 
 # Exports each variable tenure_saved_NAME as NAME. An empty LC_ALL was not set.
 tenure_restore_environment() {

@@ -19,12 +19,6 @@ compute_timeout() {
   ((remaining > 0))
 }
 
-# Sets tenure_deadline from the next control line, or fails and keeps it. Takes options of `read`.
-read_deadline() {
-  local line
-  read -r "$@" line && tenure_deadline=$line
-}
-
 # Appends the descendants of process $1 to tenure_pids.
 find_descendants() {
   local file pid children
@@ -49,13 +43,24 @@ signal_descendants() {
 
 # Starts the command once there is a future deadline, and returns when the last one has passed.
 supervise_command() {
+  local line is_complete=true
   tenure_deadline=0
   read -r tenure_variables || return
   until compute_timeout; do
-    read_deadline || return
+    read -r line || return
+    tenure_deadline=$line
   done
   echo "$tenure_variables" >&"$tenure_start"
-  while compute_timeout && read_deadline -t "$tenure_timeout"; do :; done
+  while compute_timeout; do
+    if read -r -t "$tenure_timeout" line; then
+      ! $is_complete || tenure_deadline=$line
+      is_complete=true
+    else
+      (($? > 128)) || return
+      # A step of the wall clock ends `read` early, possibly within a line. The client repeats its deadline.
+      is_complete=false
+    fi
+  done
 }
 
 trap '' HUP INT QUIT TERM USR1 USR2 PIPE # This process must not end before its descendants.

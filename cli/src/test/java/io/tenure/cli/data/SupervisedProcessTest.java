@@ -22,7 +22,8 @@ class SupervisedProcessTest {
 
     public static void main(String[] arguments) throws Exception {
       try (SupervisedProcess process =
-          new SupervisedProcess(2, Map.of(), List.of(), Duration.ofSeconds(1))) {
+          new SupervisedProcess(
+              2, Map.of(), List.of(), Duration.ofSeconds(1), /* traced= */ true)) {
         process.startCommand(Map.of("TOKEN", 1L));
         process.setDeadline(System.nanoTime() + Duration.parse(arguments[0]).toNanos());
         process.waitForExit(Duration.parse(arguments[1]));
@@ -36,7 +37,8 @@ class SupervisedProcessTest {
 
     public static void main(String[] arguments) throws Exception {
       Duration hour = Duration.ofHours(1);
-      try (SupervisedProcess process = new SupervisedProcess(3, Map.of(), List.of(), hour)) {
+      try (SupervisedProcess process =
+          new SupervisedProcess(3, Map.of(), List.of(), hour, /* traced= */ true)) {
         process.startCommand(Map.of("TOKEN", 1L));
         process.setDeadline(System.nanoTime() + hour.toNanos());
         var _ = System.in.read();

@@ -73,6 +73,17 @@ class WatchdogTest {
     assertThat(watchdog.waitFor(TIMEOUT)).isTrue();
   }
 
+  /** The test's clock stands still, so the timeout of {@code read} is early, as after a step. */
+  @Test
+  void keepsCommandIfReadTimesOutBeforeDeadline() throws Exception {
+    watchdog.outputWriter().append("100001\n30").flush();
+    assertThat(watchdog.waitFor(Duration.ofMillis(500))).isFalse();
+    watchdog.outputWriter().append("0000\n").flush();
+    sendDeadline(3_000);
+    assertThat(watchdog.waitFor(Duration.ofMillis(500))).isFalse();
+    assertThat(watchdog.inputReader().ready()).as("the command got SIGTERM").isFalse();
+  }
+
   private void sendDeadline(long seconds) throws IOException {
     watchdog.outputWriter().append(seconds + "00\n").flush();
   }

@@ -172,17 +172,24 @@ class ScriptCommandsTest {
   }
 
   /** The paused client cannot list the child. */
-  @Test
-  void endsLateChildInItsOwnSessionWhenEverySupervisorIsKilled() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "setsid,own-session --no-trace,env",
+    "env,shared-group,env",
+    "env,detached,setsid -f"
+  })
+  void endsLateChildWhenEverySupervisorIsKilled(
+      String clientLauncher, String arguments, String childLauncher) throws Exception {
     ProcessBuilder builder =
         commands.createCommand(
-            "lock run session --ttl 1h -- sh -c",
+            "lock run %s --ttl 1h -- sh -c".formatted(arguments),
             """
             cut -d ' ' -f 4 /proc/$PPID/stat; read line
-            sh -c 'echo started; exec sleep 150'; true
-            """);
+            %s sh -c 'echo started; exec sleep 150'; sleep 150
+            """
+                .formatted(childLauncher));
     // The pipe to cat outlives the client, and closes when the child has exited.
-    builder.command().addAll(0, List.of("sh", "-c", "setsid \"$@\" | cat", "sh"));
+    builder.command().addAll(0, List.of("sh", "-c", clientLauncher + " \"$@\" | cat", "sh"));
     Process run = commands.startProcess(builder);
     long watchdogPid = Long.parseLong(run.inputReader().readLine());
     long clientPid = ProcessHandle.of(watchdogPid).orElseThrow().parent().orElseThrow().pid();
@@ -314,6 +321,45 @@ class ScriptCommandsTest {
     assertThat(Files.readAllLines(output))
         .filteredOn(line -> line.contains(name))
         .containsExactly(name + "=" + value);
+  }
+
+  @Test
+  void readsNoStartUpFileOfBash() throws Exception {
+    Files.writeString(directory.resolve(".bashrc"), "export TARGET=staging; echo welcome\n");
+    Process run =
+        commands.startCommand(
+            Map.of(
+                "HOME",
+                directory.toString(),
+                "SSH_CLIENT",
+                "127.0.0.1 1 22",
+                "SHLVL",
+                "0",
+                "TARGET",
+                "production"),
+            "lock run bashrc -- printenv TARGET");
+    assertThat(run.inputReader().lines()).containsExactly("production");
+  }
+
+  @Test
+  void stopsAndContinuesTracedCommand() throws Exception {
+    Process run =
+        commands.startCommand("lock run stopped -- sh -c", "echo $$; kill -STOP $$; exit 9");
+    long commandPid = Long.parseLong(run.inputReader().readLine());
+    Path status = Path.of("/proc/%d/status".formatted(commandPid));
+    waitUntil(() -> Files.readString(status).contains("stop"));
+    assertThat(run.waitFor(Duration.ofMillis(500))).isFalse();
+
+    sendSignal("CONT", commandPid);
+    assertThat(run.waitFor()).isEqualTo(9);
+  }
+
+  @Test
+  void leavesCommandUntracedOnRequest() throws Exception {
+    assertThat(
+            commands.runCommand(
+                0, "lock run untraced --no-trace -- grep TracerPid /proc/self/status"))
+        .matches("TracerPid:\\s0");
   }
 
   @Test
