@@ -17,6 +17,7 @@ final class CheckReport {
   private long violationCount;
   private boolean timedOut;
   private String firstViolation = "";
+  private String note = "";
   private List<String> evidence = List.of();
 
   CheckReport(long originNanos, BooleanSupplier timeoutCondition) {
@@ -26,6 +27,11 @@ final class CheckReport {
 
   void addChecked(long count) {
     checkedCount += count;
+  }
+
+  /** Adds {@code text} to the summary of a promise that held. */
+  void setNote(String text) {
+    note = "; " + text;
   }
 
   /** Null elements of {@code events} are ignored. */
@@ -55,7 +61,7 @@ final class CheckReport {
     String checked = String.format(Locale.ROOT, "%,d %s", checkedCount, checker.unit);
     String summary =
         switch (verdict) {
-          case HELD -> checked;
+          case HELD -> checked + note;
           case VIOLATED -> firstViolation;
           case NOT_TESTED -> timedOut ? "timed out after " + checked : "no " + checker.unit;
         };
