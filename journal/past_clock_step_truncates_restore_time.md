@@ -18,4 +18,6 @@ as after a suspended machine, or after 10 minutes without any change. The follow
 **What remains**, by reading. The wrong time is still recorded if the clock is ahead when the backup or a needed snapshot starts, for over 10 minutes on an idle cluster, or together with a primary's.
 A clock that is behind dates changes too early, so a restore to a time can have later writes.
 
-**Test.** `BackupClockTest`. Both of the tester's scripts failed on real processes before the fix, and pass with it.
+`BackupClock` has since been [replaced by the primaries' clocks](backward_clock_step_restores_later_writes.md).
+
+**Test.** Both of the tester's scripts failed on real processes before the fix, and pass with it.

@@ -19,3 +19,17 @@ A Tenure lock in the same partition was refused for an hour.
 **Cost.** No ShedLock task starts for an hour after a recovery without `--holders-stopped`. The condition is new on the wire, so nodes must be upgraded before the provider.
 
 **Test.** `ShedLockTest.refusesALockThatAForcedRecoveryMayHaveLostForItsWholePeriod`, with a period of 62 minutes.
+
+## Why the condition remains
+
+Take two runs with the same backup, or the same surviving replica. In one, no task holds the lock. In the other, a task took it after that state for a period P, and cannot reach the cluster. ShedLock has no way to stop a task, so it relies on the lock until P ends.
+The new cluster sees the same in both runs, and so grants the lock after the same wait W. Any P above W overlaps. So only a bound on P, or an endless W, excludes it.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the longest period in the managers or the backup | The long period can be the first one, and follow the backup |
+| The provider recreates its lost key within the hour | It needs a path to the cluster, and a restored cluster refuses the old client. It shortens the odds and adds a timer to each lock |
+| Wait until an operator confirms | No task would run again without a further command, also in the usual case of one period per name, which is safe today. An operator who can confirm has `--holders-stopped` |
+| Refuse periods above an hour | Breaks every nightly job, for a case that needs two periods under one name |
+
+The limit is in `docs/limits.md`.

@@ -22,7 +22,7 @@ A model tester then found that a reader of `put` and `history_gap` was accepted 
 ## Review
 
 A model reviewed the argument. It holds: the state has no row for a removed key, so delivering the removal needs a tombstone of every key for ever, or the reader's keys in its cursor. A tombstone with a lifetime is only a longer retention.
-The script is back in `verification/known-issues`, because the removal itself is still not delivered.
+The reader opts into this, so it is a limit in `docs/limits.md`, and no known issue.
 
 The manual's repair was wrong, though. It said to look up each key of the copy at a gap, and to drop those that the store lacks. That leaves a wrong copy, without a sign, if a recovery has lost a change that the copy had applied:
 

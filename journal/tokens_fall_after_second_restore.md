@@ -21,3 +21,11 @@ I first kept a forced recovery's margin of 2^24 above the highest reported index
 still failed. The limit index already bounds what such a cluster has issued, so it needs no margin.
 
 **Test.** `ManifestTest.refusesAClockThatIsFarBehindTheBackup`, `GroupClientTest.outvotesOneWrongWallClock`, `RecoveryBaseIndexTest` and `RestoredClusterIndexTest`, whose bound lost its allowance of a minute.
+
+## A lead that the backup does not show
+
+A cluster's indexes can be ahead of the clock index: earlier builds skipped 2^44 at some restores, and wrong clocks can set any base. A restore of a later backup sees that lead, and starts above it. A restore of an earlier backup has only that backup and the time as inputs.
+They are the same whether or not a lead followed, and a lead can have any size, so no base that is computed from them is above every token. Only an operator who still has the later backup, or the fenced resources, knows more.
+
+A constant added to the clock index would cover the leads of earlier builds, but not those of wrong clocks. It was rejected by calculation: lease ids repeat beyond index 2^49, which is 18 years of the clock index.
+Each skip that it covers costs 204 days of those, all clusters would pay, and a tool of 0.2.0 would then restore below a cluster of this release. The limit is in `docs/limits.md`.

@@ -14,6 +14,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -79,7 +80,8 @@ public final class BackupCommand implements Callable<Integer> {
       ClusterConnector cluster = new ClusterConnector(arguments);
       cluster.fetchMap(); // A continuous backup may take its first snapshot much later.
       sendAuditEvent(cluster);
-      SnapshotWriter snapshotWriter = new SnapshotWriter(cluster, spec.commandLine().getErr());
+      SnapshotWriter snapshotWriter =
+          new SnapshotWriter(cluster, new ClusterClock(client), spec.commandLine().getErr());
       if (continuous) {
         runContinuously(client, snapshotWriter);
       } else {
@@ -122,7 +124,10 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     LagReporter reporter =
         new LagReporter(
-            spec.commandLine().getOut(), spec.commandLine().getErr(), arguments.isJson());
+            () -> Instant.ofEpochMilli(snapshotWriter.clock().estimateMillis()),
+            spec.commandLine().getOut(),
+            spec.commandLine().getErr(),
+            arguments.isJson());
     Runtime.getRuntime().addShutdownHook(new Thread(reporter::awaitCurrentTime));
     try {
       new ContinuousBackup(client, snapshotWriter, directory, snapshotInterval, retention)

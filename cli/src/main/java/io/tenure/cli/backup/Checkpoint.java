@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Describes the durable part of the log that follows a snapshot. Times are Unix milliseconds on the
- * backup's machine.
+ * {@link ClusterClock}.
  *
  * @param completeMillis the snapshot and the log hold every write acknowledged before this time
  * @param undatedMillis when the last change without a time was received, or 0. The log cannot be

@@ -41,7 +41,7 @@ final class ContinuousBackup {
   private final Duration snapshotInterval;
   private final Duration retention;
   private final PrintWriter errorWriter;
-  private final BackupClock clock = new BackupClock(System::currentTimeMillis, System::nanoTime);
+  private final ClusterClock clock;
 
   /** Oldest first. The task of a chain that is no longer followed has completed normally. */
   private final List<FollowedChain> chains = new ArrayList<>();
@@ -57,6 +57,7 @@ final class ContinuousBackup {
       Duration retention) {
     this.client = client;
     this.snapshotWriter = snapshotWriter;
+    this.clock = snapshotWriter.clock();
     this.directory = directory;
     this.lastStoredDirectory = directory;
     this.snapshotInterval = snapshotInterval;
@@ -181,7 +182,7 @@ final class ContinuousBackup {
       }
     }
     // An old chain is kept until the newest one has reached the period of retention.
-    Instant oldestTime = Instant.ofEpochMilli(clock.getMillis()).minus(retention);
+    Instant oldestTime = Instant.ofEpochMilli(clock.estimateMillis()).minus(retention);
     if (chains.size() > 1
         && chains.getFirst().task.isDone()
         && states.getFirst().getEndTime().isBefore(oldestTime)
@@ -203,7 +204,7 @@ final class ContinuousBackup {
               .getLast()
               .getStartTime()
               .plus(snapshotInterval)
-              .isBefore(Instant.ofEpochMilli(clock.getMillis()))) {
+              .isBefore(Instant.ofEpochMilli(clock.estimateMillis()))) {
         snapshot = executor.submit(this::createChain);
       }
     } else if (snapshot.isDone()) {
@@ -224,11 +225,11 @@ final class ContinuousBackup {
     Path chainDirectory = Files.createDirectory(Chain.selectNextDirectory(directory));
     FileSystemDirectory.syncDirectory(directory);
     while (true) {
-      long startMillis = System.currentTimeMillis() - 1;
       try (LogWriter log = new LogWriter(chainDirectory, List.of(), 0)) {
+        long startMillis = clock.fetchMillis() - 1;
         SnapshotWriter.Snapshot written = snapshotWriter.writeParts(client, chainDirectory);
         Checkpoint checkpoint =
-            log.saveCheckpoint(written.cursor(), startMillis, System.currentTimeMillis());
+            log.saveCheckpoint(written.cursor(), startMillis, clock.estimateMillis());
         written.manifest().writeFile(chainDirectory);
         return new Chain(chainDirectory, written.manifest(), checkpoint);
       } catch (UnavailableException | OverloadedException exception) {

@@ -4,6 +4,7 @@ import io.tenure.cli.common.JsonLines;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 
 /** Prints how far a continuous backup is behind, and lets a shutdown wait for it. */
@@ -11,6 +12,7 @@ final class LagReporter {
   private static final Duration WARNING_LAG = Duration.ofSeconds(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
+  private final InstantSource clock;
   private final PrintWriter out;
   private final PrintWriter errorWriter;
   private final boolean json;
@@ -19,14 +21,15 @@ final class LagReporter {
   private boolean behind;
   private boolean ended;
 
-  LagReporter(PrintWriter out, PrintWriter errorWriter, boolean json) {
+  LagReporter(InstantSource clock, PrintWriter out, PrintWriter errorWriter, boolean json) {
+    this.clock = clock;
     this.out = out;
     this.errorWriter = errorWriter;
     this.json = json;
   }
 
   void reportTime(Instant time) {
-    Duration lag = Duration.between(time, Instant.now());
+    Duration lag = Duration.between(time, clock.instant());
     boolean wasBehind = behind;
     behind = lag.compareTo(WARNING_LAG) > 0;
     if (setCompleteTime(time) && json) {
@@ -57,7 +60,7 @@ final class LagReporter {
 
   /** Waits until the backup has every write that was acknowledged before this call. */
   synchronized void awaitCurrentTime() {
-    Instant stopTime = Instant.now();
+    Instant stopTime = clock.instant();
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     try {
       while (!ended && completeTime.isBefore(stopTime) && System.nanoTime() - deadlineNanos < 0) {

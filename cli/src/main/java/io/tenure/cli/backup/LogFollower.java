@@ -36,21 +36,17 @@ final class LogFollower {
   /** With only one, the backup would be behind by twice the feed's delay. */
   private static final int MAX_PENDING_ENDS = 4;
 
-  private record FeedEnd(long requestMillis, CompletableFuture<FeedCursor> cursor) {
-    boolean isReachedBy(FeedCursor position) {
-      return cursor.state() == Future.State.SUCCESS && position.hasReached(cursor.resultNow());
-    }
-  }
+  private record FeedEnd(long requestMillis, FeedCursor cursor) {}
 
   private final TenureClient client;
-  private final BackupClock clock;
+  private final ClusterClock clock;
   private volatile Chain chain;
   private volatile boolean stopRequested;
 
   /** The partitions whose history the cluster no longer has. Their positions stay as they are. */
   private final Set<Integer> lostPartitions = ConcurrentHashMap.newKeySet();
 
-  LogFollower(TenureClient client, BackupClock clock, Chain chain) {
+  LogFollower(TenureClient client, ClusterClock clock, Chain chain) {
     this.client = client;
     this.clock = clock;
     this.chain = chain;
@@ -107,12 +103,13 @@ final class LogFollower {
     for (ChangeFile file : chain.listFiles(Long.MAX_VALUE)) {
       file.verifySize();
     }
+    clock.fetchMillis();
     Checkpoint start = Objects.requireNonNull(chain.checkpoint());
     try (LogWriter log = new LogWriter(chain.directory(), start.segments(), start.undatedMillis());
         FeedReader reader =
             client.openFeed(FeedOptions.from(selectFollowedCursor()).kinds(SnapshotWriter.KINDS))) {
       long completeMillis = start.completeMillis();
-      Queue<FeedEnd> ends = new ArrayDeque<>(List.of(requestEnd()));
+      Queue<CompletableFuture<FeedEnd>> ends = new ArrayDeque<>(List.of(requestEnd()));
       while (!stopRequested && !Thread.currentThread().isInterrupted()) {
         try {
           copyInterval(reader, log, completeMillis);
@@ -121,9 +118,9 @@ final class LogFollower {
           throw exception;
         }
         FeedCursor cursor = reader.cursor();
-        ends.removeIf(end -> end.cursor.isCompletedExceptionally());
-        while (!hasLostPartitions() && !ends.isEmpty() && ends.element().isReachedBy(cursor)) {
-          completeMillis = ends.remove().requestMillis;
+        ends.removeIf(CompletableFuture::isCompletedExceptionally);
+        while (!hasLostPartitions() && !ends.isEmpty() && isReached(ends.element(), cursor)) {
+          completeMillis = ends.remove().resultNow().requestMillis;
         }
         if (ends.size() < MAX_PENDING_ENDS) {
           ends.add(requestEnd());
@@ -133,22 +130,40 @@ final class LogFollower {
     }
   }
 
+  private static boolean isReached(CompletableFuture<FeedEnd> end, FeedCursor position) {
+    return end.state() == Future.State.SUCCESS && position.hasReached(end.resultNow().cursor);
+  }
+
   private void copyInterval(FeedReader reader, LogWriter log, long completeMillis)
       throws IOException {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < CHECKPOINT_INTERVAL_NANOS
         && !Thread.currentThread().isInterrupted()) {
       List<Change> changes = reader.poll(POLL_TIMEOUT).map(FeedBatch::changes).orElse(List.of());
-      changes.stream()
-          .flatMap(change -> change.time().stream())
-          .max(Instant::compareTo)
-          .ifPresent(time -> clock.recordPrimaryTime(time.toEpochMilli()));
-      long receivedMillis = clock.getMillis();
+      long receivedMillis = selectReceivedMillis(changes);
       for (Change change : changes) {
         log.appendChange(
             TimedChange.fromChange(change, completeMillis, receivedMillis),
             change.time().isPresent());
       }
+    }
+  }
+
+  /** Returns a time of the cluster that none of {@code changes} follows by more than the skew. */
+  private long selectReceivedMillis(List<Change> changes) {
+    long lastMillis = clock.getLastMillis();
+    Instant limit = Instant.ofEpochMilli(lastMillis + TimedChange.MAX_CLOCK_SKEW_MILLIS);
+    if (changes.stream().allMatch(change -> change.time().filter(limit::isAfter).isPresent())) {
+      return lastMillis;
+    }
+    try {
+      return clock.fetchMillis();
+    } catch (TenureException _) {
+      // The reader has passed the changes, so they must be written.
+      return changes.stream()
+          .flatMap(change -> change.time().stream())
+          .mapToLong(Instant::toEpochMilli)
+          .reduce(clock.estimateMillis(), Math::max);
     }
   }
 
@@ -162,20 +177,22 @@ final class LogFollower {
         new Chain(
             chain.directory(),
             chain.manifest(),
-            log.saveCheckpoint(fullCursor, completeMillis, System.currentTimeMillis()));
+            log.saveCheckpoint(fullCursor, completeMillis, clock.estimateMillis()));
   }
 
-  private FeedEnd requestEnd() {
-    // A write of the current millisecond may follow the request.
-    return new FeedEnd(
-        clock.getMillis() - 1,
-        client
-            .openFeedAsync(FeedOptions.fromLatest().kinds(SnapshotWriter.KINDS))
-            .thenApply(
-                reader -> {
-                  try (reader) {
-                    return reader.cursor();
-                  }
-                }));
+  private CompletableFuture<FeedEnd> requestEnd() {
+    return clock.fetchMillisAsync().thenCompose(this::requestEnd);
+  }
+
+  private CompletableFuture<FeedEnd> requestEnd(long nowMillis) {
+    return client
+        .openFeedAsync(FeedOptions.fromLatest().kinds(SnapshotWriter.KINDS))
+        .thenApply(
+            reader -> {
+              try (reader) {
+                // A write of the same millisecond may follow the request.
+                return new FeedEnd(nowMillis - 1, reader.cursor());
+              }
+            });
   }
 }

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Copies a cluster's keys into the parts of a snapshot. */
-record SnapshotWriter(ClusterConnector cluster, PrintWriter progressWriter) {
+record SnapshotWriter(ClusterConnector cluster, ClusterClock clock, PrintWriter progressWriter) {
   static final Change.Kind[] KINDS = {Change.Kind.PUT, Change.Kind.DELETE};
 
   private static final int MAX_PART_COUNT = 8;
@@ -56,7 +56,7 @@ record SnapshotWriter(ClusterConnector cluster, PrintWriter progressWriter) {
         new Manifest(
             Manifest.FORMAT_VERSION,
             client.getClusterId(),
-            Instant.ofEpochMilli(System.currentTimeMillis()).toString(),
+            Instant.ofEpochMilli(clock.fetchMillis()).toString(),
             highestIndex,
             parts.stream().map(WrittenPart::content).toList(),
             consumers),

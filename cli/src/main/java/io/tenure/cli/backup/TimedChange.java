@@ -8,7 +8,9 @@ import java.time.Instant;
 
 /** An entry of a log segment. The changes of one transaction have the same time. */
 record TimedChange(long timeMillis, int partition, KeyChange change) {
-  /** How far a primary's clock may differ from the backup's before the latter decides. */
+  /**
+   * How far a primary's clock may differ from the {@link ClusterClock} before the latter decides.
+   */
   static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
 
   /**

@@ -18,6 +18,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
+import io.tenure.client.system.Backups;
 import io.tenure.client.system.Conversions;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.embedded.EmbeddedCluster;
@@ -45,6 +46,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ContinuousBackupTest {
@@ -139,6 +142,20 @@ class ContinuousBackupTest {
                 .requireExitCode(0)
                 .output())
         .startsWith("verified 1 keys");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-2, 2})
+  void readsTheTimeOfTheClusterDespiteAWrongLocalClock(long offsetHours) throws Exception {
+    ClusterClock clock =
+        new ClusterClock(
+            () -> Backups.requestPrimaryTimes(client, 5),
+            () -> System.currentTimeMillis() + Duration.ofHours(offsetHours).toMillis());
+    long version = client.put("key", "value");
+    long beforeMillis = System.currentTimeMillis();
+
+    assertThat(clock.fetchMillis()).isBetween(beforeMillis, System.currentTimeMillis());
+    assertThat(client.put("key", "value")).as("the query writes no record").isEqualTo(version + 1);
   }
 
   @Test
@@ -262,7 +279,7 @@ class ContinuousBackupTest {
     source.stopNode(0);
 
     SnapshotWriter.Snapshot snapshot =
-        new SnapshotWriter(cluster, new PrintWriter(Writer.nullWriter()))
+        new SnapshotWriter(cluster, new ClusterClock(client), new PrintWriter(Writer.nullWriter()))
             .writeParts(client, directory);
 
     assertThat(snapshot.manifest().countChanges()).isEqualTo(1);
@@ -297,6 +314,7 @@ class ContinuousBackupTest {
     SnapshotWriter snapshotWriter =
         new SnapshotWriter(
             new ClusterConnector(ClientArguments.of(source.getEndpoints(), Duration.ofSeconds(30))),
+            new ClusterClock(client),
             new PrintWriter(Writer.nullWriter()));
     ContinuousBackup continuous =
         new ContinuousBackup(

@@ -13,11 +13,22 @@ import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.client.internal.support.SharedRuntimes;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.feed.EncodedChange;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.WallClockWindow;
+import io.tenure.runtime.Sha256;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /** The calls of a backup and a restore. */
 public final class Backups {
@@ -62,6 +73,47 @@ public final class Backups {
   public static long getOrigin(Change change) {
     long origin = ((EncodedChange) change).getOrigin();
     return origin != 0 ? origin : Origins.createOrigin(change.partition(), change.index());
+  }
+
+  /** Blocks for {@code future}, and throws its failure itself. */
+  public static <T> T awaitResult(CompletableFuture<T> future) {
+    return Futures.await(future);
+  }
+
+  /** Asks up to {@code maxCount} random nodes with a primary for their wall clocks, in ms. */
+  public static CompletableFuture<List<CompletableFuture<Long>>> requestPrimaryTimes(
+      TenureClient client, int maxCount) {
+    ClientEngine engine = Clients.getEngine(client);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          RandomGenerator random = engine.getLoop().getRandom();
+          int partitionCount = client.getPartitionCount();
+          int firstPartition = random.nextInt(partitionCount);
+          Set<Integer> nodeIds = new HashSet<>();
+          List<CompletableFuture<Long>> requests = new ArrayList<>();
+          for (int index = 0; index < partitionCount && requests.size() < maxCount; index++) {
+            int partition = (firstPartition + index) % partitionCount;
+            if (nodeIds.add(engine.getRoutes().getPrimary(partition))) {
+              requests.add(requestPrimaryTime(client, partition, random.nextLong()));
+            }
+          }
+          return requests;
+        },
+        engine.getLoop());
+  }
+
+  /** A primary refuses a write whose window has passed, and states its time (R10). */
+  private static CompletableFuture<Long> requestPrimaryTime(
+      TenureClient client, int partition, long nonce) {
+    IdempotencyKey key =
+        IdempotencyKey.fromHash(
+                Sha256.createDigest().digest(Long.toString(nonce).getBytes(StandardCharsets.UTF_8)),
+                System.nanoTime() + Clients.getEngine(client).getCallTimeoutNanos())
+            .withWindow(new WallClockWindow(0, 0));
+    return OperationClient.of(client)
+        .submitOperation(
+            partition, new Operation.RevokeLease(LeaseIds.createUnusedId(partition), false), key)
+        .thenApply(result -> Errors.requireResult(result, Result.OutsideWindow.class).wallMillis());
   }
 
   /** Only the client of a restore may call this. */

@@ -17,6 +17,10 @@ import java.util.function.Consumer;
 /**
  * Finds the last record before a wall-clock time by binary search, for one stream. It has one read
  * in flight, so that a start in thousands of partitions does not delay other readers of the log.
+ *
+ * <p>A clock that has stepped back dates records too early, and the search would skip them. So a
+ * record precedes the time only if that also follows from the dates of the earlier records that
+ * were read, and the partition time between them. A wrong clock then moves the start only earlier.
  */
 final class TimeSearch {
   private static final int PROBE_BYTES = 16 << 10;
@@ -84,6 +88,12 @@ final class TimeSearch {
     private long lowIndex;
     private long lowEpoch;
     private long highIndex;
+    private boolean firstRecordRead;
+
+    /** The earlier record that implies the latest date for its successors. 0 if there is none. */
+    private long referenceWallMillis;
+
+    private long referenceTimeMicros;
 
     /** Whether the history that this replica lacks is known to precede the time. */
     private boolean covered;
@@ -106,7 +116,8 @@ final class TimeSearch {
 
     void probeOrAnswer() {
       if (lowIndex < highIndex) {
-        long probeIndex = lowIndex + (highIndex - lowIndex + 1) / 2;
+        long probeIndex = lowIndex + (firstRecordRead ? (highIndex - lowIndex + 1) / 2 : 1);
+        firstRecordRead = true;
         readProbe(probeIndex, probeIndex);
       } else {
         listener.accept(createAnswer());
@@ -143,11 +154,17 @@ final class TimeSearch {
         if (record.getKind() != LogRecord.Kind.EFFECTS) {
           continue;
         }
-        boolean dated = RecordMetadata.findWallMillis(record) != 0;
-        if (dated && !earlier) {
+        long recordedMillis = RecordMetadata.findWallMillis(record);
+        long impliedMillis = computeImpliedMillis(record);
+        if (recordedMillis != 0
+            && (!earlier || impliedMillis - MAX_WALL_CLOCK_SKEW_MILLIS >= wallMillis)) {
           highIndex = Math.max(lowIndex, probeIndex - 1);
           probeOrAnswer();
           return;
+        }
+        if (recordedMillis > impliedMillis) {
+          referenceWallMillis = recordedMillis;
+          referenceTimeMicros = record.getTimeMicros();
         }
         // Undated changes precede all dated ones, and a time among them cannot be found.
         covered = earlier;
@@ -162,6 +179,14 @@ final class TimeSearch {
         return;
       }
       probeOrAnswer();
+    }
+
+    /** Returns the earliest date of {@code record} that agrees with the reference, or 0. */
+    private long computeImpliedMillis(LogRecord record) {
+      return referenceWallMillis == 0
+          ? 0
+          : referenceWallMillis
+              + Limits.discountDrift(record.getTimeMicros() - referenceTimeMicros) / 1000;
     }
 
     /**

@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The wall-clock time of changes, and starts at a time. */
 class FeedTimeTest extends FeedScenario {
@@ -39,6 +41,27 @@ class FeedTimeTest extends FeedScenario {
       assertThat(readKeys(time)).isEqualTo(keys.subList(index, keys.size()));
       assertThat(readKeys(time.plusMillis(1))).isEqualTo(keys.subList(index + 1, keys.size()));
     }
+  }
+
+  /** The clocks are wrong from change 10 to change 29, and the start is before change 5 or 15. */
+  @ParameterizedTest
+  @CsvSource({"-7200,5", "-7200,15", "-30,5", "7200,5", "7200,15", "7200,35"})
+  void skipsNoLaterChangeAcrossAStepOfTheWallClocks(long stepSeconds, int startIndex) {
+    cluster.getSpec().nodeSettings.retention = Duration.ofDays(1);
+    SimulatedClient observer = cluster.connectClient();
+    Instant time = Instant.EPOCH;
+    for (int index = 0; index < 40; index++) {
+      Duration offset = Duration.ofSeconds(index >= 10 && index < 30 ? stepSeconds : 0);
+      cluster.getNodes().forEach(node -> node.getMachine().setWallOffset(offset));
+      if (index == startIndex) {
+        time = Instant.ofEpochMilli(observer.getMachine().getWallMillis());
+      }
+      cluster.runFor(Duration.ofMillis(1100));
+      cluster.awaitResult(client.putAsync("order/" + index, "v".repeat(6000)));
+      cluster.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(readKeys(time)).contains("order/" + startIndex).doesNotContain("order/4");
   }
 
   @Test
