@@ -1,9 +1,11 @@
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tenure.client.Bounds;
 import io.tenure.client.Change;
 import io.tenure.client.ClaimedKey;
 import io.tenure.client.ClientOptions;
+import io.tenure.client.ConditionFailedException;
 import io.tenure.client.Credentials;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.FeedBatch;
@@ -43,6 +45,10 @@ void main() throws Exception {
       response.put(
           "error", failure.getCode().name().toLowerCase(Locale.ROOT).replace("client_", ""));
       response.put("message", failure.getMessage());
+      if (failure instanceof ConditionFailedException refusal) {
+        response.put("key", refusal.getKey());
+        response.put("current_version", refusal.getCurrentVersion());
+      }
     } catch (IllegalArgumentException failure) {
       response = Map.of("error", "invalid_argument", "message", failure.getMessage());
     }
@@ -55,6 +61,9 @@ Object runCommand(JsonNode command) throws Exception {
   byte[] value = hex.parseHex(command.path("value").asText());
   long version = command.path("version").asLong(-1);
   boolean fenced = command.path("fenced").asBoolean();
+  Bounds bounds =
+      new Bounds(
+          command.path("min").asLong(Long.MIN_VALUE), command.path("max").asLong(Long.MAX_VALUE));
   switch (command.path("operation").asText()) {
     case "connect" -> {
       String endpoints =
@@ -95,7 +104,27 @@ Object runCommand(JsonNode command) throws Exception {
               .commitWithResult()
               .counters()
               .get(key)
-          : client.increment(key, 1).value();
+          : client.increment(key, 1, bounds).value();
+    }
+    case "get_ttl" -> {
+      return client.get(key).orElseThrow().ttl().orElse(Duration.ZERO).toMillis() / 1e3;
+    }
+    case "get_all_atomically" -> {
+      return encodeEntries(
+          client.getAllAtomically(
+              command.path("keys").valueStream().map(JsonNode::asText).toList()));
+    }
+    case "swap" -> {
+      return encodeEntries(
+          client
+              .transaction()
+              .ifValue(key, hex.parseHex(command.path("expected").asText()))
+              .get(key)
+              .get(key + "count")
+              .put(key, value)
+              .increment(key + "count", 1, bounds)
+              .commitWithResult()
+              .values());
     }
     case "scan" -> {
       ScanOptions options = ScanOptions.defaults().endBefore(command.path("end_before").asText());
@@ -163,6 +192,10 @@ Duration getDuration(JsonNode command, String name, double defaultSeconds) {
 Object encodeEntry(KeyValue entry) {
   return Map.of(
       "key", entry.key(), "value", hex.formatHex(entry.value()), "version", entry.version());
+}
+
+Object encodeEntries(Map<String, KeyValue> entries) {
+  return entries.values().stream().collect(Collectors.toMap(KeyValue::key, this::encodeEntry));
 }
 
 List<String> encodeValues(List<Change> changes) {

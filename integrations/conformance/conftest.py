@@ -30,7 +30,9 @@ class AdapterProcess:
         print(json.dumps({"operation": operation, "key": key} | parameters), file=self.process.stdin, flush=True)
         response = json.loads(self.process.stdout.readline())
         if "error" in response:
-            raise tenure.TenureError(response["error"], response["message"], response.get("current_version"))
+            error = tenure.TenureError(response["error"], response["message"], response.get("current_version"))
+            error.key = response.get("key")
+            raise error
         return response["result"]
 
 

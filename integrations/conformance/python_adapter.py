@@ -12,12 +12,17 @@ def encode_entry(entry):
     return entry and {"key": entry.key, "value": entry.value.hex(), "version": entry.version}
 
 
+def encode_entries(entries):
+    return {key: encode_entry(entry) for key, entry in entries.items() if entry}
+
+
 class Adapter:
     def run_command(self, command):
         key, value = command.get("key"), bytes.fromhex(command.get("value", ""))
         version, cursor = command.get("version"), command.get("cursor")
         fence = self.lock if command.get("fenced") else None
         lock_options = {name: command[name] for name in ("ttl", "wait") if name in command}
+        bounds = {name: command[name] for name in ("min", "max") if name in command}
         feed_options = {
             "start": command.get("start", "latest"),
             "prefix": key,
@@ -38,7 +43,15 @@ class Adapter:
             case "delete":
                 return self.client.delete(key, if_version=version, fence=fence)
             case "increment":
-                return self.client.increment(key, fence=fence)
+                return self.client.increment(key, fence=fence, **bounds)
+            case "get_ttl":
+                return self.client.get(key).ttl or 0
+            case "get_all_atomically":
+                return encode_entries(self.client.get_all_atomically(command["keys"]))
+            case "swap":
+                transaction = self.client.begin_transaction().if_value(key, bytes.fromhex(command["expected"]))
+                transaction.get(key).get(key + "count").put(key, value).increment(key + "count", **bounds)
+                return encode_entries(transaction.commit().values)
             case "scan":
                 options = {name: command[name] for name in ("end_before", "reverse", "limit") if name in command}
                 return [entry.key for entry in self.client.scan(key, **options)]
@@ -86,6 +99,7 @@ if __name__ == "__main__":
             response = {"result": adapter.run_command(json.loads(line))}
         except tenure.TenureError as error:
             response = {"error": error.code, "message": error.message, "current_version": error.current_version}
+            response["key"] = error.key
         except ValueError as error:
             response = {"error": "invalid_configuration", "message": str(error)}
         print(json.dumps(response), flush=True)

@@ -25,15 +25,14 @@ def read_values(client, count=float("inf")):
     return values
 
 
-def test_keys_and_values_round_trip(client, language, key):
+def test_keys_and_values_round_trip(client, key):
     for suffix, value in {"a/../b": "", "ü +%2F?#&=": "c3bc0d0a", "binary": "00ff" * 500_000}.items():
         version = client.call("put", key + suffix, value=value, version=0)
         assert client.call("get", key + suffix) == {"key": key + suffix, "value": value, "version": version}
         assert client.call("scan", key + suffix) == [key + suffix]
         with expect_error("condition_failed") as failure:
             client.call("put", key + suffix, version=0)
-        # Java's exception has no version.
-        assert language == "java" or failure.value.current_version == version
+        assert (failure.value.key, failure.value.current_version) == (key + suffix, version)
         assert client.call("delete", key + suffix, version=version) is True
         assert client.call("delete", key + suffix) is False
         assert client.call("get", key + suffix) is None

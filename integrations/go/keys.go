@@ -15,17 +15,19 @@ type Entry struct {
 	Key     string
 	Value   []byte
 	Version int64
+	TTL     time.Duration // The time that the key had left when it was read, or 0 without a TTL.
 }
 
 type encodedEntry struct {
-	Key     string
-	Text    string `json:"value"`
-	Binary  []byte `json:"value_base64"`
-	Version int64
+	Key            string
+	Text           string `json:"value"`
+	Binary         []byte `json:"value_base64"`
+	Version        int64
+	TimeLeftMillis int64 `json:"time_left_ms"`
 }
 
 func (e encodedEntry) decodeEntry() Entry {
-	return Entry{e.Key, append(e.Binary, e.Text...), e.Version}
+	return Entry{e.Key, append(e.Binary, e.Text...), e.Version, time.Duration(e.TimeLeftMillis) * time.Millisecond}
 }
 
 // WriteOption adds a condition or a TTL to a write.
@@ -43,6 +45,22 @@ func IfVersion(version int64) WriteOption {
 func WithTTL(ttl time.Duration) WriteOption {
 	return func(f fields) error {
 		f["ttl_ms"] = ttl.Milliseconds()
+		return nil
+	}
+}
+
+// AtLeast makes an increment fail with "condition_failed" if the new value would be below minimum.
+func AtLeast(minimum int64) WriteOption {
+	return func(f fields) error {
+		f["min"] = minimum
+		return nil
+	}
+}
+
+// AtMost makes an increment fail with "condition_failed" if the new value would be above maximum.
+func AtMost(maximum int64) WriteOption {
+	return func(f fields) error {
+		f["max"] = maximum
 		return nil
 	}
 }
@@ -76,6 +94,19 @@ func (c *Client) Get(ctx context.Context, key string) (*Entry, error) {
 	}
 	entry := response.decodeEntry()
 	return &entry, nil
+}
+
+// GetAllAtomically reads up to 128 keys of one partition at one instant, and returns those that exist.
+func (c *Client) GetAllAtomically(ctx context.Context, keys ...string) (map[string]Entry, error) {
+	if len(keys) == 0 {
+		return map[string]Entry{}, nil
+	}
+	transaction := c.BeginTransaction()
+	for _, key := range keys {
+		transaction.Get(key)
+	}
+	commit, err := transaction.Commit(ctx)
+	return commit.Values, err
 }
 
 // Put returns the new version of key.

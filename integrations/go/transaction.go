@@ -21,6 +21,7 @@ type Transaction struct {
 type Commit struct {
 	Version  int64
 	Counters map[string]int64
+	Values   map[string]Entry // The keys of [Transaction.Get] that existed.
 }
 
 // BeginTransaction returns a builder, which sends nothing before its Commit.
@@ -49,11 +50,23 @@ func (t *Transaction) IfVersion(key string, version int64) *Transaction {
 	return t
 }
 
+// IfValue requires key to exist and have value.
+func (t *Transaction) IfValue(key string, value []byte) *Transaction {
+	t.err = cmp.Or(t.err, checkUTF8(key))
+	t.conditions = append(t.conditions, fields{"key": key, "value_base64": base64.StdEncoding.EncodeToString(value)})
+	return t
+}
+
 // IfHeld requires the token of lock to be current.
 func (t *Transaction) IfHeld(lock *Lock) *Transaction {
 	t.fences = append(t.fences, lock)
 	t.conditions = append(t.conditions, fields{"lock": lock.Name, "token": lock.Token})
 	return t
+}
+
+// Get reads key, as it is before this transaction's changes, into [Commit.Values].
+func (t *Transaction) Get(key string) *Transaction {
+	return t.addOperation(key, fields{"get": key})
 }
 
 // Put stores value. The only valid option is [WithTTL].
@@ -66,9 +79,9 @@ func (t *Transaction) Delete(key string) *Transaction {
 	return t.addOperation(key, fields{"delete": key})
 }
 
-// Increment adds delta to the counter key.
-func (t *Transaction) Increment(key string, delta int64) *Transaction {
-	return t.addOperation(key, fields{"increment": key, "delta": delta})
+// Increment adds delta to the counter key. The valid options are [AtLeast] and [AtMost].
+func (t *Transaction) Increment(key string, delta int64, options ...WriteOption) *Transaction {
+	return t.addOperation(key, fields{"increment": key, "delta": delta}, options...)
 }
 
 // Release requires lock to be held, and releases it. Commit stops its renewal, whatever the result.
@@ -98,12 +111,23 @@ func (t *Transaction) Commit(ctx context.Context) (Commit, error) {
 		lock.cancel(ErrReleased)
 	}
 	body := fields{"conditions": t.conditions, "operations": t.operations}
-	var commit Commit
-	if err := t.client.call(ctx, request{method: "POST", target: "/v1/transactions", body: body.encodeJSON()}, &commit); err != nil {
+	readOnly := !slices.ContainsFunc(t.operations, func(operation fields) bool { return operation["get"] == nil })
+	var response struct {
+		Version  int64
+		Counters map[string]int64
+		Values   map[string]*encodedEntry
+	}
+	if err := t.client.call(ctx, request{method: "POST", target: "/v1/transactions", body: body.encodeJSON(), repeatable: readOnly}, &response); err != nil {
 		return Commit{}, err
 	}
 	for _, lock := range t.releasedLocks {
 		lock.released.Store(true)
+	}
+	commit := Commit{response.Version, response.Counters, map[string]Entry{}}
+	for key, entry := range response.Values {
+		if entry != nil {
+			commit.Values[key] = entry.decodeEntry()
+		}
 	}
 	return commit, nil
 }

@@ -32,6 +32,7 @@ type Error struct {
 	Code             string `json:"error"`
 	Message          string `json:"message"`
 	CurrentVersion   int64  `json:"current_version"`
+	Key              string `json:"key"` // With "condition_failed", the key of the failed condition or increment.
 	WaitID           string `json:"wait_id"`
 	Lease            string `json:"lease"` // With "outcome_unknown", the lease of a grant that is not repeated.
 	ServerTimeMillis int64  `json:"server_time_ms"`

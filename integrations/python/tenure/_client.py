@@ -6,7 +6,7 @@ import ssl
 import threading
 import weakref
 from collections import Counter
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Self, TypeVar, cast
@@ -21,8 +21,10 @@ from ._model import (
     create_unknown_outcome,
     decode_batch,
     decode_entry,
+    decode_ttl,
     decode_value,
     encode_value,
+    omit_none,
     to_milliseconds,
 )
 from ._process import ProcessLocal
@@ -111,6 +113,14 @@ class Client:
                 return None
             raise
 
+    def get_all_atomically(self, keys: Iterable[str]) -> dict[str, Entry]:
+        """Reads up to 128 `keys` of one partition at one instant, and returns those that exist."""
+        transaction = self.begin_transaction()
+        unique_keys = dict.fromkeys(keys)
+        for key in unique_keys:
+            transaction.get(key)
+        return {key: entry for key, entry in transaction.commit().values.items() if entry} if unique_keys else {}
+
     def put(
         self,
         key: str,
@@ -130,9 +140,11 @@ class Client:
         target = add_query(build_path("keys", key), {"if_version": if_version} | encode_fence(fence))
         return bool(self._transport.call("DELETE", target)["existed"])
 
-    def increment(self, key: str, delta: int = 1, *, fence: Lock | None = None) -> int:
-        """Returns the counter's new value."""
-        body = {"delta": delta} | encode_fence(fence)
+    def increment(
+        self, key: str, delta: int = 1, *, min: int | None = None, max: int | None = None, fence: Lock | None = None
+    ) -> int:
+        """Returns the counter's new value. Raises `condition_failed` if that would be below `min` or above `max`."""
+        body = omit_none({"delta": delta, "min": min, "max": max}) | encode_fence(fence)
         return int(self._transport.call("POST", build_path("counters", key), body)["value"])
 
     def scan(
@@ -329,7 +341,7 @@ class Client:
 
 
 def decode_job(lock: Lock, grant: Json) -> Job:
-    return Job(grant["key"], decode_value(grant), grant["version"], lock)
+    return Job(grant["key"], decode_value(grant), grant["version"], lock, ttl=decode_ttl(grant))
 
 
 def adapt_batch_limits(parameters: Json, changes: Sequence[Json], processing_time: float) -> Json:

@@ -2,7 +2,7 @@
 
 import base64
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 Json = dict[str, Any]
@@ -19,6 +19,7 @@ class TenureError(Exception):
         self.wait_id = wait_id
         self.server_time_ms: int | None = None
         self.lease: str | None = None
+        self.key: str | None = None  # With `condition_failed`, the key of the failed condition or increment.
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -33,19 +34,21 @@ def create_unknown_outcome(last_error: TenureError) -> TenureError:
 
 @dataclass(frozen=True)
 class Entry:
-    """A key with its value and version."""
+    """A key with its value and version. `ttl` is the time that it had left when it was read, if it has a TTL."""
 
     key: str
     value: bytes
     version: int
+    ttl: float | None = field(default=None, compare=False, kw_only=True)
 
 
 @dataclass(frozen=True)
 class Commit:
-    """A transaction's version, and the new value of each incremented key."""
+    """A transaction's version, the new value of each incremented key, and each key that it read, or None if absent."""
 
     version: int
     counters: dict[str, int]
+    values: dict[str, Entry | None] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -94,14 +97,19 @@ def decode_value(fields: Json) -> bytes:
     return encode_value(fields.get("value", ""))
 
 
+def decode_ttl(fields: Json) -> float | None:
+    return fields["time_left_ms"] / 1000 if "time_left_ms" in fields else None
+
+
 def decode_entry(fields: Json) -> Entry:
-    return Entry(fields["key"], decode_value(fields), fields["version"])
+    return Entry(fields["key"], decode_value(fields), fields["version"], ttl=decode_ttl(fields))
 
 
 def decode_error(fields: Json) -> TenureError:
     error = TenureError(fields["error"], fields["message"], fields.get("current_version"), fields.get("wait_id"))
     error.server_time_ms = fields.get("server_time_ms")
     error.lease = fields.get("lease")
+    error.key = fields.get("key")
     return error
 
 

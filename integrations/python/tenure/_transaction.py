@@ -4,7 +4,7 @@ import base64
 from typing import Self
 
 from ._lock import Lock
-from ._model import Commit, Json, encode_value, omit_none, to_milliseconds
+from ._model import Commit, Json, decode_entry, encode_value, omit_none, to_milliseconds
 from ._transport import Transport
 
 
@@ -23,13 +23,23 @@ class Transaction:
         self._conditions.append({"key": key, "version": version})
         return self
 
+    def if_value(self, key: str, value: bytes | str) -> Self:
+        """Requires `key` to exist and have `value`."""
+        self._conditions.append({"key": key, "value_base64": encode_base64(value)})
+        return self
+
     def if_held(self, lock: Lock) -> Self:
         """Requires the token of `lock` to be current."""
         self._fences.append(lock)
         return self
 
+    def get(self, key: str) -> Self:
+        """Reads `key`, as it is before this transaction's changes, into `Commit.values`."""
+        self._operations.append({"get": key})
+        return self
+
     def put(self, key: str, value: bytes | str, *, ttl: float | None = None) -> Self:
-        encoded_value = base64.b64encode(encode_value(value)).decode()
+        encoded_value = encode_base64(value)
         self._operations.append(omit_none({"put": key, "value_base64": encoded_value, "ttl_ms": to_milliseconds(ttl)}))
         return self
 
@@ -37,8 +47,9 @@ class Transaction:
         self._operations.append({"delete": key})
         return self
 
-    def increment(self, key: str, delta: int = 1) -> Self:
-        self._operations.append({"increment": key, "delta": delta})
+    def increment(self, key: str, delta: int = 1, *, min: int | None = None, max: int | None = None) -> Self:
+        """Fails the transaction if the new value would be below `min` or above `max`."""
+        self._operations.append(omit_none({"increment": key, "delta": delta, "min": min, "max": max}))
         return self
 
     def release(self, lock: Lock) -> Self:
@@ -52,7 +63,13 @@ class Transaction:
         for lock in self._released_locks:
             lock._stop_renewal(lost=False)
         body = {"conditions": conditions, "operations": self._operations + releases}
-        response = self._transport.call("POST", "/v1/transactions", body)
+        read_only = not releases and all("get" in operation for operation in self._operations)
+        response = self._transport.call("POST", "/v1/transactions", body, repeatable=read_only)
         for lock in self._released_locks:
             lock._released = True
-        return Commit(response["version"], response.get("counters", {}))
+        values = {key: entry and decode_entry(entry) for key, entry in response.get("values", {}).items()}
+        return Commit(response["version"], response.get("counters", {}), values)
+
+
+def encode_base64(value: bytes | str) -> str:
+    return base64.b64encode(encode_value(value)).decode()

@@ -24,6 +24,9 @@ type command struct {
 	Endpoints                                             []string
 	Timeout, TTL, Wait                                    float64
 	Version                                               *int64
+	Min, Max                                              *int64
+	Keys                                                  []string
+	Expected                                              string
 	Fenced, Finite, Reverse                               bool
 }
 
@@ -41,6 +44,14 @@ func encodeEntry(entry tenure.Entry) object {
 	return object{"key": entry.Key, "value": hex.EncodeToString(entry.Value), "version": entry.Version}
 }
 
+func encodeEntries(entries map[string]tenure.Entry) object {
+	encoded := object{}
+	for key, entry := range entries {
+		encoded[key] = encodeEntry(entry)
+	}
+	return encoded
+}
+
 func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	value, err := hex.DecodeString(c.Value)
 	if err != nil {
@@ -55,6 +66,12 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	}
 	if c.TTL != 0 {
 		options = append(options, tenure.WithTTL(toDuration(c.TTL)))
+	}
+	if c.Min != nil {
+		options = append(options, tenure.AtLeast(*c.Min))
+	}
+	if c.Max != nil {
+		options = append(options, tenure.AtMost(*c.Max))
 	}
 	lockOptions := tenure.LockOptions{TTL: toDuration(c.TTL), Wait: toDuration(c.Wait)}
 	feedOptions := tenure.FeedOptions{Start: c.Start, Cursor: c.Cursor, Prefix: c.Key, UntilCaughtUp: c.Finite}
@@ -84,6 +101,20 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		return a.client.Delete(ctx, c.Key, options...)
 	case "increment":
 		return a.client.Increment(ctx, c.Key, 1, options...)
+	case "get_ttl":
+		entry, err := a.client.Get(ctx, c.Key)
+		if err != nil {
+			return nil, err
+		}
+		return entry.TTL.Seconds(), nil
+	case "get_all_atomically":
+		entries, err := a.client.GetAllAtomically(ctx, c.Keys...)
+		return encodeEntries(entries), err
+	case "swap":
+		expected, _ := hex.DecodeString(c.Expected)
+		commit, err := a.client.BeginTransaction().IfValue(c.Key, expected).Get(c.Key).Get(c.Key+"count").
+			Put(c.Key, value).Increment(c.Key+"count", 1, options...).Commit(ctx)
+		return encodeEntries(commit.Values), err
 	case "scan":
 		keys := []string{}
 		for entry, err := range a.client.Scan(ctx, c.Key, tenure.ScanOptions{EndBefore: c.EndBefore, Reverse: c.Reverse, Limit: c.Limit}) {

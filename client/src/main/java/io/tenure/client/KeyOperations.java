@@ -76,9 +76,22 @@ public interface KeyOperations {
    *
    * @throws ConditionFailedException if the value or the sum is not a 64-bit integer
    */
-  IncrementResult increment(String key, long delta);
+  default IncrementResult increment(String key, long delta) {
+    return increment(key, delta, Bounds.NONE);
+  }
 
-  CompletableFuture<IncrementResult> incrementAsync(String key, long delta);
+  /**
+   * Like {@link #increment(String, long)}.
+   *
+   * @throws ConditionFailedException also if the sum is outside {@code bounds}
+   */
+  IncrementResult increment(String key, long delta, Bounds bounds);
+
+  default CompletableFuture<IncrementResult> incrementAsync(String key, long delta) {
+    return incrementAsync(key, delta, Bounds.NONE);
+  }
+
+  CompletableFuture<IncrementResult> incrementAsync(String key, long delta, Bounds bounds);
 
   /**
    * Reads any number of keys, each at its own instant. The map has the keys that exist, in the
@@ -87,6 +100,14 @@ public interface KeyOperations {
   Map<String, KeyValue> getAll(Collection<String> keys);
 
   CompletableFuture<Map<String, KeyValue>> getAllAsync(Collection<String> keys);
+
+  /**
+   * Like {@link #getAll}, but reads all keys at one instant. It takes up to 128 keys of one
+   * partition, whose values may have 4 MiB together.
+   */
+  Map<String, KeyValue> getAllAtomically(Collection<String> keys);
+
+  CompletableFuture<Map<String, KeyValue>> getAllAtomicallyAsync(Collection<String> keys);
 
   /**
    * Stores any number of values, each in its own write, and returns their versions. Use a {@link

@@ -14,6 +14,20 @@ public interface Transaction {
 
   Transaction ifAbsent(String key);
 
+  /** Requires that {@code key} exists and has {@code value}. */
+  Transaction ifValue(String key, byte[] value);
+
+  default Transaction ifValue(String key, String value) {
+    return ifValue(key, Operations.encodeText("value", value));
+  }
+
+  /**
+   * Reads {@code key} as it is before this transaction's changes, into {@link
+   * TransactionResult#values}. The values may have 64 KiB together, or 4 MiB if the transaction
+   * changes nothing; otherwise it is refused with {@code INVALID_ARGUMENT}.
+   */
+  Transaction get(String key);
+
   /**
    * Fences the transaction as {@link PutOptions#fencedBy(Lock)} does. The lock may be in any
    * partition.
@@ -38,7 +52,12 @@ public interface Transaction {
   Transaction delete(String key);
 
   /** Like {@link KeyOperations#increment}. {@link #commitWithResult} returns the new value. */
-  Transaction increment(String key, long delta);
+  default Transaction increment(String key, long delta) {
+    return increment(key, delta, Bounds.NONE);
+  }
+
+  /** Fails the transaction if the new value would be outside {@code bounds}. */
+  Transaction increment(String key, long delta, Bounds bounds);
 
   /**
    * Acquires a free lock, which {@link #commitWithResult} returns. A transaction acquires at most
@@ -63,14 +82,14 @@ public interface Transaction {
    *
    * @throws ConditionFailedException if a condition on a key does not hold
    * @throws StaleTokenException if a grant is not current
-   * @throws IllegalStateException if the transaction acquires a lock
+   * @throws IllegalStateException if the transaction acquires a lock or gets a key
    */
   long commit();
 
   CompletableFuture<Long> commitAsync();
 
   /**
-   * Like {@link #commit}, and also returns the counters and the acquired lock.
+   * Like {@link #commit}, and also returns the values read, the counters and the acquired lock.
    *
    * @throws LockHeldException if the lock to acquire is held
    */

@@ -8,6 +8,8 @@ import java.util.Optional;
  *
  * @param version the new version of every written key
  * @param counters the new value of each incremented key
+ * @param values the keys of {@link Transaction#get} that existed, in the order of those calls
  * @param lock the acquired lock, which the caller must close
  */
-public record TransactionResult(long version, Map<String, Long> counters, Optional<Lock> lock) {}
+public record TransactionResult(
+    long version, Map<String, Long> counters, Map<String, KeyValue> values, Optional<Lock> lock) {}

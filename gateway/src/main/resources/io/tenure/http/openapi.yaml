@@ -107,6 +107,8 @@ paths:
               additionalProperties: false
               properties:
                 delta: {type: integer, format: int64, default: 1}
+                min: {$ref: '#/components/schemas/CounterBound'}
+                max: {$ref: '#/components/schemas/CounterBound'}
                 lock: {type: string, description: The lock that fences the write. Requires token.}
                 token: {type: integer, format: int64}
       responses:
@@ -613,6 +615,7 @@ components:
     ValidFor: {type: integer, minimum: 0, description: 'How long the caller may rely on the hold, from before its first attempt. It is 12% less than the time waited and left.'}
     GeneratedSecret: {type: string, description: 'The release secret of a new lease whose request had no Tenure-Release-Secret.'}
     Revoked: {const: true, description: 'A release lacked the secret, so the lease ends at its deadline.'}
+    CounterBound: {type: integer, format: int64, description: 'An inclusive bound on the new value, beyond which the request gets condition_failed.'}
     FeedStart: {type: string, description: 'earliest, latest, snapshot, or an ISO 8601 time with its offset.', default: latest}
     Error:
       type: object
@@ -626,6 +629,7 @@ components:
                  unsupported_media_type, idempotency_key_reused, overloaded, headers_too_large, internal, unavailable, outcome_unknown, disk_full]
         message: {type: string}
         current_version: {type: integer, format: int64, description: With condition_failed.}
+        key: {type: string, description: The key of the failed condition or increment.}
         wait_id: {type: string, description: With lock_held after keep_queued.}
         lease: {$ref: '#/components/schemas/LeaseId', description: 'With outcome_unknown, or stale_token from a claim, the lease of a grant that is not repeated after a restart.'}
         release_secret: {type: string, description: 'With lease, unless the request chose the secret.'}
@@ -659,6 +663,10 @@ components:
         version: {type: integer, format: int64, description: 'The new version, or 0 if nothing changed.'}
         revoked: {$ref: '#/components/schemas/Revoked'}
         counters: {type: object, description: The new value of each incremented key., additionalProperties: {type: integer, format: int64}}
+        values:
+          type: object
+          description: Each key that a get named, as it was before the transaction, or null if it was absent.
+          additionalProperties: {oneOf: [{$ref: '#/components/schemas/Key'}, {type: 'null'}]}
         token: {type: integer, format: int64, description: Of the acquired locks. Absent if a grant has already ended.}
         lease: {$ref: '#/components/schemas/LeaseId'}
         valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
@@ -677,6 +685,7 @@ components:
         value: {type: string}
         value_base64: {type: string, contentEncoding: base64}
         version: {type: integer, format: int64}
+        time_left_ms: {type: integer, format: int64, description: Of the key's TTL.}
         lock: {type: string}
         token: {type: integer, format: int64}
         lease: {$ref: '#/components/schemas/LeaseId'}
@@ -694,6 +703,11 @@ components:
                 additionalProperties: false
                 required: [key, version]
                 properties: {key: {type: string}, version: {type: integer, format: int64}}
+              - type: object
+                additionalProperties: false
+                required: [key]
+                oneOf: [{required: [value]}, {required: [value_base64]}]
+                properties: {key: {type: string}, value: {type: string}, value_base64: {type: string, contentEncoding: base64}}
               - type: object
                 additionalProperties: false
                 required: [lock, token]
@@ -723,7 +737,15 @@ components:
               - type: object
                 additionalProperties: false
                 required: [increment]
-                properties: {increment: {type: string}, delta: {type: integer, format: int64, default: 1}}
+                properties:
+                  increment: {type: string}
+                  delta: {type: integer, format: int64, default: 1}
+                  min: {$ref: '#/components/schemas/CounterBound'}
+                  max: {$ref: '#/components/schemas/CounterBound'}
+              - type: object
+                additionalProperties: false
+                required: [get]
+                properties: {get: {type: string}}
               - type: object
                 additionalProperties: false
                 required: [acquire]

@@ -6,6 +6,12 @@ public final class Limits {
   public static final int MAX_VALUE_BYTES = 1 << 20;
   public static final int MAX_TRANSACTION_OPERATIONS = 128;
   public static final int MAX_TRANSACTION_BYTES = 4 << 20;
+
+  /**
+   * The values that a transaction with mutations returns. They are stored for its retries (R10).
+   */
+  public static final int MAX_STORED_READ_BYTES = 64 << 10;
+
   public static final long MAX_KEY_TTL_MILLIS = 3_650 * 86_400_000L;
   public static final int MAX_HOLDER_BYTES = 256;
   public static final long MIN_LEASE_MILLIS = 1_000;

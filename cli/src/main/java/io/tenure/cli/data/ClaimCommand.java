@@ -7,6 +7,7 @@ import io.tenure.client.ClaimedKey;
 import io.tenure.client.KeyValue;
 import io.tenure.client.TenureClient;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -42,7 +43,7 @@ public final class ClaimCommand extends ClientCommand {
         "%d\t%s\t%s"
             .formatted(
                 token, PlainText.escapeText(entry.key()), PlainText.escapeBytes(entry.value())),
-        toJson(entry)
+        toJson(entry, 0, entry.ttl().map(Duration::toMillis).orElse(0L))
             .put("lock", entry.key())
             .put("token", token)
             .put("lease", Long.toString(claim.lock().leaseId()))

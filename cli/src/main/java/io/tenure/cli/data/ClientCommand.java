@@ -6,6 +6,7 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.OutputException;
 import io.tenure.cli.common.PlainText;
+import io.tenure.client.ConditionFailedException;
 import io.tenure.client.KeyValue;
 import io.tenure.client.TenureClient;
 import io.tenure.protocol.Limits;
@@ -40,6 +41,15 @@ abstract class ClientCommand implements Callable<Integer> {
                     client.close();
                   }));
       return runCommand(client);
+    } catch (ConditionFailedException failure) {
+      if (arguments.isJson() && !failure.getKey().isEmpty()) {
+        printLine(
+            JsonLines.createObject()
+                .put("error", "condition_failed")
+                .put("key", failure.getKey())
+                .put("current_version", failure.getCurrentVersion()));
+      }
+      throw failure;
     }
   }
 

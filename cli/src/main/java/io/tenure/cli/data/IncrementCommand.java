@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.client.Bounds;
 import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
 import io.tenure.client.TransactionResult;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -26,12 +28,18 @@ public final class IncrementCommand extends ClientCommand {
       description = "May be negative. Default: 1.")
   long delta;
 
+  @Option(names = "--min", paramLabel = "N", description = "Fail if the new value is below this.")
+  long min = Long.MIN_VALUE;
+
+  @Option(names = "--max", paramLabel = "N", description = "Fail if the new value is above this.")
+  long max = Long.MAX_VALUE;
+
   @ArgGroup(exclusive = false)
   @Nullable FenceArguments fence;
 
   @Override
   int runCommand(TenureClient client) throws IOException {
-    Transaction transaction = client.transaction().increment(key, delta);
+    Transaction transaction = client.transaction().increment(key, delta, new Bounds(min, max));
     if (fence != null) {
       transaction.fencedBy(fence.lockName, fence.token);
     }

@@ -3,6 +3,9 @@ package io.tenure.cli.data;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.cli.common.PlainText;
+import io.tenure.client.Bounds;
+import io.tenure.client.KeyValue;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
@@ -12,16 +15,22 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "txn",
-    description = "Change several keys of one partition atomically and print their version.",
+    description = {
+      "Read and change several keys of one partition atomically.",
+      "Prints the new version, and then each key of --get that exists, with its value."
+    },
     footer = "%nExample: tenure txn --put '{job-17}/result' ok --delete '{job-17}/spec'")
 public final class TransactionCommand extends ClientCommand {
   /** The options that acquire a lock. */
@@ -56,6 +65,20 @@ public final class TransactionCommand extends ClientCommand {
   List<String> absentKeys = new ArrayList<>();
 
   @Option(
+      names = "--if-value",
+      arity = "2",
+      paramLabel = "KEY VALUE",
+      hideParamSyntax = true,
+      description = "Require a key's value. Repeatable.")
+  List<String> valuePairs = new ArrayList<>();
+
+  @Option(
+      names = "--get",
+      paramLabel = "KEY",
+      description = "Read a key as it is before the changes. Repeatable.")
+  List<String> readKeys = new ArrayList<>();
+
+  @Option(
       names = "--put",
       arity = "2",
       paramLabel = "KEY VALUE",
@@ -74,6 +97,18 @@ public final class TransactionCommand extends ClientCommand {
       description = "Add to a counter; --json prints the new value. Repeatable.")
   List<String> incrementPairs = new ArrayList<>();
 
+  @Option(
+      names = "--min",
+      paramLabel = "N",
+      description = "Fail if the preceding --increment ends below this.")
+  List<Long> minimums = new ArrayList<>();
+
+  @Option(
+      names = "--max",
+      paramLabel = "N",
+      description = "Fail if the preceding --increment ends above this.")
+  List<Long> maximums = new ArrayList<>();
+
   @ArgGroup(exclusive = false)
   @Nullable Acquisition acquisition;
 
@@ -84,6 +119,8 @@ public final class TransactionCommand extends ClientCommand {
   boolean release;
 
   @Mixin SecretArguments secret;
+
+  private int inputCount;
 
   @Override
   int runCommand(TenureClient client) throws IOException {
@@ -101,11 +138,23 @@ public final class TransactionCommand extends ClientCommand {
           versionPairs.get(i), parseInteger("--if-version has version", versionPairs.get(i + 1)));
     }
     absentKeys.forEach(transaction::ifAbsent);
-    addPuts(transaction);
+    for (int i = 0; i < valuePairs.size(); i += 2) {
+      transaction.ifValue(valuePairs.get(i), readValueOnce(valuePairs.get(i + 1)));
+    }
+    readKeys.forEach(transaction::get);
+    for (int i = 0; i < putPairs.size(); i += 2) {
+      transaction.put(putPairs.get(i), readValueOnce(putPairs.get(i + 1)));
+    }
     deletedKeys.forEach(transaction::delete);
+    Map<Integer, Long> minimumsByIncrement = assignBounds("--min", minimums);
+    Map<Integer, Long> maximumsByIncrement = assignBounds("--max", maximums);
     for (int i = 0; i < incrementPairs.size(); i += 2) {
       transaction.increment(
-          incrementPairs.get(i), parseInteger("--increment has delta", incrementPairs.get(i + 1)));
+          incrementPairs.get(i),
+          parseInteger("--increment has delta", incrementPairs.get(i + 1)),
+          new Bounds(
+              minimumsByIncrement.getOrDefault(i / 2, Long.MIN_VALUE),
+              maximumsByIncrement.getOrDefault(i / 2, Long.MAX_VALUE)));
     }
     if (acquisition != null) {
       transaction.acquire(
@@ -131,7 +180,19 @@ public final class TransactionCommand extends ClientCommand {
     if (fence != null && release) {
       reportRevocation(client, fence, json);
     }
-    printResult(version, json);
+    StringBuilder text = new StringBuilder().append(version);
+    if (!readKeys.isEmpty()) {
+      putValues(json, result.values());
+      result
+          .values()
+          .forEach(
+              (key, entry) ->
+                  text.append(
+                      "\n%s\t%s"
+                          .formatted(
+                              PlainText.escapeText(key), PlainText.escapeBytes(entry.value()))));
+    }
+    printResult(text, json);
     return ExitCodes.SUCCESS;
   }
 
@@ -146,15 +207,46 @@ public final class TransactionCommand extends ClientCommand {
     }
   }
 
-  private void addPuts(Transaction transaction) throws IOException {
-    int inputCount = 0;
-    for (int i = 0; i < putPairs.size(); i += 2) {
-      String value = putPairs.get(i + 1);
-      if (value.equals("-") && ++inputCount > 1) {
-        throw new IllegalArgumentException("only one --put can read standard input");
+  /** A value that is not UTF-8 is in {@code values_base64} instead of {@code values}. */
+  private void putValues(ObjectNode json, Map<String, KeyValue> entries) {
+    ObjectNode values = json.putObject("values");
+    ObjectNode versions = json.putObject("versions");
+    for (String key : readKeys) {
+      KeyValue entry = entries.get(key);
+      versions.put(key, entry == null ? 0 : entry.version());
+      if (entry == null) {
+        values.putNull(key);
+      } else if (PlainText.isUtf8(entry.value())) {
+        values.put(key, entry.valueAsString());
+      } else {
+        json.withObjectProperty("values_base64").put(key, entry.value());
       }
-      transaction.put(putPairs.get(i), readValue(value));
     }
+  }
+
+  /** Returns the {@code bounds} of option {@code name} by the index of the preceding increment. */
+  private Map<Integer, Long> assignBounds(String name, List<Long> bounds) {
+    Map<Integer, Long> boundsByIncrement = new HashMap<>();
+    int incrementIndex = -1;
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      if (option.longestName().equals("--increment")) {
+        incrementIndex++;
+      } else if (option.longestName().equals(name)) {
+        long bound = bounds.get(boundsByIncrement.size());
+        if (incrementIndex < 0 || boundsByIncrement.put(incrementIndex, bound) != null) {
+          throw new IllegalArgumentException(
+              "%s %d must follow an --increment that has no other %s".formatted(name, bound, name));
+        }
+      }
+    }
+    return boundsByIncrement;
+  }
+
+  private byte[] readValueOnce(String argument) throws IOException {
+    if (argument.equals("-") && ++inputCount > 1) {
+      throw new IllegalArgumentException("only one --put or --if-value can read standard input");
+    }
+    return readValue(argument);
   }
 
   private static long parseInteger(String description, String text) {

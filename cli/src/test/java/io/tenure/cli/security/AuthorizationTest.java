@@ -126,6 +126,21 @@ class AuthorizationTest {
   }
 
   @Test
+  void requiresReadPermissionForGetsAndValueConditions() throws Exception {
+    admin.put("shop/{v}/1", "1");
+    var principal = cluster.createPrincipal("value-writer", role -> role.write = SHOP);
+    try (TenureClient client = cluster.connect(cluster.loadToken(principal))) {
+      assertNotAuthorized(() -> client.getAllAtomically(List.of("shop/{v}/1")));
+      assertNotAuthorized(
+          () -> client.transaction().get("shop/{v}/1").delete("shop/{v}/1").commitWithResult());
+      assertNotAuthorized(
+          () -> client.transaction().ifValue("shop/{v}/1", "1").delete("shop/{v}/1").commit());
+    }
+    assertNotAuthorized(() -> shop.getAllAtomically(List.of("shop/{t}/a", "bank/{t}/balance")));
+    assertThat(shop.getAllAtomically(List.of("shop/{v}/1"))).containsOnlyKeys("shop/{v}/1");
+  }
+
+  @Test
   void checksEveryPartOfATransaction() {
     List<UnaryOperator<Transaction>> parts =
         List.of(

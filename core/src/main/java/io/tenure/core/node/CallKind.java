@@ -24,6 +24,7 @@ enum CallKind {
           Operation.ShowTraffic _,
           Operation.ListLocks _ ->
           READ;
+      case Operation.Transaction transaction when !transaction.isWrite() -> READ;
       case Mutation _,
           Operation.Transaction _,
           Operation.ClaimNext _,

@@ -335,6 +335,8 @@ final class CallerQueue {
     int byteCount = 0;
     if (result instanceof Result.Found found) {
       byteCount = found.valueLength();
+    } else if (result instanceof Result.Written written) {
+      byteCount = written.estimateReadBytes();
     } else if (result instanceof Result.KeyPage page) {
       for (ScanRow row : page.rows()) {
         byteCount += row.key().length + row.value().length;

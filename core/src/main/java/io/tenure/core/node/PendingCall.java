@@ -67,7 +67,9 @@ final class PendingCall implements ClientCall {
   private static int estimatePartBytes(Operation operation) {
     int byteCount = 0;
     if (operation instanceof Operation.Transaction transaction) {
-      byteCount = transaction.mutations().size() * Credit.CALL_OVERHEAD_BYTES;
+      byteCount =
+          (transaction.mutations().size() + transaction.readKeys().size())
+              * Credit.CALL_OVERHEAD_BYTES;
       for (int i = 0; i < transaction.conditions().size(); i++) {
         byteCount +=
             transaction.conditions().get(i) instanceof Condition.LockHeld

@@ -121,8 +121,10 @@ final class TrafficSampler {
       case Operation.Scan scan -> countName(Kind.PREFIX, scan.prefix(), weight);
       case Operation.ListLocks list -> countName(Kind.PREFIX, list.prefix(), weight);
       case Operation.ClaimNext claim -> countName(Kind.PREFIX, claim.prefix(), weight);
-      case Operation.Transaction transaction ->
-          transaction.mutations().forEach(mutation -> countNames(mutation, weight));
+      case Operation.Transaction transaction -> {
+        transaction.mutations().forEach(mutation -> countNames(mutation, weight));
+        transaction.readKeys().forEach(key -> countName(Kind.KEY, key, weight));
+      }
       case Operation.GrantLease _,
           Operation.RenewLease _,
           Operation.RevokeLease _,

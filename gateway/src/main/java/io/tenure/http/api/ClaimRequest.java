@@ -135,8 +135,7 @@ final class ClaimRequest {
     String name = new String(row.key(), StandardCharsets.UTF_8);
     ObjectNode json =
         ResultJson.createGrant(name, grant.token(), grant.leaseId())
-            .put("valid_for_ms", Limits.discountSlew(elapsedMillis + grant.remainingMillis()))
-            .put("key", name);
-    return ResultJson.putValue(json, row.value()).put("version", row.version());
+            .put("valid_for_ms", Limits.discountSlew(elapsedMillis + grant.remainingMillis()));
+    return ResultJson.putEntry(json, name, row.value(), row.version(), row.remainingTtlMillis());
   }
 }

@@ -70,15 +70,17 @@ public final class GatewayClients {
         exchange.checkInWindow(
             getOperationClient(exchange)
                 .submitOperation(operation, exchange.findIdempotencyKey())
-                .thenApply(arrived -> reserveReadResult(exchange, arrived))
+                .thenApply(arrived -> reserveReadResult(exchange, operation, arrived))
                 .join()),
         expectedType);
   }
 
   /** Runs at the arrival of {@code result}, because results arrive faster than they are encoded. */
-  private static Result reserveReadResult(Exchange exchange, Result result) {
+  private static Result reserveReadResult(Exchange exchange, Operation operation, Result result) {
     switch (result) {
       case Result.Found found -> exchange.reserveValue(found.valueLength());
+      case Result.Written written when !written.readRows().isEmpty() && !operation.isWrite() ->
+          exchange.reserveValue(written.estimateReadBytes());
       case Result.LeaseStatus lease ->
           exchange.reserveValue(
               Stream.concat(lease.keys().stream(), lease.lockNames().stream())

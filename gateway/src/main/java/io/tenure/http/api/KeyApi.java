@@ -18,6 +18,8 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +67,8 @@ public final class KeyApi {
       return;
     }
     ObjectNode json =
-        ResultJson.putValue(Json.createObject().put("key", key), found.value())
-            .put("version", found.version());
-    if (found.remainingTtlMillis() > 0) {
-      json.put("time_left_ms", found.remainingTtlMillis());
-    }
+        ResultJson.putEntry(
+            Json.createObject(), key, found.value(), found.version(), found.remainingTtlMillis());
     exchange.sendJson(ResultJson.putLease(json, found.leaseId()));
   }
 
@@ -109,7 +108,7 @@ public final class KeyApi {
   }
 
   private void incrementKey(Exchange exchange) {
-    Parameters body = exchange.parseBody("delta", "lock", "token");
+    Parameters body = exchange.parseBody("delta", "min", "max", "lock", "token");
     String key = exchange.getPathParameter();
     Mutation increment = createIncrement(key, body);
     Result.Written written =
@@ -133,7 +132,9 @@ public final class KeyApi {
   private static Mutation createIncrement(String key, Parameters fields) {
     return new Mutation.Increment(
         Conversions.encodeWrittenKey(key),
-        fields.getLong("delta", Long.MIN_VALUE, Long.MAX_VALUE, 1));
+        fields.getLong("delta", Long.MIN_VALUE, Long.MAX_VALUE, 1),
+        fields.getLong("min", Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE),
+        fields.getLong("max", Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE));
   }
 
   private void commitTransaction(Exchange exchange) {
@@ -144,7 +145,12 @@ public final class KeyApi {
         new Operation.Transaction(
             body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
             body.getObjects("operations").stream()
+                .filter(fields -> !fields.hasField("get"))
                 .map(fields -> parseMutation(fields, secret, newSecret.value()))
+                .toList(),
+            body.getObjects("operations").stream()
+                .filter(fields -> fields.hasField("get"))
+                .map(fields -> encodeField(fields.checkNames("get"), "get"))
                 .toList());
     Result.Written written = clients.runOperation(exchange, transaction, Result.Written.class);
     ObjectNode json =
@@ -153,6 +159,9 @@ public final class KeyApi {
       Conversions.toTransactionResult(transaction, written)
           .counters()
           .forEach(json.putObject("counters")::put);
+    }
+    if (!transaction.readKeys().isEmpty()) {
+      putValues(json.putObject("values"), transaction, written);
     }
     for (Mutation mutation : transaction.mutations()) {
       if (mutation instanceof Mutation.Acquire acquire) {
@@ -163,6 +172,19 @@ public final class KeyApi {
       }
     }
     exchange.sendJson(json);
+  }
+
+  /** Maps each key that was read to the response of its get, or to null if it was absent. */
+  private static void putValues(
+      ObjectNode values, Operation.Transaction transaction, Result.Written written) {
+    transaction.readKeys().forEach(key -> values.putNull(new String(key, StandardCharsets.UTF_8)));
+    for (ScanRow row : written.readRows()) {
+      String key = new String(row.key(), StandardCharsets.UTF_8);
+      ResultJson.putLease(
+          ResultJson.putEntry(
+              values.putObject(key), key, row.value(), row.version(), row.remainingTtlMillis()),
+          row.leaseId());
+    }
   }
 
   /** A grant that has ended has no token, because R7 may forbid announcing it. */
@@ -183,6 +205,10 @@ public final class KeyApi {
       fields.checkNames("lock", "token");
       return new Condition.LockHeld(encodeField(fields, "lock"), LockApi.getToken(fields));
     }
+    if (fields.hasField("value") || fields.hasField("value_base64")) {
+      fields.checkNames("key", getValueField(fields));
+      return new Condition.ValueEquals(encodeField(fields, "key"), parseValue(fields));
+    }
     fields.checkNames("key", "version");
     return new Condition.VersionEquals(
         encodeField(fields, "key"), fields.getLong("version", 0, Long.MAX_VALUE));
@@ -191,19 +217,16 @@ public final class KeyApi {
   private static Mutation parseMutation(
       Parameters fields, ReleaseSecret secret, ReleaseSecret newSecret) {
     if (fields.hasField("put")) {
-      boolean binary = fields.hasField("value_base64");
-      fields.checkNames("put", binary ? "value_base64" : "value", "ttl_ms", "lease");
-      return createPut(
-          fields.getText("put"),
-          binary ? decodeBase64(fields.getText("value_base64")) : encodeField(fields, "value"),
-          fields);
+      fields.checkNames("put", getValueField(fields), "ttl_ms", "lease");
+      return createPut(fields.getText("put"), parseValue(fields), fields);
     }
     if (fields.hasField("delete")) {
       return new Mutation.Delete(
           Conversions.encodeWrittenKey(fields.checkNames("delete").getText("delete")));
     }
     if (fields.hasField("increment")) {
-      return createIncrement(fields.checkNames("increment", "delta").getText("increment"), fields);
+      return createIncrement(
+          fields.checkNames("increment", "delta", "min", "max").getText("increment"), fields);
     }
     if (fields.hasField("acquire")) {
       fields.checkNames("acquire", "ttl_ms", "lease", "holder");
@@ -220,7 +243,8 @@ public final class KeyApi {
           secret);
     }
     throw new IllegalArgumentException(
-        "each element of operations needs the field put, delete, increment, acquire or release");
+        "each element of operations needs the field get, put, delete, increment, acquire or"
+            + " release");
   }
 
   private static Mutation.Put createPut(String key, byte[] value, Parameters options) {
@@ -229,6 +253,16 @@ public final class KeyApi {
         value,
         options.getLong("ttl_ms", 1, Limits.MAX_KEY_TTL_MILLIS, 0),
         LeaseApi.getLeaseId(options));
+  }
+
+  private static String getValueField(Parameters fields) {
+    return fields.hasField("value_base64") ? "value_base64" : "value";
+  }
+
+  private static byte[] parseValue(Parameters fields) {
+    return fields.hasField("value_base64")
+        ? decodeBase64(fields.getText("value_base64"))
+        : encodeField(fields, "value");
   }
 
   private static byte[] encodeField(Parameters fields, String name) {

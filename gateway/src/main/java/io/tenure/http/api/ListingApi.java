@@ -14,6 +14,7 @@ import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -151,8 +152,12 @@ public final class ListingApi {
         return page.set("next_start_after", rows.get(rows.size() - 1).get("key"));
       }
       pageBytes += entry.value().length;
-      ResultJson.putValue(rows.addObject().put("key", entry.key()), entry.value())
-          .put("version", entry.version());
+      ResultJson.putEntry(
+          rows.addObject(),
+          entry.key(),
+          entry.value(),
+          entry.version(),
+          entry.ttl().map(Duration::toMillis).orElse(0L));
     }
     return page;
   }

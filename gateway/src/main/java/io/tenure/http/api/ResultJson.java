@@ -22,6 +22,9 @@ final class ResultJson {
         && conflict.code() == ErrorCode.CONDITION_FAILED) {
       ApiException failure = new ApiException(ApiError.CONDITION_FAILED, conflict.message());
       failure.getBody().put("current_version", conflict.currentVersion());
+      if (!conflict.key().isEmpty()) {
+        failure.getBody().put("key", conflict.key());
+      }
       throw failure;
     }
     if (result instanceof Result.Conflict conflict
@@ -41,6 +44,13 @@ final class ResultJson {
   /** Returns whether {@code result} refuses the caller's credential or permission. */
   static boolean isAccessRefusal(Result result) {
     return result.hasCode(ErrorCode.NOT_AUTHORIZED) || result.hasCode(ErrorCode.NOT_AUTHENTICATED);
+  }
+
+  /** Adds the fields of a key. {@code ttlMillis} is 0 without a TTL. */
+  static ObjectNode putEntry(
+      ObjectNode json, String key, byte[] value, long version, long ttlMillis) {
+    putValue(json.put("key", key), value).put("version", version);
+    return ttlMillis == 0 ? json : json.put("time_left_ms", ttlMillis);
   }
 
   /** Adds {@code value} as text if it is valid UTF-8, and otherwise as {@code value_base64}. */

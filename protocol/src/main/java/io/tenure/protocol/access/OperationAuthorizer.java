@@ -76,6 +76,9 @@ public final class OperationAuthorizer {
               ? checkLockRead(condition.key())
               : checkKey(Permission.READ, condition.key());
     }
+    for (int i = 0; denial == null && i < transaction.readKeys().size(); i++) {
+      denial = checkKey(Permission.READ, transaction.readKeys().get(i));
+    }
     for (int i = 0; denial == null && i < transaction.mutations().size(); i++) {
       denial = findDenial(transaction.mutations().get(i));
     }

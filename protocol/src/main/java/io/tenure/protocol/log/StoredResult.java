@@ -3,9 +3,11 @@ package io.tenure.protocol.log;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ public final class StoredResult {
   private static final int QUEUED_WITH_CLAIM_ID = 11;
   private static final int WRITTEN_WITH_REVOCATION = 12;
   private static final int WRITTEN_WITH_COUNTERS = 13;
+  private static final int WRITTEN_WITH_READ_ROWS = 17;
 
   private StoredResult() {}
 
@@ -30,12 +33,17 @@ public final class StoredResult {
     if (result == null) {
       return;
     }
-    if (result instanceof Result.Written written && !written.counters().isEmpty()) {
-      writer.writeByte(WRITTEN_WITH_COUNTERS);
+    if (result instanceof Result.Written written
+        && !(written.counters().isEmpty() && written.readRows().isEmpty())) {
+      writer.writeByte(
+          written.readRows().isEmpty() ? WRITTEN_WITH_COUNTERS : WRITTEN_WITH_READ_ROWS);
       writer.writeVarLong(written.index());
       writer.writeVarInt(written.deletedCount());
       writer.writeBoolean(written.revoked());
       writer.writeList(written.counters(), (value, target) -> target.writeLong(value));
+      if (!written.readRows().isEmpty()) {
+        writer.writeList(written.readRows(), StoredResult::encodeRow);
+      }
     } else if (result instanceof Result.Written written) {
       writer.writeByte(written.revoked() ? WRITTEN_WITH_REVOCATION : WRITTEN);
       writer.writeVarLong(written.index());
@@ -75,13 +83,14 @@ public final class StoredResult {
       case WRITTEN, WRITTEN_WITH_REVOCATION ->
           new Result.Written(
               reader.readVarLong(), reader.readVarInt(), type == WRITTEN_WITH_REVOCATION);
-      case WRITTEN_WITH_COUNTERS ->
+      case WRITTEN_WITH_COUNTERS, WRITTEN_WITH_READ_ROWS ->
           new Result.Written(
               reader.readVarLong(),
               reader.readVarInt(),
               reader.readBoolean(),
               reader.readList(ByteReader::readLong),
-              0);
+              0,
+              type == WRITTEN_WITH_COUNTERS ? List.of() : reader.readList(StoredResult::decodeRow));
       case LOCK_GRANTED -> new Result.LockGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case QUEUED -> new Result.Queued(reader.readVarLong(), 0, 0);
@@ -90,6 +99,23 @@ public final class StoredResult {
       case CONFLICT -> decodeConflict(reader);
       default -> throw new MalformedDataException("unknown stored result type " + type);
     };
+  }
+
+  private static void encodeRow(ScanRow row, ByteWriter writer) {
+    writer.writeBytes(row.key());
+    writer.writeBytes(row.value());
+    writer.writeVarLong(row.version());
+    writer.writeVarLong(row.leaseId());
+    writer.writeVarLong(row.remainingTtlMillis());
+  }
+
+  private static ScanRow decodeRow(ByteReader reader) {
+    return new ScanRow(
+        reader.readBytes(),
+        reader.readBytes(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
   }
 
   private static void encodeConflict(Result.Conflict conflict, ByteWriter writer) {

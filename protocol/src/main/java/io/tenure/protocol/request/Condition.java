@@ -24,6 +24,7 @@ public sealed interface Condition {
 
       case LockHeld.TYPE -> new LockHeld(reader.readBytes(), reader.readVarLong());
       case HoldoffElapsed.TYPE -> new HoldoffElapsed(reader.readBytes(), reader.readVarLong());
+      case ValueEquals.TYPE -> new ValueEquals(reader.readBytes(), reader.readBytes());
       default -> throw new UnsupportedOperationTypeException("condition", type);
     };
   }
@@ -37,6 +38,18 @@ public sealed interface Condition {
       writer.writeByte(TYPE);
       writer.writeBytes(key);
       writer.writeVarLong(version);
+    }
+  }
+
+  /** The key exists and has {@code value}. */
+  record ValueEquals(byte[] key, byte[] value) implements Condition {
+    static final int TYPE = 6;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeBytes(key);
+      writer.writeBytes(value);
     }
   }
 

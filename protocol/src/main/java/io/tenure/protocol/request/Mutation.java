@@ -3,6 +3,7 @@ package io.tenure.protocol.request;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A change to one key or lock, sent by itself or in an {@link Operation.Transaction}. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -15,6 +16,9 @@ public sealed interface Mutation extends Operation {
               reader.readBytes(), reader.readBytes(), reader.readVarLong(), reader.readVarLong());
       case Delete.TYPE -> new Delete(reader.readBytes());
       case Increment.TYPE -> new Increment(reader.readBytes(), reader.readLong());
+      case Increment.BOUNDED_TYPE ->
+          new Increment(
+              reader.readBytes(), reader.readLong(), reader.readLong(), reader.readLong());
       case Acquire.TYPE ->
           new Acquire(
               reader.readBytes(),
@@ -67,16 +71,35 @@ public sealed interface Mutation extends Operation {
   /**
    * Adds {@code delta} to a key's decimal value, which is 0 for an absent key, and keeps its TTL
    * and lease. Gets {@link Result.Written}, or a {@link Result.Conflict} with {@code
-   * CONDITION_FAILED} unless the value and the sum are 64-bit integers.
+   * CONDITION_FAILED} unless the value is a 64-bit integer, and the sum is from {@code minimum} to
+   * {@code maximum}.
    */
-  record Increment(byte[] key, long delta) implements Mutation {
+  record Increment(byte[] key, long delta, long minimum, long maximum) implements Mutation {
     static final int TYPE = 17;
+    static final int BOUNDED_TYPE = 24;
+
+    public Increment(byte[] key, long delta) {
+      this(key, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    private boolean isBounded() {
+      return minimum != Long.MIN_VALUE || maximum != Long.MAX_VALUE;
+    }
+
+    @Override
+    public @Nullable String findLevel3Feature() {
+      return isBounded() ? "an increment with bounds" : null;
+    }
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TYPE);
+      writer.writeByte(isBounded() ? BOUNDED_TYPE : TYPE);
       writer.writeBytes(key);
       writer.writeLong(delta);
+      if (isBounded()) {
+        writer.writeLong(minimum);
+        writer.writeLong(maximum);
+      }
     }
   }
 

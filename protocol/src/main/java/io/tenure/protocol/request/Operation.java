@@ -87,12 +87,15 @@ public sealed interface Operation
     return switch (type) {
       case Get.TYPE -> new Get(reader.readBytes());
       case Scan.TYPE, Scan.RANGE_TYPE -> Scan.decodeFields(reader);
-      case Transaction.TYPE ->
+      case Transaction.TYPE, Transaction.READING_TYPE ->
           new Transaction(
               reader.readStructures(Limits.MAX_TRANSACTION_OPERATIONS, Condition::decode),
               reader.readStructures(
                   Limits.MAX_TRANSACTION_OPERATIONS,
-                  element -> Mutation.decodeFields(element.readByte(), element)));
+                  element -> Mutation.decodeFields(element.readByte(), element)),
+              type == Transaction.TYPE
+                  ? List.of()
+                  : reader.readList(Limits.MAX_TRANSACTION_OPERATIONS, ByteReader::readBytes));
       case ClaimNext.TYPE ->
           new ClaimNext(
               reader.readBytes(),
@@ -298,15 +301,51 @@ public sealed interface Operation
    *
    * <p>A key or lock is mutated at most once. Releases take effect last. Acquisitions cannot queue,
    * and those without a lease share one new lease.
+   *
+   * @param readKeys the keys whose rows the result has, as they were before the mutations. With
+   *     them and without mutations the transaction is a read, which has no request id
    */
-  record Transaction(List<Condition> conditions, List<Mutation> mutations) implements Operation {
+  record Transaction(List<Condition> conditions, List<Mutation> mutations, List<byte[]> readKeys)
+      implements Operation {
     static final int TYPE = 6;
+    static final int READING_TYPE = 25;
+
+    public Transaction(List<Condition> conditions, List<Mutation> mutations) {
+      this(conditions, mutations, List.of());
+    }
+
+    public Transaction withMutations(List<Mutation> newMutations) {
+      return new Transaction(conditions, newMutations, readKeys);
+    }
+
+    @Override
+    public boolean isWrite() {
+      return !mutations.isEmpty() || readKeys.isEmpty();
+    }
+
+    @Override
+    public @Nullable String findLevel3Feature() {
+      return readsValues() ? "a get or value condition in a transaction" : null;
+    }
+
+    /** Returns whether the transaction returns or compares a value. */
+    public boolean readsValues() {
+      for (int i = 0; i < conditions.size(); i++) {
+        if (conditions.get(i) instanceof Condition.ValueEquals) {
+          return true;
+        }
+      }
+      return !readKeys.isEmpty();
+    }
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TYPE);
+      writer.writeByte(readKeys.isEmpty() ? TYPE : READING_TYPE);
       writer.writeStructures(conditions, Condition::encode);
       writer.writeStructures(mutations, Mutation::encode);
+      if (!readKeys.isEmpty()) {
+        writer.writeList(readKeys, (key, target) -> target.writeBytes(key));
+      }
     }
   }
 

@@ -53,6 +53,12 @@ public final class OperationValidator {
       checkKey("key", delete.key());
     } else if (operation instanceof Mutation.Increment increment) {
       checkKey("key", increment.key());
+      if (increment.minimum() > increment.maximum()) {
+        throw new IllegalArgumentException(
+            "the increment of key %s has min %d above max %d"
+                .formatted(
+                    Keys.formatKey(increment.key()), increment.minimum(), increment.maximum()));
+      }
     } else if (operation instanceof Operation.ClaimNext claim) {
       checkClaim(claim);
     } else if (operation instanceof Operation.Transaction transaction) {
@@ -135,10 +141,13 @@ public final class OperationValidator {
   private void checkTransaction(Operation.Transaction transaction) {
     Limits.checkRange(
         "transaction operation count",
-        (long) transaction.conditions().size() + transaction.mutations().size(),
+        (long) transaction.conditions().size()
+            + transaction.mutations().size()
+            + transaction.readKeys().size(),
         1,
         Limits.MAX_TRANSACTION_OPERATIONS);
     transaction.conditions().forEach(this::checkCondition);
+    transaction.readKeys().forEach(key -> checkKey("key", key));
     Set<byte[]> keys = new TreeSet<>(Arrays::compare);
     Set<byte[]> lockNames = new TreeSet<>(Arrays::compare);
     long periodMillis = 0;
@@ -183,6 +192,10 @@ public final class OperationValidator {
     checkKey("key", condition.key());
     if (condition instanceof Condition.VersionEquals equals) {
       Limits.checkRange("version", equals.version(), 0, Long.MAX_VALUE);
+    } else if (condition instanceof Condition.ValueEquals equals) {
+      Limits.checkRange(
+          "expected value size in bytes", equals.value().length, 0, Limits.MAX_VALUE_BYTES);
+      byteCount += equals.value().length;
     } else if (condition instanceof Condition.HoldoffElapsed holdoff) {
       Limits.checkRange("period in ms", holdoff.periodMillis(), 0, Limits.MAX_KEY_TTL_MILLIS);
     }

@@ -4,9 +4,12 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of one attempt. */
@@ -236,11 +239,40 @@ public sealed interface Result {
    * @param revoked whether a release lacked the secret, and so only revoked a lease (R20)
    * @param counters the new value of each {@link Mutation.Increment}, in order
    * @param remainingMillis the least time left of a transaction's grants, as in {@link LockGranted}
+   * @param readRows those of {@link Operation.Transaction#readKeys} that existed
    */
   record Written(
-      long index, int deletedCount, boolean revoked, List<Long> counters, long remainingMillis)
+      long index,
+      int deletedCount,
+      boolean revoked,
+      List<Long> counters,
+      long remainingMillis,
+      List<ScanRow> readRows)
       implements Result {
     static final int TYPE = 4;
+    private static final int READ_ROWS_TAG = 50;
+
+    /** The heap size of a row, without its key and value. */
+    private static final int ROW_OVERHEAD_BYTES = 96;
+
+    public Written(
+        long index, int deletedCount, boolean revoked, List<Long> counters, long remainingMillis) {
+      this(index, deletedCount, revoked, counters, remainingMillis, List.of());
+    }
+
+    public Written withReadRows(List<ScanRow> rows) {
+      return new Written(index, deletedCount, revoked, counters, remainingMillis, rows);
+    }
+
+    /** Returns the heap size of {@link #readRows}. */
+    public int estimateReadBytes() {
+      int byteCount = 0;
+      for (int i = 0; i < readRows.size(); i++) {
+        byteCount +=
+            ROW_OVERHEAD_BYTES + readRows.get(i).key().length + readRows.get(i).value().length;
+      }
+      return byteCount;
+    }
 
     public Written(long index, int deletedCount, boolean revoked) {
       this(index, deletedCount, revoked, List.of(), 0);
@@ -256,9 +288,14 @@ public sealed interface Result {
       writer.writeVarLong(index);
       writer.writeVarInt(deletedCount);
       writer.writeBoolean(revoked);
-      if (remainingMillis != 0 || !counters.isEmpty()) {
+      if (remainingMillis != 0 || !counters.isEmpty() || !readRows.isEmpty()) {
         writer.writeList(counters, (value, target) -> target.writeLong(value));
         writer.writeVarLong(remainingMillis);
+        Extensions.writeValue(
+            writer,
+            READ_ROWS_TAG,
+            readRows.isEmpty() ? null : readRows,
+            (rows, target) -> target.writeStructures(rows, ScanRow::encode));
       }
     }
 
@@ -268,7 +305,11 @@ public sealed interface Result {
           reader.readVarInt(),
           reader.readBoolean(),
           reader.getRemaining() == 0 ? List.of() : reader.readList(ByteReader::readLong),
-          reader.getRemaining() == 0 ? 0 : reader.readVarLong());
+          reader.getRemaining() == 0 ? 0 : reader.readVarLong(),
+          Objects.requireNonNullElse(
+              Extensions.decode(reader)
+                  .findValue(READ_ROWS_TAG, source -> source.readStructures(ScanRow::decode)),
+              List.of()));
     }
   }
 
@@ -290,18 +331,58 @@ public sealed interface Result {
    * A definite refusal because of the current state of a key or lock.
    *
    * @param code {@code CONDITION_FAILED}, {@code LOCK_HELD} or {@code STALE_TOKEN}
-   * @param conditionIndex the index of the first failed condition, or -1 if no condition failed
+   * @param conditionIndex the index of the first failed condition, or -1 if no condition failed. A
+   *     failed increment has the number of conditions plus its index among the mutations
    * @param currentVersion the key's version, or 0 if it is absent or the conflict concerns a lock
    * @param lock the lock concerned, if it is held
+   * @param key the key at {@code conditionIndex}, or empty. It is not sent: the client adds it
    */
   record Conflict(
       ErrorCode code,
       String message,
       int conditionIndex,
       long currentVersion,
-      @Nullable LockStatus lock)
+      @Nullable LockStatus lock,
+      String key)
       implements Result {
     static final int TYPE = 5;
+
+    public Conflict(
+        ErrorCode code,
+        String message,
+        int conditionIndex,
+        long currentVersion,
+        @Nullable LockStatus lock) {
+      this(code, message, conditionIndex, currentVersion, lock, "");
+    }
+
+    /** Returns this refusal of {@code operation} with the key of its failed condition, if any. */
+    public Conflict addKey(Operation operation) {
+      List<Condition> conditions = List.of();
+      List<? extends Operation> parts = List.of(operation);
+      if (operation instanceof Operation.Transaction transaction) {
+        conditions = transaction.conditions();
+        parts = transaction.mutations();
+      }
+      int partIndex = conditionIndex - conditions.size();
+      byte[] failedKey = {};
+      if (conditionIndex >= 0 && partIndex < 0) {
+        failedKey = conditions.get(conditionIndex).key();
+      } else if (partIndex >= 0
+          && partIndex < parts.size()
+          && parts.get(partIndex) instanceof Mutation.Increment increment) {
+        failedKey = increment.key();
+      }
+      return code != ErrorCode.CONDITION_FAILED
+          ? this
+          : new Conflict(
+              code,
+              message,
+              conditionIndex,
+              currentVersion,
+              lock,
+              new String(failedKey, StandardCharsets.UTF_8));
+    }
 
     @Override
     public void encode(ByteWriter writer) {

@@ -37,7 +37,9 @@ final class HistoryCodec {
     POWER_OUTAGE,
     NODE_FREEZE,
     PRIMARY_LAG,
-    CLOCK_LAG
+    CLOCK_LAG,
+    VALUE_CONDITION,
+    INCREMENT
   }
 
   private HistoryCodec() {}
@@ -118,6 +120,21 @@ final class HistoryCodec {
         out.writeEnum(Tag.FEED_CURSOR_SAVED);
         out.writeVarInt(saved.readerId());
         out.writeLong(saved.timeNanos());
+      }
+      case HistoryEvent.ValueCondition condition -> {
+        out.writeEnum(Tag.VALUE_CONDITION);
+        out.writeVarInt(condition.clientId());
+        out.writeString(condition.key());
+        out.writeLong(condition.valueId());
+        out.writeVarLong(condition.version());
+      }
+      case HistoryEvent.Increment increment -> {
+        out.writeEnum(Tag.INCREMENT);
+        out.writeVarInt(increment.clientId());
+        out.writeString(increment.key());
+        out.writeLong(increment.min());
+        out.writeLong(increment.max());
+        out.writeLong(increment.value());
       }
       case FeedCaughtUp caughtUp -> {
         out.writeEnum(Tag.FEED_CAUGHT_UP);
@@ -230,6 +247,12 @@ final class HistoryCodec {
               in.readVarLong(),
               in.readVarLong());
       case FEED_CURSOR_SAVED -> new FeedCursorSaved(in.readVarInt(), in.readLong());
+      case VALUE_CONDITION ->
+          new HistoryEvent.ValueCondition(
+              in.readVarInt(), in.readString(), in.readLong(), in.readVarLong());
+      case INCREMENT ->
+          new HistoryEvent.Increment(
+              in.readVarInt(), in.readString(), in.readLong(), in.readLong(), in.readLong());
       case FEED_CAUGHT_UP -> new FeedCaughtUp(in.readVarInt(), in.readLong());
       case FEED_DIGEST ->
           new FeedDigest(

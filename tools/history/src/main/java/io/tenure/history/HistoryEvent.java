@@ -124,6 +124,16 @@ public sealed interface HistoryEvent {
     }
   }
 
+  /**
+   * A transaction that required {@code key} to have {@code valueId} committed at {@code version}.
+   */
+  record ValueCondition(int clientId, String key, long valueId, long version)
+      implements HistoryEvent {}
+
+  /** An increment with the bounds {@code min} and {@code max} returned {@code value}. */
+  record Increment(int clientId, String key, long min, long max, long value)
+      implements HistoryEvent {}
+
   /** The client library reported the loss of a hold. */
   record LockLost(int clientId, String lock, long token, long timeNanos) implements HistoryEvent {}
 

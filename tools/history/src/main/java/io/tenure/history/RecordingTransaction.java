@@ -3,7 +3,9 @@ package io.tenure.history;
 import static io.tenure.history.HistoryEvent.ABSENT;
 import static io.tenure.history.HistoryEvent.ANY_VERSION;
 
+import io.tenure.client.Bounds;
 import io.tenure.client.Fence;
+import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
@@ -14,9 +16,11 @@ import io.tenure.history.HistoryEvent.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,9 @@ final class RecordingTransaction implements Transaction {
   private final Map<String, KeyRequest> requests = new LinkedHashMap<>();
   private final Map<String, Long> expectedVersions = new HashMap<>();
   private final List<RecordingLock> releasedLocks = new ArrayList<>();
+  private final Set<String> readKeys = new LinkedHashSet<>();
+  private final Map<String, Long> expectedValueIds = new LinkedHashMap<>();
+  private final Map<String, Bounds> boundsByKey = new LinkedHashMap<>();
   private @Nullable Fence fence;
 
   RecordingTransaction(
@@ -48,6 +55,20 @@ final class RecordingTransaction implements Transaction {
   public Transaction ifAbsent(String key) {
     transaction.ifAbsent(key);
     return addCondition(key, ABSENT);
+  }
+
+  @Override
+  public Transaction ifValue(String key, byte[] value) {
+    transaction.ifValue(key, value);
+    expectedValueIds.put(key, Fingerprints.computeValueId(value));
+    return this;
+  }
+
+  @Override
+  public Transaction get(String key) {
+    transaction.get(key);
+    readKeys.add(key);
+    return this;
   }
 
   @Override
@@ -102,10 +123,15 @@ final class RecordingTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Long> commitAsync() {
+    return commitWithResultAsync().thenApply(TransactionResult::version);
+  }
+
+  @Override
+  public CompletableFuture<TransactionResult> commitWithResultAsync() {
     int transactionId = transactionIds.getAsInt();
     HistoryEvent.SendOrder sendOrder = client.createSendOrder();
     long startNanos = client.clock.getNanos();
-    CompletableFuture<Long> call = transaction.commitAsync();
+    CompletableFuture<TransactionResult> call = transaction.commitWithResultAsync();
     for (KeyRequest unconditional : requests.values()) {
       KeyRequest request =
           unconditional.withConditions(
@@ -115,7 +141,7 @@ final class RecordingTransaction implements Transaction {
         call =
             client.recorder.recordCall(
                 call,
-                (outcome, index) ->
+                (outcome, result) ->
                     request.createCall(
                         client.clientId,
                         transactionId,
@@ -123,9 +149,9 @@ final class RecordingTransaction implements Transaction {
                         startNanos,
                         client.clock.getNanos(),
                         outcome.isRefusal() ? Outcome.REFUSED : outcome,
-                        index == null || request.type() == KeyCall.Type.CONDITION
+                        result == null || request.type() == KeyCall.Type.CONDITION
                             ? ABSENT
-                            : index));
+                            : result.version()));
       }
     }
     for (RecordingLock lock : releasedLocks) {
@@ -135,12 +161,61 @@ final class RecordingTransaction implements Transaction {
               call,
               (outcome, _) -> outcome.isRefusal() ? null : lock.createRelease(startNanos, outcome));
     }
-    return call;
+    return client.recorder.recordCall(
+        call,
+        (_, result) -> {
+          if (result != null) {
+            recordObservations(result, transactionId, startNanos);
+          }
+          return null;
+        });
+  }
+
+  private void recordObservations(TransactionResult result, int transactionId, long startNanos) {
+    HistoryRecorder recorder = client.recorder;
+    for (String key : readKeys) {
+      KeyValue entry = result.values().get(key);
+      if (recorder.isRecorded(key)) {
+        recorder.append(
+            KeyRequest.of(
+                    KeyCall.Type.GET,
+                    key,
+                    entry == null ? ABSENT : Fingerprints.computeValueId(entry.value()))
+                .createCall(
+                    client.clientId,
+                    transactionId,
+                    HistoryEvent.SendOrder.NONE,
+                    startNanos,
+                    client.clock.getNanos(),
+                    Outcome.OK,
+                    entry == null ? ABSENT : entry.version()));
+      }
+    }
+    expectedValueIds.forEach(
+        (key, valueId) ->
+            recorder.append(
+                new HistoryEvent.ValueCondition(client.clientId, key, valueId, result.version())));
+    boundsByKey.forEach(
+        (key, bounds) ->
+            recorder.append(
+                new HistoryEvent.Increment(
+                    client.clientId,
+                    key,
+                    bounds.min(),
+                    bounds.max(),
+                    Objects.requireNonNull(result.counters().get(key)))));
   }
 
   @Override
-  public Transaction increment(String key, long delta) {
-    throw new IllegalArgumentException("a history cannot describe the increment of key " + key);
+  public Transaction increment(String key, long delta, Bounds bounds) {
+    if (client.recorder.isRecorded(key)) {
+      throw new IllegalArgumentException(
+          "a history describes only the bounds of an increment, so its filter must exclude key "
+              + key);
+    }
+    transaction.increment(key, delta, bounds);
+    boundsByKey.put(key, bounds);
+    return this;
   }
 
   @Override
@@ -152,12 +227,6 @@ final class RecordingTransaction implements Transaction {
   @Override
   public TransactionResult commitWithResult() {
     return RecordingClient.awaitResult(commitWithResultAsync());
-  }
-
-  @Override
-  public CompletableFuture<TransactionResult> commitWithResultAsync() {
-    return commitAsync()
-        .thenApply(version -> new TransactionResult(version, Map.of(), Optional.empty()));
   }
 
   private Transaction addCondition(String key, long version) {

@@ -118,6 +118,36 @@ class DataCommandsTest {
   }
 
   @Test
+  void readsAndComparesValuesInTransaction() throws Exception {
+    client.put("{order}/state", "new");
+    client.put("{order}/binary", new byte[] {(byte) 0xFF});
+    String command =
+        "txn --if-value {order}/state new --put {order}/state done --get {order}/state --get"
+            + " {order}/none --get {order}/binary";
+    JsonNode result = runJson(command);
+    assertThat(result.get("values").toString())
+        .isEqualTo("{\"{order}/state\":\"new\",\"{order}/none\":null}");
+    assertThat(result.get("values_base64").get("{order}/binary").asText()).isEqualTo("/w==");
+    assertThat(commands.runCommand(1, command + " --json"))
+        .contains("\"key\":\"{order}/state\"", "'done'");
+    assertThat(commands.runCommand(0, "txn --get {order}/state"))
+        .isEqualTo("0\n{order}/state\tdone");
+  }
+
+  @Test
+  void appliesBoundsToPrecedingIncrement() throws Exception {
+    assertThat(commands.runCommand(0, "increment {stock}/a 5 --max 5")).isEqualTo("5");
+    assertThat(commands.runCommand(1, "increment {stock}/a -8 --min 0")).contains("at least 0");
+    String command =
+        "txn --increment {stock}/b -3 --increment {stock}/a -3 --min 0 --increment {stock}/c 1"
+            + " --min -1 --max 9";
+    assertThat(runJson(command).get("counters").get("{stock}/a").asLong()).isEqualTo(2);
+    assertThat(commands.runCommand(1, command)).contains("{stock}/a");
+    assertThat(client.get("{stock}/b").orElseThrow().valueAsString()).isEqualTo("-3");
+    assertThat(commands.runCommand(2, "txn --min 0 --increment {stock}/a -3")).contains("--min 0");
+  }
+
+  @Test
   void fencesWritesByLockOfAnotherPartition() throws Exception {
     assertThat(client.getPartition("{order}")).isNotEqualTo(client.getPartition("{job}"));
     String token =

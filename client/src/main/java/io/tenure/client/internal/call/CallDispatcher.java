@@ -451,7 +451,9 @@ final class CallDispatcher {
     if (successor != null) {
       resumeIfBlocked(successor);
     }
-    call.listener.onResult(result, call.firstSendNanos);
+    call.listener.onResult(
+        result instanceof Result.Conflict conflict ? conflict.addKey(call.operation) : result,
+        call.firstSendNanos);
     if (onDrained != null && calls.isEmpty()) {
       loop.execute(onDrained);
     }

@@ -34,7 +34,8 @@ public final class Results {
       return Optional.empty();
     }
     Result.Found found = Errors.requireResult(result, Result.Found.class);
-    return Optional.of(new KeyValue(key, found.value(), found.version()));
+    return Optional.of(
+        new KeyValue(key, found.value(), found.version(), toTtl(found.remainingTtlMillis())));
   }
 
   public static long toVersion(Result result) {
@@ -55,12 +56,26 @@ public final class Results {
         counters.put(decodeText(increment.key()), written.counters().get(counters.size()));
       }
     }
+    Map<String, KeyValue> values = new LinkedHashMap<>();
+    written.readRows().stream()
+        .map(Results::toEntry)
+        .forEach(entry -> values.put(entry.key(), entry));
     return new TransactionResult(
-        written.index(), Collections.unmodifiableMap(counters), Optional.ofNullable(lock));
+        written.index(),
+        Collections.unmodifiableMap(counters),
+        Collections.unmodifiableMap(values),
+        Optional.ofNullable(lock));
   }
 
   public static KeyValue toEntry(ScanRow row) {
-    return new KeyValue(decodeText(row.key()), row.value(), row.version());
+    return new KeyValue(
+        decodeText(row.key()), row.value(), row.version(), toTtl(row.remainingTtlMillis()));
+  }
+
+  private static Optional<Duration> toTtl(long remainingMillis) {
+    return remainingMillis == 0
+        ? Optional.empty()
+        : Optional.of(Duration.ofMillis(remainingMillis));
   }
 
   public static DeleteResult toDeleteResult(Result result) {

@@ -4,6 +4,7 @@ import static io.tenure.client.internal.call.Invoker.Caller.ASYNC;
 import static io.tenure.client.internal.call.Invoker.Caller.BLOCKING;
 import static io.tenure.client.internal.support.Futures.await;
 
+import io.tenure.client.Bounds;
 import io.tenure.client.ClaimedKey;
 import io.tenure.client.ClientStatistics;
 import io.tenure.client.DeleteOptions;
@@ -114,13 +115,13 @@ final class DefaultClient implements TenureClient {
   }
 
   @Override
-  public IncrementResult increment(String key, long delta) {
-    return await(writes.submitIncrement(key, delta, BLOCKING));
+  public IncrementResult increment(String key, long delta, Bounds bounds) {
+    return await(writes.submitIncrement(key, delta, bounds, BLOCKING));
   }
 
   @Override
-  public CompletableFuture<IncrementResult> incrementAsync(String key, long delta) {
-    return writes.submitIncrement(key, delta, ASYNC);
+  public CompletableFuture<IncrementResult> incrementAsync(String key, long delta, Bounds bounds) {
+    return writes.submitIncrement(key, delta, bounds, ASYNC);
   }
 
   @Override
@@ -131,6 +132,16 @@ final class DefaultClient implements TenureClient {
   @Override
   public CompletableFuture<Map<String, KeyValue>> getAllAsync(Collection<String> keys) {
     return engine.publish(createGetBatch(keys).submit());
+  }
+
+  @Override
+  public Map<String, KeyValue> getAllAtomically(Collection<String> keys) {
+    return await(submitAtomicRead(keys, BLOCKING));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, KeyValue>> getAllAtomicallyAsync(Collection<String> keys) {
+    return submitAtomicRead(keys, ASYNC);
   }
 
   @Override
@@ -435,6 +446,18 @@ final class DefaultClient implements TenureClient {
         new Operation.Get(Operations.encodeKey(key)),
         result -> Results.toKeyValue(key, result),
         caller);
+  }
+
+  private CompletableFuture<Map<String, KeyValue>> submitAtomicRead(
+      Collection<String> keys, Invoker.Caller caller) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    Operation.Transaction read =
+        new Operation.Transaction(
+            List.of(), List.of(), keys.stream().distinct().map(Operations::encodeKey).toList());
+    return invoker.submitCall(
+        read, result -> Results.toTransactionResult(read, result, null).values(), caller);
   }
 
   private CompletableFuture<Optional<ClaimedKey>> submitClaim(String prefix, LockOptions options) {

@@ -64,7 +64,7 @@ public final class AcquiringTransaction {
   private Operation createOperation(Mutation.Acquire acquire) {
     List<Mutation> mutations = new ArrayList<>(transaction.mutations());
     mutations.add(acquire);
-    return new Operation.Transaction(transaction.conditions(), mutations);
+    return transaction.withMutations(mutations);
   }
 
   private Call createCall(

@@ -67,7 +67,7 @@ public final class ReleasingCalls {
     if (operation instanceof Operation.Transaction transaction) {
       List<Mutation> mutations = new ArrayList<>(transaction.mutations());
       mutations.replaceAll(mutation -> addSecret(mutation, holds));
-      return new Operation.Transaction(transaction.conditions(), mutations);
+      return transaction.withMutations(mutations);
     }
     return addSecret((Mutation) operation, holds);
   }

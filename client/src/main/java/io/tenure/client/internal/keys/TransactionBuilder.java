@@ -1,5 +1,6 @@
 package io.tenure.client.internal.keys;
 
+import io.tenure.client.Bounds;
 import io.tenure.client.Fence;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
@@ -27,6 +28,7 @@ public final class TransactionBuilder implements Transaction {
   private final Writes writes;
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
+  private final List<byte[]> readKeys = new ArrayList<>();
 
   private int byteCount;
   private Writes.@Nullable LockRequest lockRequest;
@@ -58,6 +60,19 @@ public final class TransactionBuilder implements Transaction {
   }
 
   @Override
+  public Transaction ifValue(String key, byte[] value) {
+    conditions.add(new Condition.ValueEquals(Operations.encodeKey(key), value.clone()));
+    byteCount += value.length;
+    return this;
+  }
+
+  @Override
+  public Transaction get(String key) {
+    readKeys.add(Operations.encodeKey(key));
+    return this;
+  }
+
+  @Override
   public Transaction fencedBy(String lockName, long fencingToken) {
     conditions.add(Operations.createFenceCondition(new Fence(lockName, fencingToken)));
     return this;
@@ -83,9 +98,10 @@ public final class TransactionBuilder implements Transaction {
   }
 
   @Override
-  public Transaction increment(String key, long delta) {
+  public Transaction increment(String key, long delta, Bounds bounds) {
     byte[] keyBytes = Operations.encodeWrittenKey(key);
-    return addMutation(new Mutation.Increment(keyBytes, delta), keyBytes.length);
+    return addMutation(
+        new Mutation.Increment(keyBytes, delta, bounds.min(), bounds.max()), keyBytes.length);
   }
 
   @Override
@@ -162,10 +178,16 @@ public final class TransactionBuilder implements Transaction {
           "the transaction acquires lock '%s', which only commitWithResult returns"
               .formatted(lockRequest.name()));
     }
+    if (!readKeys.isEmpty()) {
+      throw new IllegalStateException(
+          "the transaction gets %d keys, which only commitWithResult returns"
+              .formatted(readKeys.size()));
+    }
     return writes.submitTransaction(createOperation(), byteCount, Results::toVersion);
   }
 
   Operation.Transaction createOperation() {
-    return new Operation.Transaction(List.copyOf(conditions), List.copyOf(mutations));
+    return new Operation.Transaction(
+        List.copyOf(conditions), List.copyOf(mutations), List.copyOf(readKeys));
   }
 }

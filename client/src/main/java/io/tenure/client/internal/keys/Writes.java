@@ -1,5 +1,6 @@
 package io.tenure.client.internal.keys;
 
+import io.tenure.client.Bounds;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
 import io.tenure.client.Fence;
@@ -91,10 +92,10 @@ public final class Writes {
   }
 
   public CompletableFuture<IncrementResult> submitIncrement(
-      String key, long delta, Invoker.Caller caller) {
+      String key, long delta, Bounds bounds, Invoker.Caller caller) {
     byte[] keyBytes = Operations.encodeWrittenKey(key);
     return invoker.submitCall(
-        new Mutation.Increment(keyBytes, delta),
+        new Mutation.Increment(keyBytes, delta, bounds.min(), bounds.max()),
         keyBytes.length,
         Results::toIncrementResult,
         caller);

@@ -3,6 +3,7 @@ package io.tenure.client.internal.link;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.CallOrigin;
+import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
@@ -173,6 +174,9 @@ public final class Call {
     if (operation instanceof Operation.Transaction transaction) {
       for (Mutation mutation : transaction.mutations()) {
         byteCount += countPayloadBytes(mutation);
+      }
+      for (Condition condition : transaction.conditions()) {
+        byteCount += condition instanceof Condition.ValueEquals equals ? equals.value().length : 0;
       }
     }
     return byteCount;

@@ -44,7 +44,10 @@ public final class Errors {
       return toException(failure.code(), failure.message());
     }
     if (result instanceof Result.Conflict conflict) {
-      return toException(conflict.code(), conflict.message());
+      return conflict.code() == ErrorCode.CONDITION_FAILED
+          ? new ConditionFailedException(
+              conflict.message(), conflict.key(), conflict.currentVersion())
+          : toException(conflict.code(), conflict.message());
     }
     return new OutcomeUnknownException(
         "node sent unexpected result " + result.getClass().getSimpleName());

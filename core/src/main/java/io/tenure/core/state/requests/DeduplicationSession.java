@@ -50,7 +50,7 @@ public final class DeduplicationSession {
   private int start;
   private int end;
 
-  /** The heap size of the refusals and counters among the results in use. */
+  /** The heap size of the refusals, counters and rows among the results in use. */
   private long detailBytes;
 
   DeduplicationSession(long clientId, MemoryAccount account) {
@@ -147,6 +147,17 @@ public final class DeduplicationSession {
         + detailBytes;
   }
 
+  /**
+   * Returns the size of the details that remain once the results below {@code sequence} are gone.
+   */
+  public long countDetailBytes(long sequence) {
+    long byteCount = detailBytes;
+    for (int slot = start; byteCount > 0 && slot < end && pairs[2 * slot] < sequence; slot++) {
+      byteCount -= estimateDetailBytes(getExplicitResult(slot));
+    }
+    return byteCount;
+  }
+
   private static long estimateDetailBytes(@Nullable Result result) {
     if (result instanceof Result.Conflict conflict) {
       LockStatus lock = conflict.lock();
@@ -154,8 +165,9 @@ public final class DeduplicationSession {
           + 2L * conflict.message().length()
           + (lock == null ? 0 : 128 + lock.name().length + 2L * lock.holder().length());
     }
-    if (result instanceof Result.Written written && !written.counters().isEmpty()) {
-      return 64 + 32L * written.counters().size();
+    if (result instanceof Result.Written written
+        && !(written.counters().isEmpty() && written.readRows().isEmpty())) {
+      return 64 + 32L * written.counters().size() + written.estimateReadBytes();
     }
     return result instanceof Result.Failure failure ? 128 + 2L * failure.message().length() : 0;
   }

@@ -10,7 +10,10 @@ import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -35,6 +38,9 @@ public final class RequestTable {
 
   /** Follows the index in a segment's key. Format version 1 has nothing there. */
   private static final byte SEGMENT_VERSION = 2;
+
+  /** A segment ends at the first session beyond this, because a snapshot never divides a row. */
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record StoredSegment(byte[] storeKey, long lastTimeMicros) {}
@@ -233,7 +239,7 @@ public final class RequestTable {
   }
 
   public void drainChanges(Keyspace keyspace, StoreBatch batch) {
-    ByteWriter segment = new ByteWriter();
+    List<ByteWriter> parts = new ArrayList<>();
     int sessionCount = 0;
     long lastTimeMicros = 0;
     for (int i = 0; i < dirtyClientIds.size(); i++) {
@@ -241,7 +247,10 @@ public final class RequestTable {
       // A session may have expired since its change, and its client may then be listed twice.
       if (session != null && session.dirty) {
         session.dirty = false;
-        session.encode(segment);
+        if (parts.isEmpty() || parts.getLast().getSize() >= MAX_SEGMENT_BYTES) {
+          parts.add(new ByteWriter());
+        }
+        session.encode(parts.getLast());
         sessionCount++;
         lastTimeMicros = Math.max(lastTimeMicros, session.lastTimeMicros);
         saveSession(session);
@@ -253,11 +262,14 @@ public final class RequestTable {
         && (replacesAllSegments || segments.element().lastTimeMicros() < retainedMicros)) {
       batch.deleteRow(segments.remove().storeKey());
     }
-    if (sessionCount > 0) {
-      byte[] storeKey =
-          keyspace.createOrderedKey(Keyspace.REQUESTS, header.appliedIndex, SEGMENT_VERSION);
+    for (int part = 0; part < parts.size(); part++) {
+      byte[] suffix =
+          part == 0
+              ? new byte[] {SEGMENT_VERSION}
+              : ByteBuffer.allocate(1 + Integer.BYTES).put(SEGMENT_VERSION).putInt(part).array();
+      byte[] storeKey = keyspace.createOrderedKey(Keyspace.REQUESTS, header.appliedIndex, suffix);
       segments.add(new StoredSegment(storeKey, lastTimeMicros));
-      batch.putRow(storeKey, segment.toByteArray());
+      batch.putRow(storeKey, parts.get(part).toByteArray());
     }
   }
 

@@ -6,6 +6,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The names that an operation uses.
@@ -13,19 +14,43 @@ import java.util.List;
  * @param readKeys the keys whose rows must be loaded
  * @param otherNames the other keys and the lock names, for which only the order of operations
  *     matters
- * @param readsValues whether the rows must have their large values too
+ * @param valueCount how many of the first {@code readKeys} must have their large values too
  */
-public record KeyAccess(List<Key> readKeys, List<Key> otherNames, boolean readsValues) {
+public record KeyAccess(List<Key> readKeys, List<Key> otherNames, int valueCount) {
+  public KeyAccess(List<Key> readKeys, List<Key> otherNames, boolean readsValues) {
+    this(readKeys, otherNames, readsValues ? readKeys.size() : 0);
+  }
+
   /** Returns the access of a task that returns the value of {@code key}. */
   public static KeyAccess fromValueRead(Key key) {
     return new KeyAccess(List.of(key), List.of(), /* readsValues= */ true);
   }
 
   public static KeyAccess fromOperation(Operation operation) {
+    List<Key> readKeys = new ArrayList<>(2);
+    if (operation instanceof Operation.Transaction transaction) {
+      readKeys.addAll(listValueKeys(transaction));
+    }
     KeyAccess access =
-        new KeyAccess(new ArrayList<>(2), new ArrayList<>(2), operation instanceof Operation.Get);
+        new KeyAccess(
+            readKeys, new ArrayList<>(2), operation instanceof Operation.Get ? 1 : readKeys.size());
     access.addOperation(operation);
     return access;
+  }
+
+  /** Returns the distinct keys whose values {@code transaction} returns or compares. */
+  public static List<Key> listValueKeys(Operation.Transaction transaction) {
+    if (!transaction.readsValues()) {
+      return List.of();
+    }
+    return Stream.concat(
+            transaction.readKeys().stream(),
+            transaction.conditions().stream()
+                .filter(Condition.ValueEquals.class::isInstance)
+                .map(Condition::key))
+        .map(Key::new)
+        .distinct()
+        .toList();
   }
 
   /** Returns false if {@link #fromOperation} would have no {@link #readKeys}. */

@@ -2,6 +2,7 @@ package io.tenure.core.state.rows;
 
 import io.tenure.core.state.format.Key;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +14,12 @@ import org.jspecify.annotations.Nullable;
  * with a queued one queues too, so it cannot bypass it.
  */
 public final class LoadQueue {
-  /** The first {@code readCount} of {@code keys} must be loaded. */
+  /**
+   * The first {@code readCount} of {@code keys} must be loaded, and the first {@code valueCount}
+   * with their values.
+   */
   private record QueuedTask(
-      List<PinnedKey> keys,
-      int readCount,
-      boolean readsValues,
-      Runnable action,
-      Runnable onDamage) {}
+      List<PinnedKey> keys, int readCount, int valueCount, Runnable action, Runnable onDamage) {}
 
   private final RowTable rows;
   private final RowLoader loader;
@@ -64,8 +64,8 @@ public final class LoadQueue {
     List<PinnedKey> keys = new ArrayList<>(access.readKeys().size() + access.otherNames().size());
     for (Key key : access.readKeys()) {
       PinnedKey pinned = rows.pinKey(key);
+      pinned.valueTaskCount += keys.size() < access.valueCount() ? 1 : 0;
       keys.add(pinned);
-      pinned.valueTaskCount += access.readsValues() ? 1 : 0;
       if (!pinned.loading && !rows.pinCommittedRow(pinned)) {
         loader.loadRow(rows, pinned, this::runLoadedTasks, damage -> failLoad(pinned, damage));
       }
@@ -73,7 +73,7 @@ public final class LoadQueue {
     access.otherNames().forEach(name -> keys.add(rows.pinKey(name)));
     keys.forEach(pinned -> pinned.queuedTaskCount++);
     tasks.add(
-        new QueuedTask(keys, access.readKeys().size(), access.readsValues(), action, onDamage));
+        new QueuedTask(keys, access.readKeys().size(), access.valueCount(), action, onDamage));
     runLoadedTasks();
   }
 
@@ -101,7 +101,27 @@ public final class LoadQueue {
     damageListener.accept(damage);
   }
 
+  /** Keeps the first task from pinning more values than a transaction may read. */
+  private void dropExcessValues() {
+    QueuedTask task = tasks.peek();
+    if (task == null || task.valueCount() < 2) {
+      return;
+    }
+    List<PinnedKey> valueKeys = task.keys().subList(0, task.valueCount());
+    if (valueKeys.stream().mapToLong(PinnedKey::getValueBytes).sum()
+        > Limits.MAX_TRANSACTION_BYTES) {
+      tasks.remove();
+      tasks.addFirst(
+          new QueuedTask(task.keys(), task.readCount(), 0, task.action(), task.onDamage()));
+      for (PinnedKey pinned : valueKeys) {
+        pinned.valueTaskCount--;
+        rows.releaseKey(pinned);
+      }
+    }
+  }
+
   private void runLoadedTasks() {
+    dropExcessValues();
     while (!tasks.isEmpty() && isLoaded(tasks.element())) {
       QueuedTask task = tasks.remove();
       task.action().run();
@@ -122,7 +142,7 @@ public final class LoadQueue {
   private void releaseKeys(QueuedTask task) {
     for (int i = 0; i < task.keys().size(); i++) {
       PinnedKey pinned = task.keys().get(i);
-      pinned.valueTaskCount -= task.readsValues() && i < task.readCount() ? 1 : 0;
+      pinned.valueTaskCount -= i < task.valueCount() ? 1 : 0;
       pinned.queuedTaskCount--;
       rows.releaseKey(pinned);
     }

@@ -74,7 +74,7 @@ public record Row(
   }
 
   /** Returns false if {@link #withoutLargeValue} has removed the value. */
-  boolean hasValue() {
+  public boolean hasValue() {
     return valueLength <= array.length;
   }
 
@@ -98,6 +98,11 @@ public record Row(
 
   public long getRemainingTtlMillis(long timeMicros) {
     return deadlineMicros == 0 ? 0 : Math.max(1, (deadlineMicros - timeMicros) / 1000);
+  }
+
+  public boolean hasValueEqualTo(byte[] value) {
+    return valueLength == value.length
+        && Arrays.equals(array(), valueOffset, valueOffset + valueLength, value, 0, value.length);
   }
 
   public byte[] copyValue() {

@@ -81,7 +81,8 @@ final class FenceConflicts {
       case Mutation.Acquire acquire -> isUsed(acquire.name());
       case Mutation.Release release -> isUsed(release.name()) || canRemoveKeys(release);
       case Operation.Transaction transaction ->
-          coversQueuedName(transaction.conditions(), transaction.mutations());
+          coversQueuedName(transaction.conditions(), transaction.mutations())
+              || transaction.readKeys().stream().anyMatch(this::isUsed);
       case Mutation.Increment increment -> isUsed(increment.key());
       case Operation.Scan scan -> isPrefixUsed(scan.prefix());
       case Operation.ClaimNext claim -> isPrefixUsed(claim.prefix());
@@ -132,6 +133,7 @@ final class FenceConflicts {
     return !state.committed.loads.isEmpty()
         && state.hasUncommittedFencedWrite()
         && (operation instanceof Operation.Scan
+            || (operation instanceof Operation.Transaction transaction && !transaction.isWrite())
             || (operation instanceof Operation.Get get
                 && state.leases.getKeyLeaseId(get.key()) != LeaseIds.NONE));
   }

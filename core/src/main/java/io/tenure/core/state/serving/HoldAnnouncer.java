@@ -198,7 +198,8 @@ final class HoldAnnouncer {
             written.deletedCount(),
             written.revoked(),
             written.counters(),
-            remainingMillis);
+            remainingMillis,
+            written.readRows());
   }
 
   /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */

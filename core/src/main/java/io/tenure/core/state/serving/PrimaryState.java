@@ -159,6 +159,8 @@ public final class PrimaryState {
 
   private void evaluateCall(ClientCall call, List<Key> readKeys, @Nullable Result fenceRefusal) {
     switch (call.getRequest().operation()) {
+      case Operation.Transaction transaction when !transaction.isWrite() ->
+          evaluateRead(call, transaction, readKeys, fenceRefusal);
       case Mutation _,
           Operation.Transaction _,
           Operation.GrantLease _,
@@ -208,6 +210,18 @@ public final class PrimaryState {
     } else {
       admission.finishWithoutEffects(call, result);
     }
+  }
+
+  private void evaluateRead(
+      ClientCall call,
+      Operation.Transaction transaction,
+      List<Key> readKeys,
+      @Nullable Result fenceRefusal) {
+    expireObservedState(transaction, readKeys);
+    Result result =
+        fenceRefusal != null ? fenceRefusal : evaluator.evaluateWrite(transaction, call);
+    responder.sendObservedResult(
+        call, new TransactionReader(state).getObservedIndex(transaction), result);
   }
 
   private void expireObservedState(Operation operation, List<Key> readKeys) {

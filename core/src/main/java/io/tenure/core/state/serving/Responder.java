@@ -113,6 +113,7 @@ final class Responder {
       case Result.Found found -> Math.min(found.valueLength(), RowCache.MAX_COPIED_ROW_BYTES);
       case Result.KeyPage page ->
           page.rows().stream().mapToLong(row -> 96L + row.key().length + row.value().length).sum();
+      case Result.Written written -> written.estimateReadBytes();
       case Result.Claimed claimed -> claimed.row().value().length;
       case Result.LockPage page -> 64L * page.locks().size();
       case Result.LeaseStatus lease -> 8L * (lease.keys().size() + lease.lockNames().size());

@@ -95,6 +95,7 @@ final class SpeculativeState {
   private long lastLeaseChangeIndex;
   private long fencedIndex;
   private int queuedFencedWriteCount;
+  private long pendingReadBytes;
 
   SpeculativeState(StateResources resources, CommittedState committed, PrimaryLog log) {
     this.loop = resources.loop;
@@ -205,6 +206,11 @@ final class SpeculativeState {
     return pendingOrderedSequences.get(clientId);
   }
 
+  /** Returns the size of the rows that the results of the uncommitted records hold. */
+  long getPendingReadBytes() {
+    return pendingReadBytes;
+  }
+
   /** Charges {@code caller} for the effects of the next record. */
   void setCaller(Caller caller) {
     account = caller.retained();
@@ -264,6 +270,7 @@ final class SpeculativeState {
             && written.index() != 0
             && written.deletedCount() == 0
             && written.counters().isEmpty()
+            && written.readRows().isEmpty()
             && !written.revoked();
     RecordBody.Call cause =
         new RecordBody.Call(
@@ -284,6 +291,7 @@ final class SpeculativeState {
             hashRequestId(request, sequence));
     pendingRecords.add(pending);
     pendingByRequestId.addEntry(pending);
+    pendingReadBytes += result instanceof Result.Written written ? written.estimateReadBytes() : 0;
     if (cause.ordered()) {
       pendingOrderedSequences.put(cause.clientId(), sequence);
     }
@@ -307,6 +315,8 @@ final class SpeculativeState {
       RecordBody.Call cause = pending.cause;
       if (cause != null) {
         pendingByRequestId.removeEntry(pending);
+        pendingReadBytes -=
+            pending.result instanceof Result.Written written ? written.estimateReadBytes() : 0;
         if (pendingOrderedSequences.get(cause.clientId()) == cause.sequence()) {
           pendingOrderedSequences.remove(cause.clientId());
         }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionChecker {
   private static final int MAX_COUNTER_BYTES = 32;
+  private static final int MAX_QUOTED_BYTES = 32;
 
   private final SpeculativeState state;
   private final MessageDigest sha256;
@@ -49,7 +50,7 @@ final class TransactionChecker {
             case Mutation.Put put ->
                 checkLease(Origins.toLeaseId(put.leaseId()), mutations, principal);
             case Mutation.Delete _ -> null;
-            case Mutation.Increment increment -> checkIncrement(increment);
+            case Mutation.Increment increment -> checkIncrement(increment, conditions.size() + i);
             case Mutation.Release release -> checkRelease(release, principal);
             case Mutation.Acquire acquire -> {
               Result leaseRefusal = checkLease(acquire.leaseId(), mutations, principal);
@@ -106,7 +107,10 @@ final class TransactionChecker {
               "version " + equals.version();
           case Condition.Absent _ when row.isPresent() -> "it to be absent";
           case Condition.Present _ when !row.isPresent() -> "it to exist";
+          case Condition.ValueEquals equals when !row.hasValueEqualTo(equals.value()) ->
+              "the value " + formatValue(equals.value());
           case Condition.VersionEquals _,
+              Condition.ValueEquals _,
               Condition.Absent _,
               Condition.Present _,
               Condition.HoldoffElapsed _,
@@ -117,6 +121,9 @@ final class TransactionChecker {
       return null;
     }
     String current = row.isPresent() ? " has version " + row.getVersion() : " is absent";
+    if (row.isPresent() && condition instanceof Condition.ValueEquals) {
+      current = " has the value " + formatValue(row);
+    }
     return new Result.Conflict(
         ErrorCode.CONDITION_FAILED,
         "key " + key + current + "; expected " + expectation,
@@ -156,23 +163,41 @@ final class TransactionChecker {
     }
   }
 
-  private @Nullable Result checkIncrement(Mutation.Increment increment) {
+  private @Nullable Result checkIncrement(Mutation.Increment increment, int conditionIndex) {
     Key key = new Key(increment.key());
     Row row = state.getLatestRow(key);
-    if (computeSum(row, increment.delta()).isPresent()) {
+    OptionalLong sum = computeSum(row, increment.delta());
+    String expectation;
+    if (sum.isEmpty()) {
+      expectation = "a decimal integer that fits into 64 bits";
+    } else if (sum.getAsLong() < increment.minimum()) {
+      expectation = "at least " + increment.minimum();
+    } else if (sum.getAsLong() > increment.maximum()) {
+      expectation = "at most " + increment.maximum();
+    } else {
       return null;
     }
-    String value =
-        row.valueLength() > MAX_COUNTER_BYTES
-            ? "of " + row.valueLength() + " bytes"
-            : Keys.formatKey(row.copyValue());
+    String current =
+        row.isPresent() ? "has the value " + formatValue(row) : "is absent, which counts as 0";
     return new Result.Conflict(
         ErrorCode.CONDITION_FAILED,
-        "key %s has the value %s; expected a decimal integer that fits into 64 bits after adding %d"
-            .formatted(key, value, increment.delta()),
-        Refusals.NO_CONDITION,
+        "key %s %s; expected %s after adding %d"
+            .formatted(key, current, expectation, increment.delta()),
+        conditionIndex,
         row.getVersion(),
         null);
+  }
+
+  private static String formatValue(Row row) {
+    return row.valueLength() > MAX_QUOTED_BYTES
+        ? "of " + row.valueLength() + " bytes"
+        : formatValue(row.copyValue());
+  }
+
+  private static String formatValue(byte[] value) {
+    return value.length > MAX_QUOTED_BYTES
+        ? "of " + value.length + " bytes"
+        : Keys.formatKey(value);
   }
 
   private @Nullable Result checkRelease(Mutation.Release release, String principal) {

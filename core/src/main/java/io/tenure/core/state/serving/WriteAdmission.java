@@ -36,6 +36,9 @@ final class WriteAdmission {
   /** About the most that one write makes a replica retain, apart from its names. */
   private static final int WRITE_BYTES = 512;
 
+  /** A client's results are one row, which a snapshot sends in one frame. */
+  private static final int MAX_SESSION_READ_BYTES = 4 << 20;
+
   private final StateResources resources;
   private final SpeculativeState state;
   private final RequestTable requests;
@@ -184,7 +187,10 @@ final class WriteAdmission {
   /** Answers an evaluated write without effects, through a record if its result must be kept. */
   void finishWithoutEffects(ClientCall call, Result result) {
     Request request = call.getRequest();
-    if (Refusals.isTransient(result)
+    // The node keeps results without a record in memory that no caller is charged for.
+    if (result instanceof Result.Written written && !written.readRows().isEmpty()) {
+      state.appendCallRecord(call, result);
+    } else if (Refusals.isTransient(result)
         || (!request.hasIdempotencyKey() && request.order() != WriteOrder.AFTER_UNKNOWN_OUTCOME)) {
       sendResultWithoutRecord(call, result);
     } else if (request.hasIdempotencyKey() && !canRetainWrite(call)) {
@@ -214,7 +220,18 @@ final class WriteAdmission {
   private @Nullable Result checkCapacity(ClientCall call, @Nullable DeduplicationSession session) {
     Operation operation = call.getRequest().operation();
     MemoryAccount account = call.getCaller().retained();
-    if (!operation.hasPart(WriteAdmission::isBulkWrite)) {
+    if (operation instanceof Operation.Transaction transaction
+        && !transaction.readKeys().isEmpty()) {
+      long keptBytes =
+          session == null
+              ? 0
+              : session.countDetailBytes(call.getRequest().firstIncompleteSequence());
+      if (keptBytes + state.getPendingReadBytes() > MAX_SESSION_READ_BYTES) {
+        return new Result.Failure(
+            ErrorCode.OVERLOADED,
+            "the transactions in flight have read over %d bytes".formatted(MAX_SESSION_READ_BYTES));
+      }
+    } else if (!operation.hasPart(WriteAdmission::isBulkWrite)) {
       return account.canChargeReserve(WRITE_BYTES) || !growsRequestTable(call.getRequest(), session)
           ? null
           : createMemoryRefusal(call, "a request id");

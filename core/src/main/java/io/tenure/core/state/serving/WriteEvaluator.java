@@ -16,6 +16,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.ScanRow;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class WriteEvaluator {
   private final SpeculativeState state;
   private final LeaseLifecycle lifecycle;
   private final TransactionChecker checker;
+  private final TransactionReader reader;
   private final MessageDigest sha256;
 
   WriteEvaluator(SpeculativeState state, LeaseLifecycle lifecycle, MessageDigest sha256) {
@@ -43,6 +45,7 @@ final class WriteEvaluator {
     this.state = state;
     this.lifecycle = lifecycle;
     this.checker = new TransactionChecker(state, sha256);
+    this.reader = new TransactionReader(state);
   }
 
   Result evaluateWrite(Operation operation, ClientCall call) {
@@ -53,6 +56,8 @@ final class WriteEvaluator {
         yield refusal != null ? refusal : acquireLock(acquire, call);
       }
       case Mutation mutation -> runTransaction(List.of(), List.of(mutation), call);
+      case Operation.Transaction transaction when transaction.readsValues() ->
+          runReadingTransaction(transaction, call);
       case Operation.Transaction transaction ->
           runTransaction(transaction.conditions(), transaction.mutations(), call);
       case Operation.RenewLease renew -> renewLease(renew.leaseId(), principal);
@@ -74,6 +79,16 @@ final class WriteEvaluator {
           Operation.ListLocks _ ->
           throw new IllegalStateException(operation + " is not a write");
     };
+  }
+
+  private Result runReadingTransaction(Operation.Transaction transaction, ClientCall call) {
+    Result refusal = reader.checkValues(transaction, call);
+    if (refusal != null) {
+      return refusal;
+    }
+    List<ScanRow> rows = reader.readRows(transaction);
+    Result result = runTransaction(transaction.conditions(), transaction.mutations(), call);
+    return result instanceof Result.Written written ? written.withReadRows(rows) : result;
   }
 
   private Result runTransaction(

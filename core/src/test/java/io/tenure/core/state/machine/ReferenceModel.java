@@ -320,6 +320,8 @@ final class ReferenceModel {
             case Condition.Absent _ -> !keys.containsKey(key);
             case Condition.Present _ -> keys.containsKey(key);
             case Condition.VersionEquals equals -> getVersion(key) == equals.version();
+            case Condition.ValueEquals equals ->
+                keys.containsKey(key) && keys.get(key).value().equals(toText(equals.value()));
             case Condition.HoldoffElapsed _ -> true;
             case Condition.LockHeld held -> hasToken(held.key(), held.token());
           };

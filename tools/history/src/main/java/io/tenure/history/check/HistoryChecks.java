@@ -15,6 +15,7 @@ public final class HistoryChecks {
           new AtMostOnceChecker(),
           new RefusalChecker(),
           new WriteOrderChecker(),
+          new TransactionIsolationChecker(),
           new ExclusionChecker(),
           new TokenOrderChecker(),
           new EarlyExpiryChecker(),

@@ -35,6 +35,8 @@ final class IndexedHistory {
   final Map<String, KeyHistory> keys = new LinkedHashMap<>();
   final Map<String, LockHistory> locks = new LinkedHashMap<>();
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
+  final List<HistoryEvent.ValueCondition> valueConditions = new ArrayList<>();
+  final List<HistoryEvent.Increment> increments = new ArrayList<>();
   private final List<PowerOutage> outages = new ArrayList<>();
   final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
   final List<HistoryEvent.PrimaryLag> primaryLags = new ArrayList<>();
@@ -187,6 +189,8 @@ final class IndexedHistory {
       case FeedDigest digest ->
           getReader(digest.readerId()).digests.put(digest.partition(), digest);
       case WritesEnded ended -> writesEndNanos = Math.max(writesEndNanos, ended.timeNanos());
+      case HistoryEvent.ValueCondition condition -> valueConditions.add(condition);
+      case HistoryEvent.Increment increment -> increments.add(increment);
       case PowerOutage outage -> outages.add(outage);
       case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);
       case HistoryEvent.PrimaryLag lag -> primaryLags.add(lag);

@@ -2,6 +2,8 @@ package io.tenure.verification.simulator.invariant;
 
 import io.tenure.client.IncrementResult;
 import io.tenure.client.RefusedException;
+import io.tenure.history.HistoryEvent;
+import io.tenure.history.HistoryRecorder;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 
 /** Each increment adds its unique delta at most once, and returns the committed sum. */
@@ -53,6 +56,35 @@ public final class CountersAreExact extends Invariant {
                     committed);
               }
             });
+  }
+
+  /**
+   * Like {@link #checkIncrement}. {@code sender} also gets an upper bound, which is {@code margin}
+   * above the sum unless another increment commits first.
+   */
+  public CompletableFuture<IncrementResult> checkBoundedIncrement(
+      int margin, BiFunction<Long, Long, CompletableFuture<IncrementResult>> sender) {
+    return checkIncrement(
+        delta -> {
+          long max = committedValue + delta + margin;
+          return sender
+              .apply(delta, max)
+              .whenComplete(
+                  (result, failure) -> {
+                    if (failure == null) {
+                      checkCondition(
+                          result.value() <= max, "delta %d with max %d got %s", delta, max, result);
+                    } else if (HistoryRecorder.classifyFailure(failure)
+                        == HistoryEvent.Outcome.CONDITION_FAILED) {
+                      checkCondition(
+                          committedValue + delta > max,
+                          "delta %d with max %d was refused at value %d",
+                          delta,
+                          max,
+                          committedValue);
+                    }
+                  });
+        });
   }
 
   @Override

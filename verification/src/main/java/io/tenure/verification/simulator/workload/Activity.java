@@ -6,6 +6,8 @@ public enum Activity {
   FENCED_UPDATES,
   /** Claims from a job queue, and increments of a counter. */
   CLAIMS_AND_COUNTERS,
+  /** Gets, value conditions and bounded increments in transactions. */
+  READING_TRANSACTIONS,
   /** Deep pipelines of writes. */
   PIPELINES,
   /** Named consumers and snapshot readers that apply more than they have saved. */

@@ -143,6 +143,9 @@ final class WorkloadClient {
     if (context.isEnabled(Activity.CLAIMS_AND_COUNTERS)) {
       writers.add(new ClaimActor(context, host));
     }
+    if (context.isEnabled(Activity.READING_TRANSACTIONS)) {
+      writers.add(new ReadingTransactionActor(context, host));
+    }
     if (context.isEnabled(Activity.PIPELINES)) {
       writers.add(new PipelineActor(context, host));
     }

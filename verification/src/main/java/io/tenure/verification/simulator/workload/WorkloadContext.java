@@ -11,6 +11,7 @@ import io.tenure.verification.simulator.invariant.CountersAreExact;
 import io.tenure.verification.simulator.invariant.HoldersAreToldFirst;
 import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
+import io.tenure.verification.simulator.invariant.TransactionsReadOneState;
 import io.tenure.verification.simulator.invariant.UpdatesAreNotLost;
 import io.tenure.verification.simulator.invariant.WriteResultsMatchLog;
 import io.tenure.verification.simulator.invariant.WritesCommitInOrder;
@@ -24,6 +25,7 @@ final class WorkloadContext {
   final RandomChoices choices;
   final CommittedModel model;
   final ReadsAreFresh reads;
+  final TransactionsReadOneState transactions;
   final WriteResultsMatchLog writes;
   final HoldsAreExclusive holds;
   final HoldersAreToldFirst losses;
@@ -59,6 +61,7 @@ final class WorkloadContext {
     choices = new RandomChoices(cluster.getSimulation().getRandom());
     model = cluster.getMonitor().addObserver(new CommittedModel());
     reads = new ReadsAreFresh(cluster, model);
+    transactions = new TransactionsReadOneState(cluster, model);
     writes = cluster.getMonitor().addObserver(new WriteResultsMatchLog(cluster));
     holds = cluster.getMonitor().addObserver(new HoldsAreExclusive(cluster, model));
     losses = cluster.getMonitor().addObserver(new HoldersAreToldFirst(cluster));

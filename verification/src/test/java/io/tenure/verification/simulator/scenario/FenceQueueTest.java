@@ -92,6 +92,13 @@ class FenceQueueTest extends RemoteFence {
   }
 
   @Test
+  void delaysAtomicRead() {
+    FrameRules.Rule answer = queuePutAndMoveLock();
+    var read = successor.getAllAtomicallyAsync(List.of(otherKey, key));
+    assertThat(raceWithWrite(read, answer).join().get(key).valueAsString()).isEqualTo("late");
+  }
+
+  @Test
   void delaysScan() {
     FrameRules.Rule answer = queuePutAndMoveLock();
 

@@ -16,6 +16,10 @@ final class FencedWriteVariants {
         new BrokenVariant(
                 "A get bypasses a queued fenced write", "FenceQueueTest.losesNoUpdateOfNextHolder")
             .replaceSource(CONFLICTS, "isUsed(get.key())", "false"),
+        new BrokenVariant(
+                "An atomic read bypasses a queued fenced write", "FenceQueueTest.delaysAtomicRead")
+            .replaceSource(
+                CONFLICTS, "transaction.readKeys().stream().anyMatch(this::isUsed)", "false"),
         new BrokenVariant("A scan bypasses a queued fenced write", "FenceQueueTest.delaysScan")
             .replaceSource(CONFLICTS, "isPrefixUsed(scan.prefix())", "false"),
         new BrokenVariant(

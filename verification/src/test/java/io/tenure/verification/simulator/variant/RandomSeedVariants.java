@@ -40,6 +40,33 @@ final class RandomSeedVariants {
                     "Row row = state.getLatestRow(",
                     "Row row = state.committed.rows.getCommittedRow("),
             "CountersAreExact"),
+        new Case(
+            createVariant("A transaction's get misses an uncommitted write")
+                .replaceSource(
+                    "core.state.serving.TransactionReader",
+                    "Row row = state.getLatestRow(key);",
+                    "Row row = state.committed.rows.getCommittedRow(key); if (!row.isPresent()) row"
+                        + " = state.getLatestRow(key);"),
+            "TransactionsReadOneState"),
+        new Case(
+            createVariant("A retried transaction loses its values")
+                .replaceSource(
+                    "core.state.serving.SpeculativeState", "&& written.readRows().isEmpty()", ""),
+            "TransactionsReadOneState"),
+        new Case(
+            createVariant("A value condition holds for any value")
+                .replaceSource(
+                    "core.state.serving.TransactionChecker",
+                    "!row.hasValueEqualTo(equals.value())",
+                    "!row.isPresent()"),
+            "TransactionsReadOneState"),
+        new Case(
+            createVariant("An increment exceeds its bound by one")
+                .replaceSource(
+                    "core.state.serving.TransactionChecker",
+                    "sum.getAsLong() > increment.maximum()",
+                    "sum.getAsLong() - 1 > increment.maximum()"),
+            "CountersAreExact"),
         new Case(findVariant("A token releases any hold"), "HoldsAreExclusive"),
         new Case(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
         new Case(
