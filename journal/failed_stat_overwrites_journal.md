@@ -9,7 +9,7 @@ The backup had met this mistake before, and had fixed it at two sites with `File
 **Fix.** `FileStatus` has the same predicates, and only a missing path reads as absent. An error of the device is an `UnreadableDataException`, so a node or manager treats it as any failed read (R16):
 it waits, repeats the call, and replaces its stores only after 15 s and with the leader's confirmation. `ArchitectureTest` forbids the JDK's predicates in servers and commands.
 
-The probe of a failed read now skips an empty file. A failed `stat` can name a lock file, and closing any descriptor of that would release the lock.
+A failed `stat` can name a lock file, which is not probed: closing any descriptor of it would release the lock. Skipping every empty file instead hung `NodeProcessTest`, whose unreadable file has size 0.
 
 ## A bad sector in `identity` or `pid`
 

@@ -219,7 +219,11 @@ public final class NodeProcess extends ServerProcess {
       runtime.awaitAny(
           new CompletableFuture<Boolean>()
               .completeOnTimeout(true, READ_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
-      ReadFault fault = ReadFault.probeFile(recovery.getFile());
+      // A failed stat can name a lock file, whose lock the probe's descriptor would release.
+      ReadFault fault =
+          recovery.getFile().endsWith(LockFile.NAME)
+              ? ReadFault.NONE
+              : ReadFault.probeFile(recovery.getFile());
       long nowNanos = BootClock.getNanos();
       CompletableFuture<RedundancyReply> reply = new CompletableFuture<>();
       loop.execute(() -> client.join().sendRequest(reply::complete));

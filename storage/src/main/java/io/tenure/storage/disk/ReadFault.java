@@ -32,6 +32,7 @@ public enum ReadFault {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(file.resolveSibling("."))) {
       for (Path path : paths) {
         long size = Files.size(path);
+        // Closing any descriptor of a lock file, which is empty, would release its lock.
         if (size > 0 && FileStatus.isRegularFile(path)) {
           long lastOffset = (size - 1) / SECTOR_BYTES * SECTOR_BYTES;
           failureCount += hasReadError(path, 0, 1) ? 1 : 0;
@@ -46,15 +47,10 @@ public enum ReadFault {
 
   private static boolean hasReadError(Path file, long offset, long maxBytes) {
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, maxBytes));
-    try {
-      // Closing any descriptor of a lock file, which is empty, would release its lock.
-      if (Files.size(file) > 0) {
-        try (FileChannel channel = FileChannel.open(file)) {
-          long byteCount = 0;
-          while (byteCount < maxBytes && channel.read(buffer.clear(), offset + byteCount) >= 0) {
-            byteCount += buffer.position();
-          }
-        }
+    try (FileChannel channel = FileChannel.open(file)) {
+      long byteCount = 0;
+      while (byteCount < maxBytes && channel.read(buffer.clear(), offset + byteCount) >= 0) {
+        byteCount += buffer.position();
       }
       return false;
     } catch (IOException failure) {
