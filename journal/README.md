@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-99 notes. Each has a problem, the options with their numbers, and the decision.
+100 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -99,6 +99,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Thread scheduling](thread-scheduling.md)
 - [Throughput and tail latency on one machine](throughput.md)
 - [Finding the busiest keys and callers](traffic-sampling.md)
+- [Gets, value conditions and bounds in a transaction](transaction-reads.md)
 - [Transport](transport.md)
 - [Grants that their caller never receives](unreceived-grants.md)
 - [The value log](value-log.md)
@@ -122,7 +123,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [A backup never completed over 40 Mbit/s](backup_never_completes_on_slow_link.md)
 - [A disk error counted as invalid input](backup_on_full_disk_exits_with_2.md)
 - [One lost cursor stopped a continuous backup in all partitions](backup_stops_after_partial_recovery.md)
-- [A backward step of the backup's clock lets a restore have later writes](backward_clock_step_restores_later_writes.md)
+- [A step of a wall clock moved a restore, and a feed's start](backward_clock_step_restores_later_writes.md)
 - [A node with a bad sector waits while its peers limit their history](bad_sector_waits_while_peers_limit_history.md)
 - [The build has the version that it refuses](build_has_version_that_it_refuses.md)
 - [`lock` permission read a value through a claim](claim_retry_reads_forbidden_key.md)
@@ -253,7 +254,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [`lock run` exited with 0 after it had ended its command](lock_run_exits_0_after_ending_command.md)
 - [`lock run` killed its caller's processes](lock_run_kills_callers_processes.md)
 - [`lock run` killed a sidecar that forked during its start](lock_run_kills_daemonizing_sidecar.md)
-- [A late child of the command survives SIGKILL to all supervisors](lock_run_late_child_survives_killed_supervisors.md)
+- [A late child of the command survived SIGKILL to all supervisors](lock_run_late_child_survives_killed_supervisors.md)
 - [`lock run` mishandled closed and many descriptors](lock_run_mishandles_descriptors.md)
 - [One caller's locks made a secondary run out of memory](locks_through_several_primaries_exhaust_secondary.md)
 - [A denied request with a long key made a node exit](long_denied_key_crashes_node.md)

@@ -149,7 +149,7 @@ An audit examined two failing seeds, and showed the first on real processes with
 | 15537415 | A snapshot lowered a learner's time, which was synced. The raise that followed was not, when the node joined and was killed | A raise of over 100 ms requests a sync, and a learner does not acknowledge before it |
 
 The first rule alone starves a learner under steady writes: each of its acknowledgements advances the commit index, which the next append carries. So while commits wait for a learner, it gets no new commit index.
-The variant "An awaited learner keeps getting commit indexes" shows the starvation at a round trip of 150 ms.
+The variant "An awaited learner keeps getting commit indexes" shows the starvation at a round trip of 150 ms, if the secondary answers 15 ms late.
 
 For the second rule the audit proposed a new field with the synced time. Withholding the acknowledgement needs none, and so also protects a learner whose primary runs 0.2.0.
 My first version tracked syncs only on learners, so every evicted member needed one more sync, and one with a stuck disk never answered.

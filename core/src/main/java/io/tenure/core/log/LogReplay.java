@@ -72,6 +72,7 @@ public final class LogReplay {
     }
     if (stored.clockSample() != null) {
       log.getClock().restoreSample(stored.clockSample());
+      log.getAges().restoreSamples(stored.clockSample());
     }
     if (appliedIndex > stored.lastIndex()) {
       completeInterruptedInstall(log);
@@ -144,6 +145,8 @@ public final class LogReplay {
    * the other.
    */
   private void completeInterruptedInstall(ReplicaLog log) {
+    // The stored ages may be those of other records at the same indexes.
+    log.getAges().clearSamples();
     log.resetToState(loop.getNanos(), this::startNextPartition);
   }
 

@@ -17,6 +17,9 @@ public final class PartitionClock {
   /** A replica joins only if a restart would lose at most this much of its saved time. */
   private static final long MAX_UNSYNCED_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** An age is saved this much too low, so that the jitter of appends seldom needs a new sample. */
+  private static final long SAVE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
   private final Consumer<ClockSample> sampleStore;
@@ -65,14 +68,49 @@ public final class PartitionClock {
     long unsavedNanos = offsetNanos - savedOffsetNanos;
     boolean lowered = running && unsavedNanos < 0;
     if (!running || lowered || unsavedNanos > SAVE_THRESHOLD_NANOS) {
-      savedOffsetNanos = offsetNanos;
-      syncedOffsetNanos = Math.min(syncedOffsetNanos, offsetNanos);
-      syncingOffsetNanos = Math.min(syncingOffsetNanos, offsetNanos);
-      sampleStore.accept(new ClockSample(timeMicros, nowNanos));
+      saveOffset(offsetNanos, nowNanos);
     }
     running = true;
     syncNotableGain();
     return lowered;
+  }
+
+  /** Returns the time less the node's clock. */
+  long getOffsetNanos() {
+    return offsetNanos;
+  }
+
+  /**
+   * Sets the time of the log's last record. The saved sample holds for every stored record, so a
+   * lower one is durable before any record that the caller appends afterwards.
+   */
+  void setOffset(long newOffsetNanos, long nowNanos) {
+    offsetNanos = newOffsetNanos;
+    long unsavedNanos = offsetNanos - savedOffsetNanos;
+    if (!running || unsavedNanos < 0 || unsavedNanos > SAVE_THRESHOLD_NANOS) {
+      running = true;
+      saveSample(nowNanos);
+    }
+  }
+
+  /** Saves the time with the next sync, together with the samples of {@link RecordAges}. */
+  void saveSample(long nowNanos) {
+    saveOffset(offsetNanos - SAVE_MARGIN_NANOS, nowNanos);
+    syncNotableGain();
+  }
+
+  /** Like {@link #saveSample}, after a gain that {@link #checkSynced} must wait for. */
+  void syncSample(long nowNanos) {
+    syncedOffsetNanos = NO_OFFSET;
+    syncingOffsetNanos = NO_OFFSET;
+    saveSample(nowNanos);
+  }
+
+  private void saveOffset(long newOffsetNanos, long nowNanos) {
+    savedOffsetNanos = newOffsetNanos;
+    syncedOffsetNanos = Math.min(syncedOffsetNanos, newOffsetNanos);
+    syncingOffsetNanos = Math.min(syncingOffsetNanos, newOffsetNanos);
+    sampleStore.accept(new ClockSample(Math.floorDiv(nowNanos + newOffsetNanos, 1000), nowNanos));
   }
 
   /**

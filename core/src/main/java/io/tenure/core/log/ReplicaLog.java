@@ -3,6 +3,7 @@ package io.tenure.core.log;
 import static io.tenure.runtime.Invariants.checkInvariant;
 
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.IndexGaps;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
@@ -32,6 +33,7 @@ public final class ReplicaLog {
   private final LogStore store;
   private final PartitionState state;
   private final PartitionClock clock;
+  private final RecordAges ages;
 
   /** The commit index at each reduction of the time that is not durable yet, oldest first. */
   private final ArrayDeque<Long> applyLimits = new ArrayDeque<>(0);
@@ -62,8 +64,9 @@ public final class ReplicaLog {
     this.logs = logs;
     this.store = store;
     this.state = state;
-    this.clock =
-        new PartitionClock(sample -> store.saveClockSample(partition, sample), store::requestSync);
+    this.clock = new PartitionClock(this::saveClockSample, store::requestSync);
+    this.ages = new RecordAges(this, clock);
+    ages.restoreStartIndex(state.getAgesIndex());
     moveToState();
   }
 
@@ -81,6 +84,10 @@ public final class ReplicaLog {
 
   public PartitionClock getClock() {
     return clock;
+  }
+
+  public RecordAges getAges() {
+    return ages;
   }
 
   /** Returns the index before the first record in memory. */
@@ -146,9 +153,12 @@ public final class ReplicaLog {
     applyRecords(syncedIndex);
   }
 
-  /** Gives up the time that only a saved sample or an uncommitted record proves. */
+  /**
+   * Gives up the shared time that only a saved sample or an uncommitted record proves. An age holds
+   * on any copy.
+   */
   public void lowerTimeToAppliedRecord(long nowNanos) {
-    if (clock.getTimeMicros(nowNanos) > 0) {
+    if (!ages.isStarted() && clock.getTimeMicros(nowNanos) > 0) {
       replaceTime(0, nowNanos);
       raiseTimeToAppliedRecord(nowNanos);
     }
@@ -199,6 +209,9 @@ public final class ReplicaLog {
 
   public void appendRecord(LogRecord record) {
     addToTail(record);
+    if (record.getKind() == LogRecord.Kind.AGES_START) {
+      ages.startAges(record.getIndex(), record.getTimeMicros(), logs.getNanos());
+    }
     logs.trackSync(this, record, store.append(partition, record));
   }
 
@@ -227,6 +240,9 @@ public final class ReplicaLog {
     tailGaps.removeFrom(index);
     syncedIndex = Math.min(syncedIndex, index - 1);
     store.truncate(partition, index);
+    if (ages.isStarted()) {
+      ages.truncateSamples(lastIndex, logs.getNanos());
+    }
     return true;
   }
 
@@ -261,9 +277,17 @@ public final class ReplicaLog {
     moveToState();
   }
 
+  /** Keeps only the ages of the records up to {@code commonIndex}, which a snapshot covers too. */
+  public void limitAgesForSnapshot(long commonIndex) {
+    ages.prepareInstall(commonIndex, logs.getNanos());
+  }
+
   /** Replaces the log by an empty one that continues from the state, which must be durable. */
   public void resetToState(long nowNanos, Runnable onDurable) {
     freeze();
+    if (ages.isStarted() || state.getAgesIndex() != 0) {
+      ages.continueAfterState(state.getAgesIndex(), state.getAppliedTimeMicros(), nowNanos);
+    }
     if (appliedIndex == 0) {
       clock.clear();
     }
@@ -280,6 +304,8 @@ public final class ReplicaLog {
   public void deleteAll(Runnable onDurable) {
     freeze();
     moveTo(LogPosition.ORIGIN);
+    ages.restoreStartIndex(0);
+    ages.clearSamples();
     clock.clear();
     store.reset(partition, LogPosition.ORIGIN, () -> state.clear(onDurable));
   }
@@ -298,6 +324,9 @@ public final class ReplicaLog {
   /** Adds a record that was read from the store at start-up. */
   void restoreRecord(LogRecord record) {
     addToTail(record);
+    if (record.getKind() == LogRecord.Kind.AGES_START) {
+      ages.restoreStartIndex(record.getIndex());
+    }
     syncedIndex = record.getIndex();
   }
 
@@ -321,6 +350,10 @@ public final class ReplicaLog {
     syncUnreported = false;
     applyCommittedRecords();
     listener.onSynced();
+  }
+
+  private void saveClockSample(ClockSample sample) {
+    store.saveClockSample(partition, ages.completeSample(sample));
   }
 
   private boolean hasRecordAt(LogPosition position) {

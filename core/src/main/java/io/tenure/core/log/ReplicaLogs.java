@@ -91,6 +91,10 @@ public final class ReplicaLogs {
     return Math.max(averageSyncNanos, elapsedNanos);
   }
 
+  long getNanos() {
+    return node.loop().getNanos();
+  }
+
   MemoryPool getRetainedMemory() {
     return node.admission().memory().getRetained();
   }

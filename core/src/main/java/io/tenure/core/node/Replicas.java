@@ -8,6 +8,7 @@ import io.tenure.core.feed.CommittedLogs;
 import io.tenure.core.health.HealthMonitor;
 import io.tenure.core.health.StallDetector;
 import io.tenure.core.log.DiskLoad;
+import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.Proposal;
@@ -304,6 +305,10 @@ public final class Replicas implements CommittedLogs {
   @Override
   public long getAppliedEpoch(int partition) {
     return getReplica(partition).getLog().getState().getAppliedPosition().primaryEpoch();
+  }
+
+  public ReplicaLog getLog(int partition) {
+    return logs.getLog(partition);
   }
 
   @Override

@@ -35,6 +35,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
   private static final long MAX_MEMORY_RETRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final NodeContext node;
+  private final ClusterMap map;
   private final MemoryPool memory;
   private final LogStore store;
   private final Transfers transfers;
@@ -58,6 +59,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
       Transfers transfers,
       Replica replica) {
     this.node = node;
+    this.map = map;
     this.memory = node.admission().memory().getRetained();
     this.store = store;
     this.transfers = transfers;
@@ -185,7 +187,8 @@ final class ReplicaRebuild implements ReplicaTransfer {
   void installSnapshot(LogPosition position, PartitionState.SnapshotSink sink, int sourceNodeId) {
     snapshotDownload = null;
     Secondary secondary = replica.getSecondary();
-    if (secondary == null || !secondary.isTimeCountedThrough(position.index())) {
+    if (!log.getAges().isStarted()
+        && (secondary == null || !secondary.isTimeCountedThrough(position.index()))) {
       // The snapshot may have deadlines that were set without this replica's time (R11).
       log.replaceTime(0, node.loop().getNanos());
     }
@@ -195,11 +198,30 @@ final class ReplicaRebuild implements ReplicaTransfer {
       requestResend();
       return;
     }
+    if (log.getAges().isStarted()) {
+      log.limitAgesForSnapshot(findCommonIndex(position));
+    }
     beginReplacement();
     installedIndex = position.index();
     log.getState().setSourceNodeId(sourceNodeId);
     // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
     store.requestSync(() -> commitSnapshot(sink));
+  }
+
+  /**
+   * Returns the last index up to which the snapshot at {@code position} is known to cover the log.
+   */
+  private long findCommonIndex(LogPosition position) {
+    if (log.getLastPosition().primaryEpoch() == position.primaryEpoch()) {
+      return Math.min(log.getLastIndex(), position.index());
+    }
+    PartitionConfig config = map.findConfig(log.getPartition());
+    boolean keepsCommittedRecords =
+        config != null
+            && !lostRecords.isStateLost()
+            && config.primaryEpoch() >= position.primaryEpoch()
+            && log.getCommitIndex() > config.generationIndex();
+    return keepsCommittedRecords ? log.getCommitIndex() : 0;
   }
 
   private void commitSnapshot(PartitionState.SnapshotSink sink) {

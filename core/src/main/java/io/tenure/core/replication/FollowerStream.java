@@ -13,7 +13,6 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +31,6 @@ public final class FollowerStream {
   /** A blocked partition sends a snapshot to a learner that lacks more records than this. */
   private static final long MAX_URGENT_CATCH_UP_RECORDS = 50_000;
 
-  /** A member of an idle partition gets an append once its time is behind by more than this. */
-  private static final long MAX_IDLE_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
-
   private enum Mode {
     /** Not connected, or waiting until the follower has carried out an order. */
     WAITING,
@@ -52,7 +48,8 @@ public final class FollowerStream {
   private final FollowerLink link;
   private final LogStore store;
   private final DiskBucket rebuildLimiter;
-  private final FollowerClock clock = new FollowerClock();
+  private final FollowerClock sharedClock;
+  private final AgeExchange.PrimarySide ageExchange;
   private final long creationIndex;
   private Mode mode = Mode.WAITING;
   private long round;
@@ -69,15 +66,6 @@ public final class FollowerStream {
 
   private long nextSampleRequestNanos = Long.MIN_VALUE;
   private @Nullable Acknowledgement lastAcknowledgement;
-
-  /** The last prompt answer on any connection, or else the first answer. */
-  private @Nullable Acknowledgement clockSample;
-
-  /** The records up to this index are older than the append that {@link #clockSample} echoes. */
-  private long clockSampleIndex;
-
-  /** The missed time that has been reported for {@link #clockSample}. */
-  private long reportedMissedMicros;
 
   /** Whether the follower has acknowledged a matching log in this round. */
   private boolean matched;
@@ -97,6 +85,8 @@ public final class FollowerStream {
     this.creationIndex = log.getLastIndex();
     this.store = store;
     this.rebuildLimiter = rebuildLimiter;
+    this.sharedClock = new FollowerClock(node.loop(), primary, this);
+    this.ageExchange = new AgeExchange.PrimarySide(node.loop(), primary, this);
   }
 
   FollowerLink getLink() {
@@ -247,15 +237,7 @@ public final class FollowerStream {
       return;
     }
     lastAcknowledgement = acknowledgement;
-    if (isTimeCounted(acknowledgement)) {
-      primary.raiseTime(acknowledgement.timeMicros());
-    } else if (acknowledgement.timeMicros() > primary.getTimeMicros()) {
-      clock.requestReplacement();
-    }
-    updateClockSample(acknowledgement);
-    if (acknowledgement.timeProof() != null) {
-      primary.acceptTimeProof(acknowledgement.timeProof());
-    }
+    getTimeExchange().acceptAcknowledgement(acknowledgement);
     if (acknowledgement.status() == Acknowledgement.Status.RESEND) {
       startRound();
       mode = Mode.STREAMING;
@@ -282,28 +264,8 @@ public final class FollowerStream {
     }
   }
 
-  /** A delayed answer proves only a part of a freeze, so it must not displace an older sample. */
-  private void updateClockSample(Acknowledgement acknowledgement) {
-    if (clockSample != null) {
-      reportedMissedMicros =
-          primary.detectMissedTime(
-              clockSample, clockSampleIndex, acknowledgement, reportedMissedMicros);
-    }
-    if (clockSample == null
-        || primary.getTimeMicros() - acknowledgement.appendTimeMicros()
-            < Primary.MIN_MISSED_MICROS) {
-      clockSample = acknowledgement;
-      reportedMissedMicros = 0;
-      // The index in a request to resend can come from a snapshot that is newer than any append.
-      if (acknowledgement.status() != Acknowledgement.Status.RESEND) {
-        clockSampleIndex = acknowledgement.index();
-      }
-    }
-  }
-
   /**
-   * Keeps the times of an idle partition together without a message of its own (R11). Otherwise the
-   * next acknowledgement would cut a new lease or TTL short by the drift of the whole idle period.
+   * Keeps the times of an idle partition together without a message of its own (R11).
    *
    * @param peerClockNanos the follower's node clock in an answer that has just arrived
    */
@@ -311,32 +273,15 @@ public final class FollowerStream {
     if (lastAcknowledgement == null || mode != Mode.STREAMING) {
       return;
     }
-    long timeMicros = lastAcknowledgement.extrapolateTimeMicros(peerClockNanos);
-    if (isListed()) {
-      primary.raiseTime(timeMicros);
-    }
-    long lagMicros = primary.getTimeMicros() - timeMicros;
-    if (lagMicros < 0) {
-      clock.requestReplacement();
-      requestAcknowledgement();
-    } else if (lagMicros - roundTripNanos / 1000 > MAX_IDLE_LAG_MICROS) {
-      requestAcknowledgement();
-    }
+    getTimeExchange()
+        .compareClocks(
+            lastAcknowledgement,
+            lastAcknowledgement.extrapolateTimeMicros(peerClockNanos),
+            roundTripNanos);
   }
 
-  /** Returns whether the follower's time allows it to join now (R11). */
-  boolean hasJoinableTime() {
-    return lastAcknowledgement != null
-        && FollowerClock.isClose(lastAcknowledgement, primary.getTimeMicros())
-        && !FollowerClock.isStoredTimeAhead(lastAcknowledgement)
-        && (isTimeCounted(lastAcknowledgement)
-            || clock.isRecentlyReplaced(
-                lastAcknowledgement, node.loop().getNanos(), link.getFailureTimeoutNanos()));
-  }
-
-  /** Returns whether no append in flight can lower the follower's time (R11). */
-  boolean hasAnsweredCommitOrders() {
-    return lastAcknowledgement != null && clock.followsCommitOrders(lastAcknowledgement);
+  TimeExchange.PrimarySide getTimeExchange() {
+    return log.getAges().isStarted() ? ageExchange : sharedClock;
   }
 
   /**
@@ -347,32 +292,7 @@ public final class FollowerStream {
     return primary.isAwaitingLearner() && !isListed() ? sentCommitIndex : log.getCommitIndex();
   }
 
-  /**
-   * Returns whether no reply can have been sent by a time that was behind this follower's. Before
-   * the epoch starts, that also holds for a learner that has every record, because its time was
-   * replaced whenever it got one. It may be the only replica that kept power.
-   */
-  private boolean isTimeCounted(Acknowledgement acknowledgement) {
-    return isListed()
-        || (!primary.isEpochStarted()
-            && acknowledgement.status() != Acknowledgement.Status.RESEND
-            && acknowledgement.index() >= primary.getEpochStartIndex());
-  }
-
-  private Append.TimeOrder selectTimeOrder() {
-    if (isListed()) {
-      return Append.TimeOrder.RAISE;
-    }
-    if (!primary.isEpochStarted()) {
-      return Append.TimeOrder.REPLACE_BEFORE_EFFECTS;
-    }
-    // A replica that was evicted for its silence would get the order late, and lose that delay.
-    return lastAcknowledgement == null
-        ? Append.TimeOrder.REPLACE_BEFORE_COMMIT
-        : clock.takeLearnerOrder(node.loop().getNanos(), link.getFailureTimeoutNanos());
-  }
-
-  private boolean isListed() {
+  boolean isListed() {
     return primary.getMembership().isListed(getMember().nodeId());
   }
 
@@ -468,7 +388,7 @@ public final class FollowerStream {
     matched = false;
     syncedIndex = 0;
     sentCommitIndex = 0;
-    clock.startRound();
+    sharedClock.startRound();
     releaseWindow();
   }
 
@@ -481,10 +401,8 @@ public final class FollowerStream {
     PartitionConfig config = primary.getMembership().getConfig();
     long commitIndex = getStatedCommitIndex();
     long timeMicros = primary.getTimeMicros();
-    Append.TimeOrder timeOrder = selectTimeOrder();
-    if (timeOrder == Append.TimeOrder.REPLACE_BEFORE_COMMIT && commitIndex > sentCommitIndex) {
-      clock.recordCommitOrder(timeMicros);
-    }
+    Append.TimeOrder timeOrder =
+        getTimeExchange().takeTimeOrder(timeMicros, commitIndex > sentCommitIndex);
     link.sendAppend(
         new Append(
             config.partition(),
@@ -498,7 +416,8 @@ public final class FollowerStream {
             timeOrder,
             matched ? List.of() : config.window().recoveries(),
             records,
-            !isListed() && primary.getMembership().isBlocked()));
+            !isListed() && primary.getMembership().isBlocked(),
+            log.getAges().listSamples()));
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();
     }

@@ -276,16 +276,14 @@ public final class Membership {
         || learner.getSyncedIndex() < primary.getEpochStartIndex()) {
       return JoinObstacle.LOG;
     }
-    if (!learner.hasJoinableTime()) {
-      return JoinObstacle.TIME;
+    JoinObstacle timeObstacle = learner.getTimeExchange().findJoinObstacle(acknowledgement);
+    if (timeObstacle == JoinObstacle.LOG || timeObstacle == JoinObstacle.TIME) {
+      return timeObstacle;
     }
     if (learner.getSyncedIndex() < primary.getLog().getCommitIndex()) {
       return JoinObstacle.COMMIT_INDEX;
     }
-    return acknowledgement.appendTimeMicros() < primary.getTtlConfirmations().getLastStartMicros()
-            || !learner.hasAnsweredCommitOrders()
-        ? JoinObstacle.OLD_ANSWER
-        : JoinObstacle.NONE;
+    return timeObstacle;
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
@@ -72,6 +73,7 @@ public final class Primary implements PrimaryLog {
   private boolean closed;
   private boolean active;
   private boolean sendDeferred;
+  private boolean agesStartRequested;
 
   Primary(
       NodeContext node,
@@ -191,6 +193,37 @@ public final class Primary implements PrimaryLog {
   @Override
   public long getTimeMicros() {
     return log.getClock().getTimeMicros(node.loop().getNanos());
+  }
+
+  @Override
+  public long getAgesIndex() {
+    return log.getAges().getStartIndex();
+  }
+
+  @Override
+  public List<AgeSample> listAgeSamples() {
+    return log.getAges().listSamples();
+  }
+
+  /** Applies the higher ages to the deadlines, and passes them to the followers. */
+  void reportAgesChanged() {
+    timeJumpListeners.forEach(Runnable::run);
+    for (FollowerStream stream : membership.getStreams()) {
+      if (stream.isStreaming()) {
+        stream.requestAcknowledgement();
+      }
+    }
+  }
+
+  /**
+   * Appends the record from which ages count, with the shared time that the members have confirmed.
+   */
+  private void startAgesIfDue() {
+    agesStartRequested = false;
+    if (replica.isAgesStartDue()) {
+      writeHeader(LogRecord.Kind.AGES_START, getTimeMicros());
+      appendRecord();
+    }
   }
 
   @Override
@@ -318,7 +351,7 @@ public final class Primary implements PrimaryLog {
 
   @Override
   public boolean tryConfirmTime(ClockRange clockRange) {
-    return ttlConfirmations.tryConfirm(clockRange);
+    return log.getAges().isStarted() || ttlConfirmations.tryConfirm(clockRange);
   }
 
   @Override
@@ -394,7 +427,8 @@ public final class Primary implements PrimaryLog {
 
   /**
    * Commits what every required member has synced, but nothing before the epoch-start record (R1),
-   * and nothing above the limit (R7).
+   * and nothing above the limit (R7). Nor before the start of the ages, because no member's shared
+   * time is adopted after it (R11).
    */
   void advanceCommitIndex() {
     long syncedIndex =
@@ -405,11 +439,14 @@ public final class Primary implements PrimaryLog {
       syncedIndex = Math.min(syncedIndex, stream.getSyncedIndex());
     }
     syncedIndex = Math.min(syncedIndex, membership.getConfig().window().limitIndex());
-    if (syncedIndex >= epochStartIndex) {
+    if (syncedIndex >= Math.max(epochStartIndex, getAgesIndex())) {
       log.advanceCommitIndex(syncedIndex);
     }
     replies.releaseReplies();
     ttlConfirmations.startHeldRequests();
+    if (!serving && !suspended && isEpochStarted()) {
+      startAgesIfDue();
+    }
     if (!serving
         && !suspended
         && log.getAppliedIndex() >= Math.max(epochStartIndex, log.getLastIndex())) {
@@ -444,6 +481,7 @@ public final class Primary implements PrimaryLog {
       ttlConfirmations.clear();
       timeJumpListeners.clear();
       missedTimeListener = null;
+      agesStartRequested = false;
       proofCountsByMember.clear();
       List<LongConsumer> callbacks = List.copyOf(commitIndexCallbacks);
       commitIndexCallbacks.clear();
@@ -493,6 +531,10 @@ public final class Primary implements PrimaryLog {
     membership.extendWindowIfDue();
     if (serving) {
       requestTimeProofs();
+    }
+    if (serving && !agesStartRequested && replica.isAgesStartDue()) {
+      agesStartRequested = true;
+      awaitConfirmedTime(ClockRange.NONE, this::startAgesIfDue);
     }
     if (serving && scrub.isDue(nowNanos)) {
       writeHeader(LogRecord.Kind.SCRUB, getTimeMicros());

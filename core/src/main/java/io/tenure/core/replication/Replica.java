@@ -291,11 +291,14 @@ public final class Replica implements ReplicaLog.Listener {
         nowNanos,
         replacementCount,
         appendTimeMicros,
-        appendSample.createProof(log.getClock().getTimeMicros(nowNanos), nowNanos),
+        log.getAges().isStarted()
+            ? null
+            : appendSample.createProof(log.getClock().getTimeMicros(nowNanos), nowNanos),
         secondary == null || secondary.isListed()
             ? null
             : new Acknowledgement.StoredTime(
-                log.getSyncedCounterSequence(), log.getMaxRestorableTimeMicros(nowNanos)));
+                log.getSyncedCounterSequence(), log.getMaxRestorableTimeMicros(nowNanos)),
+        log.getAges().listSamples());
   }
 
   AppendSample getAppendSample() {
@@ -304,6 +307,11 @@ public final class Replica implements ReplicaLog.Listener {
 
   ProgressListener getListener() {
     return listener;
+  }
+
+  /** Returns whether a primary must append the record that starts the ages (R11). */
+  boolean isAgesStartDue() {
+    return node.settings().recordAges && !log.getAges().isStarted() && map.getMode().hasLevel3();
   }
 
   int getPartitionCount() {

@@ -5,10 +5,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
-import io.tenure.protocol.log.EffectKind;
-import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
-import io.tenure.protocol.log.RecordBody;
 import io.tenure.runtime.MalformedDataException;
 import java.util.List;
 
@@ -22,6 +19,8 @@ public final class Secondary {
   private final ReplicaLog log;
   private final ReplicaTransfer transfer;
   private final PrimaryLink link;
+  private final SecondaryClock sharedClock;
+  private final AgeExchange.FollowerSide ageExchange;
   private long round;
 
   /**
@@ -30,15 +29,15 @@ public final class Secondary {
    */
   private long matchedIndex = -1;
 
-  /** The commit index in the last append for which the primary waited for this replica. */
-  private long listedCommitIndex;
-
   /** When the last append arrived for which the primary waited for this replica. */
   private long listedNanos = Long.MIN_VALUE;
 
   private boolean listed;
   private long replacementCount;
+
+  /** The primary's time in the last append from which this replica has taken it. */
   private long appendTimeMicros;
+
   private boolean resendRequested;
   private boolean throttled;
   private boolean closed;
@@ -49,6 +48,8 @@ public final class Secondary {
     this.replica = replica;
     this.log = log;
     this.link = link;
+    this.sharedClock = new SecondaryClock(node, replica);
+    this.ageExchange = new AgeExchange.FollowerSide(node.loop(), log);
   }
 
   public PrimaryLink getLink() {
@@ -74,7 +75,12 @@ public final class Secondary {
     if (listed) {
       listedNanos = node.loop().getNanos();
     }
-    updateClock(append);
+    if (append.timeOrder() == Append.TimeOrder.REPLACE) {
+      replacementCount++;
+    }
+    if (getTimeExchange().receiveAppend(append)) {
+      appendTimeMicros = append.timeMicros();
+    }
     transfer.saveLostRecords(append.recoveries());
     if (resendRequested || throttled || transfer.isReplacing()) {
       return;
@@ -124,7 +130,7 @@ public final class Secondary {
    * Returns whether no deadline up to {@code index} was set by a time behind this replica's (R11).
    */
   public boolean isTimeCountedThrough(long index) {
-    return index <= listedCommitIndex;
+    return sharedClock.isTimeCountedThrough(index);
   }
 
   /** Returns whether the primary waits for this replica, which the map may not show yet. */
@@ -158,75 +164,6 @@ public final class Secondary {
     }
   }
 
-  /**
-   * Takes the primary's time (R11). A replica that the primary did not wait for may be ahead of
-   * deadlines that were set meanwhile, so its time is replaced before it commits their records.
-   */
-  private void updateClock(Append append) {
-    long nowNanos = node.loop().getNanos();
-    boolean ordered = append.timeOrder() == Append.TimeOrder.REPLACE;
-    appendTimeMicros = append.timeMicros();
-    replica.getAppendSample().recordAppend(append, nowNanos);
-    if (append.timeOrder() == Append.TimeOrder.RAISE) {
-      listedCommitIndex = append.commitIndex();
-    }
-    if (ordered || commitsWithoutThisTime(append)) {
-      log.replaceTime(append.timeMicros(), nowNanos);
-    } else {
-      log.getClock().raiseTime(append.timeMicros(), nowNanos);
-    }
-    if (!append.records().isEmpty()
-        && append.timeOrder() != Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
-      replica.setLastRecordNanos(nowNanos);
-    }
-    if (ordered) {
-      replacementCount++;
-    }
-  }
-
-  private boolean commitsWithoutThisTime(Append append) {
-    return append.commitIndex()
-        > (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_COMMIT
-            ? log.getCommitIndex()
-            : log.getLastIndex());
-  }
-
-  /**
-   * A record may have committed after this replica's eviction, and so without its time. Only the
-   * time since the replica has held that record is then provable. Only records up to {@code
-   * matchedIndex} count, because one that the new primary lacks has never committed.
-   */
-  private void limitTimeByUncommittedDeadline(Append append) {
-    long nowNanos = node.loop().getNanos();
-    long index = log.getCommitIndex();
-    while (index < Math.min(matchedIndex, log.getLastIndex())) {
-      LogRecord record = log.getRecord(index + 1);
-      if (setsDeadline(record)) {
-        long limitMicros =
-            Math.max(
-                append.timeMicros(),
-                record.getTimeMicros() + (nowNanos - replica.getLastRecordNanos()) / 1000);
-        if (log.getClock().getTimeMicros(nowNanos) > limitMicros) {
-          log.replaceTime(limitMicros, nowNanos);
-        }
-        return;
-      }
-      index = record.getIndex();
-    }
-  }
-
-  private static boolean setsDeadline(LogRecord record) {
-    for (EffectReader effects = RecordBody.openEffects(record); effects.readNext(); ) {
-      EffectKind kind = effects.getKind();
-      if (kind == EffectKind.LEASE_GRANT
-          || kind == EffectKind.LEASE_RENEW
-          || (kind == EffectKind.PUT && effects.getDeadlineMicros() > 0)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private void acceptRecords(Append append) {
     List<LogRecord> records = append.records();
     if (!log.containsPosition(append.previous())) {
@@ -238,6 +175,7 @@ public final class Secondary {
       link.awaitDisk(this::requestResend);
       return;
     }
+    boolean usedAges = log.getAges().isStarted();
     long endIndex = append.previous().index();
     for (LogRecord record : records) {
       if (record.getPreviousIndex() != endIndex) {
@@ -251,26 +189,30 @@ public final class Secondary {
       }
     }
     matchedIndex = endIndex;
-    if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS) {
-      limitTimeByUncommittedDeadline(append);
+    if (usedAges && !log.getAges().isStarted()) {
+      sharedClock.resumeAfterAges(append);
     }
+    getTimeExchange().prepareRecords(append, matchedIndex);
     long lastIndexBefore = log.getLastIndex();
     for (LogRecord record : records) {
       if (record.getIndex() > lastIndexBefore) {
-        if (append.timeOrder() == Append.TimeOrder.REPLACE_BEFORE_EFFECTS
-            && record.getKind() == LogRecord.Kind.EFFECTS) {
-          log.replaceTime(append.timeMicros(), node.loop().getNanos());
-        }
         log.appendRecord(record);
       }
     }
+    getTimeExchange().finishRecords(append, matchedIndex);
+    appendTimeMicros = append.timeMicros();
     if (!listed) {
       log.markLearned();
     }
     log.advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
-    if (append.order() == Append.Order.APPEND && endIndex <= lastIndexBefore) {
+    // A learner cannot join until it has answered a new commit index (R11).
+    if ((append.order() == Append.Order.APPEND || !listed) && endIndex <= lastIndexBefore) {
       acknowledgeRecords();
     }
+  }
+
+  private TimeExchange.FollowerSide getTimeExchange() {
+    return log.getAges().isStarted() ? ageExchange : sharedClock;
   }
 
   private void sendAcknowledgement(Acknowledgement.Status status, long index) {

@@ -14,6 +14,12 @@ public interface PartitionState {
   /** Returns the partition time of the last applied record. */
   long getAppliedTimeMicros();
 
+  /** Returns the index of the applied record that started the ages (R11), or 0. */
+  long getAgesIndex();
+
+  /** Returns a time above the deadline of every lease and key. */
+  long getDeadlineLimitMicros();
+
   /**
    * Applies the next committed record, of any kind. On the primary it also answers the call that
    * produced the record.

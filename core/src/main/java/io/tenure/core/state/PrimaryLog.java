@@ -1,9 +1,11 @@
 package io.tenure.core.state;
 
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What replication offers to the state of a serving primary. */
@@ -28,7 +30,19 @@ public interface PrimaryLog {
    */
   long getTimeMicros();
 
-  /** Runs {@code listener} after each notable jump of the clock, until serving stops. */
+  /**
+   * Returns the index of the record from which deadlines are judged by ages, or 0 without one.
+   * After it, the clock shows the time of the last record.
+   */
+  long getAgesIndex();
+
+  /** Returns by how much earlier records are older than the clock shows. */
+  List<AgeSample> listAgeSamples();
+
+  /**
+   * Runs {@code listener} after each change of those samples or notable jump of the clock, until
+   * serving stops.
+   */
   void addTimeJumpListener(Runnable listener);
 
   /** Sets the receiver of proofs that the clock has missed time, until serving stops. */

@@ -167,7 +167,8 @@ final class ReplicaFixture {
             replacementCountsByNodeId.getOrDefault(nodeId, 0L),
             append.timeMicros(),
             null,
-            null));
+            null,
+            List.of()));
   }
 
   /** Delivers an append of node 1. */
@@ -187,7 +188,8 @@ final class ReplicaFixture {
             Append.TimeOrder.RAISE,
             List.of(),
             List.of(records),
-            /* awaitsJoin= */ false));
+            /* awaitsJoin= */ false,
+            List.of()));
   }
 
   /** Returns the calls since the last time. */

@@ -33,17 +33,35 @@ public sealed interface Effect {
   }
 
   private static void encodeHeader(Effect effect, long deadlineOrToken, ByteWriter writer) {
+    encodeHeader(effect, effect.leaseId(), deadlineOrToken, writer);
+  }
+
+  private static void encodeHeader(
+      Effect effect, long leaseField, long deadlineOrToken, ByteWriter writer) {
     writer.writeEnum(effect.kind());
     writer.writeBytes(effect.key());
-    writer.writeVarLong(effect.leaseId());
+    writer.writeVarLong(leaseField);
     writer.writeVarLong(deadlineOrToken);
   }
 
   /**
    * A key's new value, whose version is the record's index. {@code deadlineMicros} is 0 without a
    * TTL.
+   *
+   * @param deadlineIndex the index of the earlier record whose deadline this put keeps, or 0. A key
+   *     with a TTL has no lease, so it is encoded as the lease id. It needs feature level 3.
    */
-  record Put(byte[] key, byte[] value, long leaseId, long deadlineMicros) implements Effect {
+  record Put(byte[] key, byte[] value, long leaseId, long deadlineMicros, long deadlineIndex)
+      implements Effect {
+    public Put(byte[] key, byte[] value, long leaseId, long deadlineMicros) {
+      this(key, value, leaseId, deadlineMicros, 0);
+    }
+
+    /** Returns whether the encoded {@code leaseField} of a put is a deadline's index. */
+    public static boolean isDeadlineIndex(long leaseField, long deadlineMicros) {
+      return deadlineMicros != 0 && leaseField > 0;
+    }
+
     @Override
     public EffectKind kind() {
       return EffectKind.PUT;
@@ -51,7 +69,7 @@ public sealed interface Effect {
 
     @Override
     public void encode(ByteWriter writer) {
-      encodeHeader(this, deadlineMicros, writer);
+      encodeHeader(this, deadlineIndex != 0 ? deadlineIndex : leaseId, deadlineMicros, writer);
       writer.writeBytes(value);
     }
   }

@@ -89,7 +89,18 @@ public final class EffectReader {
   }
 
   public long getLeaseId() {
+    return getDeadlineIndex() != 0 ? 0 : leaseId;
+  }
+
+  /** Returns the lease id as encoded, which in a put may be a deadline's index. */
+  public long getLeaseField() {
     return leaseId;
+  }
+
+  private long getDeadlineIndex() {
+    return kind == EffectKind.PUT && Effect.Put.isDeadlineIndex(leaseId, deadlineOrToken)
+        ? leaseId
+        : 0;
   }
 
   /** Returns the deadline of a put or a lease. */
@@ -111,7 +122,12 @@ public final class EffectReader {
     ByteReader payload = new ByteReader(getArray(), payloadOffset, payloadLength);
     return switch (kind) {
       case PUT ->
-          new Effect.Put(copyKey(), payload.readRaw(payloadLength), leaseId, deadlineOrToken);
+          new Effect.Put(
+              copyKey(),
+              payload.readRaw(payloadLength),
+              getLeaseId(),
+              deadlineOrToken,
+              getDeadlineIndex());
       case DELETE, KEY_EXPIRE -> new Effect.KeyRemoval(kind, copyKey(), leaseId);
       case LEASE_GRANT, LEASE_RENEW, LEASE_REVOKE, LEASE_RELEASE, LEASE_EXPIRE ->
           new Effect.LeaseChange(

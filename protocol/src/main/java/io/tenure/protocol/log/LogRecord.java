@@ -18,7 +18,9 @@ public final class LogRecord {
     /** The first record of a primary (R1). Only this kind can skip indexes (R7). */
     EPOCH_START,
     /** Makes every replica compute a digest of its state. */
-    SCRUB
+    SCRUB,
+    /** From this record on, deadlines are judged by ages (R11). It needs feature level 3. */
+    AGES_START
   }
 
   private static final Kind[] KINDS = Kind.values();

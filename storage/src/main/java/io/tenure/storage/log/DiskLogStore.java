@@ -1,6 +1,7 @@
 package io.tenure.storage.log;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.store.AgeSample;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.DiskUsage;
 import io.tenure.core.store.HistorySource;
@@ -472,6 +473,10 @@ public final class DiskLogStore implements LogStore, Closeable {
         }
         if (log.clockSampleDirty && log.clockSample != null) {
           LogTable.encodeSample(log.clockSample, startEntry(EntryType.CLOCK_SAMPLE, log));
+          if (!log.clockSample.ageSamples().isEmpty()) {
+            AgeSample.encodeList(
+                log.clockSample.ageSamples(), startEntry(EntryType.AGE_SAMPLES, log));
+          }
         }
         log.commitIndexDirty = false;
         log.clockSampleDirty = false;

@@ -14,5 +14,7 @@ enum EntryType {
   SNAPSHOT_MARKER,
   MAP_VERSION_AND_LEADER,
   COUNTER,
-  RESET_AND_TIME
+  RESET_AND_TIME,
+  /** Follows a {@code CLOCK_SAMPLE} that has age samples. It needs feature level 3. */
+  AGE_SAMPLES
 }

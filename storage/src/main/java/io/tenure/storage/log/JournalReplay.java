@@ -93,6 +93,7 @@ final class JournalReplay {
             decodeLog(reader).reset(LogPosition.decode(reader), reader.readVarLong());
         case COMMIT -> decodeLog(reader).commitIndex = reader.readVarLong();
         case CLOCK_SAMPLE -> decodeLog(reader).clockSample = LogTable.decodeSample(reader);
+        case AGE_SAMPLES -> LogTable.decodeAgeSamples(decodeLog(reader), reader);
         case MAP_VERSION -> table.mapVersion = reader.readVarLong();
         case MAP_VERSION_AND_LEADER -> table.decodeMapVersion(reader);
         case COUNTER -> table.counter = StoreCounter.decode(reader);

@@ -1,5 +1,6 @@
 package io.tenure.storage.log;
 
+import io.tenure.core.store.AgeSample;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.StoreCounter;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
  * journal holds the later changes.
  */
 final class LogTable {
+  /** What a snapshot has of a log's clock sample. The ordinal is the stored value. */
+  private enum SampleKind {
+    NONE,
+    TIME,
+    TIME_AND_AGES
+  }
+
   final StoreClock clock = new StoreClock();
   long mapVersion;
   long mapLeaderId;
@@ -119,7 +127,10 @@ final class LogTable {
         if (log.clockSample != null) {
           long elapsedNanos = clock.getNanosSince(log.clockSample.localNanos());
           log.clockSample =
-              new ClockSample(log.clockSample.timeMicros() + elapsedNanos / 1000, localNanos);
+              new ClockSample(
+                  log.clockSample.timeMicros() + elapsedNanos / 1000,
+                  localNanos,
+                  log.clockSample.ageSamples());
         }
       }
     }
@@ -160,9 +171,16 @@ final class LogTable {
       writer.writeVarLong(log.archivedIndex);
       writer.writeVarInt(log.journalRecords.getCount());
       writer.writeVarLong(log.commitIndex);
-      writer.writeBoolean(log.clockSample != null);
-      if (log.clockSample != null) {
-        encodeSample(log.clockSample, writer);
+      ClockSample sample = log.clockSample;
+      writer.writeEnum(
+          sample == null
+              ? SampleKind.NONE
+              : sample.ageSamples().isEmpty() ? SampleKind.TIME : SampleKind.TIME_AND_AGES);
+      if (sample != null) {
+        encodeSample(sample, writer);
+        if (!sample.ageSamples().isEmpty()) {
+          AgeSample.encodeList(sample.ageSamples(), writer);
+        }
       }
     }
     return writer.toByteArray();
@@ -194,7 +212,11 @@ final class LogTable {
                 .formatted(log.partition, log.journalRecords.getCount(), expectedCount));
       }
       log.commitIndex = reader.readVarLong();
-      log.clockSample = reader.readBoolean() ? decodeSample(reader) : null;
+      SampleKind kind = reader.readEnum(SampleKind.values());
+      log.clockSample = kind == SampleKind.NONE ? null : decodeSample(reader);
+      if (kind == SampleKind.TIME_AND_AGES) {
+        decodeAgeSamples(log, reader);
+      }
     }
   }
 
@@ -214,5 +236,16 @@ final class LogTable {
 
   static ClockSample decodeSample(ByteReader reader) {
     return new ClockSample(reader.readLong(), reader.readLong());
+  }
+
+  /** Adds the age samples in {@code reader} to the clock sample that was just decoded. */
+  static void decodeAgeSamples(PartitionLog log, ByteReader reader) {
+    ClockSample sample = log.clockSample;
+    if (sample == null) {
+      throw new MalformedDataException(
+          "partition %d has age samples without a clock sample".formatted(log.partition));
+    }
+    log.clockSample =
+        new ClockSample(sample.timeMicros(), sample.localNanos(), AgeSample.decodeList(reader));
   }
 }

@@ -26,6 +26,11 @@ public final class LogMirror {
 
   LogMirror() {}
 
+  /** Returns the index before the first record, as of the last recovery or reset. */
+  public long getBaseIndex() {
+    return baseIndex;
+  }
+
   public long getLastIndex() {
     return lastIndex;
   }

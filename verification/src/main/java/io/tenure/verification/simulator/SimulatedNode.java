@@ -5,8 +5,10 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
+import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.node.Replicas;
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.AgeSample;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.gateway.forward.Forwarder;
 import io.tenure.protocol.map.Member;
@@ -132,6 +134,22 @@ public final class SimulatedNode extends SimulatedServer {
   /** Returns the replicas, or null unless the process is alive and has registered. */
   public @Nullable Replicas findReplicas() {
     return assembly == null || !isAlive() ? null : assembly.node().getReplicas();
+  }
+
+  /** Returns the replica's log if the process has registered and the log has started its ages. */
+  public @Nullable ReplicaLog findLogWithAges(int partition) {
+    Replicas replicas = findReplicas();
+    ReplicaLog log = replicas == null ? null : replicas.getLog(partition);
+    return log != null && log.getAges().isStarted() ? log : null;
+  }
+
+  /**
+   * Returns the timestamp plus the age that this replica proves for the record at {@code index}.
+   */
+  public long getRecordTimeMicros(int partition, long index) {
+    ReplicaLog log = Objects.requireNonNull(findLogWithAges(partition));
+    return Objects.requireNonNull(findReplicas()).getTimeMicros(partition)
+        + AgeSample.findLeadMicros(log.getAges().listSamples(), index);
   }
 
   /** Returns the shared resources of the last process that found its cluster. */

@@ -105,7 +105,8 @@ class InvalidFrameTest {
         Append.TimeOrder.RAISE,
         List.of(),
         List.of(new LogRecord(writer.toByteArray())),
-        /* awaitsJoin= */ false);
+        /* awaitsJoin= */ false,
+        List.of());
   }
 
   @Test

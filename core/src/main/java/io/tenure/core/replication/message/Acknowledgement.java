@@ -1,9 +1,13 @@
 package io.tenure.core.replication.message;
 
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.Message;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     last and only if present, so an earlier version ignores it.
  * @param storedTime null from a listed follower or an earlier version. It follows {@code
  *     timeProof}, which is then encoded as zeros if absent.
+ * @param ageSamples by how much earlier records are older than {@code timeMicros} shows. They
+ *     follow {@code storedTime} in the same way.
  */
 public record Acknowledgement(
     int partition,
@@ -31,10 +37,13 @@ public record Acknowledgement(
     long replacementCount,
     long appendTimeMicros,
     @Nullable TimeProof timeProof,
-    @Nullable StoredTime storedTime)
+    @Nullable StoredTime storedTime,
+    List<AgeSample> ageSamples)
     implements Message {
+  private static final int AGE_SAMPLES_TAG = 1;
   private static final Status[] STATUSES = Status.values();
   private static final TimeProof EMPTY_PROOF = new TimeProof(0, 0, 0);
+  private static final StoredTime EMPTY_STORED_TIME = new StoredTime(0, 0);
 
   /** The meaning of {@code index}. The ordinal is the wire value. */
   public enum Status {
@@ -80,15 +89,20 @@ public record Acknowledgement(
     writer.writeLong(clockNanos);
     writer.writeVarLong(replacementCount);
     writer.writeVarLong(appendTimeMicros);
-    if (timeProof != null || storedTime != null) {
+    boolean writesStoredTime = storedTime != null || !ageSamples.isEmpty();
+    if (timeProof != null || writesStoredTime) {
       TimeProof proof = timeProof == null ? EMPTY_PROOF : timeProof;
       writer.writeVarLong(proof.primaryEpoch);
       writer.writeVarLong(proof.index);
       writer.writeVarLong(proof.provenMicros);
     }
-    if (storedTime != null) {
-      writer.writeVarLong(storedTime.counterSequence);
-      writer.writeVarLong(storedTime.maxTimeMicros);
+    if (writesStoredTime) {
+      StoredTime stored = storedTime == null ? EMPTY_STORED_TIME : storedTime;
+      writer.writeVarLong(stored.counterSequence);
+      writer.writeVarLong(stored.maxTimeMicros);
+    }
+    if (!ageSamples.isEmpty()) {
+      Extensions.writeValue(writer, AGE_SAMPLES_TAG, ageSamples, AgeSample::encodeList);
     }
   }
 
@@ -105,14 +119,20 @@ public record Acknowledgement(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.getRemaining() == 0 ? null : decodeTimeProof(reader),
-        reader.getRemaining() == 0
-            ? null
-            : new StoredTime(reader.readVarLong(), reader.readVarLong()));
+        reader.getRemaining() == 0 ? null : decodeStoredTime(reader),
+        Objects.requireNonNullElse(
+            Extensions.decode(reader).findValue(AGE_SAMPLES_TAG, AgeSample::decodeList),
+            List.of()));
   }
 
   private static @Nullable TimeProof decodeTimeProof(ByteReader reader) {
     TimeProof proof =
         new TimeProof(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
     return proof.equals(EMPTY_PROOF) ? null : proof;
+  }
+
+  private static @Nullable StoredTime decodeStoredTime(ByteReader reader) {
+    StoredTime stored = new StoredTime(reader.readVarLong(), reader.readVarLong());
+    return stored.equals(EMPTY_STORED_TIME) ? null : stored;
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.core.replication.message;
 
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogPosition;
@@ -8,9 +9,11 @@ import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A primary's message to a follower of one partition.
@@ -24,6 +27,7 @@ import java.util.List;
  * @param recoveries those of the configuration (R7), until the logs are known to match
  * @param awaitsJoin whether the partition is blocked until this learner joins; it is encoded only
  *     if true
+ * @param ageSamples by how much earlier records are older than {@code timeMicros} shows
  */
 public record Append(
     int partition,
@@ -37,8 +41,10 @@ public record Append(
     TimeOrder timeOrder,
     List<RecoveryPoint> recoveries,
     List<LogRecord> records,
-    boolean awaitsJoin)
+    boolean awaitsJoin,
+    List<AgeSample> ageSamples)
     implements Message {
+  private static final int AGE_SAMPLES_TAG = 1;
   private static final Order[] ORDERS = Order.values();
   private static final TimeOrder[] TIME_ORDERS = TimeOrder.values();
 
@@ -89,8 +95,11 @@ public record Append(
     writer.writeEnum(timeOrder);
     writer.writeList(recoveries, RecoveryPoint::encode);
     writer.writeList(records, LogRecord::encode);
-    if (awaitsJoin) {
-      writer.writeBoolean(true);
+    if (awaitsJoin || !ageSamples.isEmpty()) {
+      writer.writeBoolean(awaitsJoin);
+    }
+    if (!ageSamples.isEmpty()) {
+      Extensions.writeValue(writer, AGE_SAMPLES_TAG, ageSamples, AgeSample::encodeList);
     }
   }
 
@@ -108,7 +117,10 @@ public record Append(
             reader.readEnum(TIME_ORDERS),
             reader.readList(RecoveryPoint::decode),
             reader.readList(LogRecord::decode),
-            reader.getRemaining() > 0 && reader.readBoolean());
+            reader.getRemaining() > 0 && reader.readBoolean(),
+            Objects.requireNonNullElse(
+                Extensions.decode(reader).findValue(AGE_SAMPLES_TAG, AgeSample::decodeList),
+                List.of()));
     append.checkFields();
     return append;
   }

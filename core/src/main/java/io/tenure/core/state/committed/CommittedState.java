@@ -5,6 +5,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.PartitionHeader;
 import io.tenure.core.state.format.StoreBatch;
+import io.tenure.core.state.leases.Lease;
 import io.tenure.core.state.leases.LeaseTable;
 import io.tenure.core.state.requests.RequestTable;
 import io.tenure.core.state.rows.LoadQueue;
@@ -91,6 +92,9 @@ public final class CommittedState {
     }
     long previousDirtyBytes = rows.getDirtyBytes();
     advancePosition(record.getPrimaryEpoch(), index, record.getTimeMicros());
+    if (record.getKind() == LogRecord.Kind.AGES_START) {
+      header.agesIndex = index;
+    }
     long firstDeadlineMicros =
         record.getKind() == LogRecord.Kind.EFFECTS
             ? applyBody(record.openBody(), index, account)
@@ -169,7 +173,7 @@ public final class CommittedState {
    */
   void drainChanges(StoreBatch batch) {
     batch.putRow(keyspace.getHeaderKey(), encodeHeaderRow());
-    leases.drainChanges(keyspace, batch);
+    leases.drainChanges(keyspace, header.agesIndex, batch);
     requests.drainChanges(keyspace, batch);
     firstDirtyDeadlineMicros = Long.MAX_VALUE;
     boolean cold = !leases.isServing();
@@ -200,7 +204,9 @@ public final class CommittedState {
       case Keyspace.CLAIMS ->
           leases.applyEffect(
               Effect.decode(value), Keyspace.decodeOrder(storeKey), resources.replicaAccount);
-      default -> leases.applyEffect(Effect.decode(value), 0, resources.replicaAccount);
+      default ->
+          leases.applyEffect(
+              Effect.decode(value), Lease.decodeDeadlineIndex(value), resources.replicaAccount);
     }
   }
 

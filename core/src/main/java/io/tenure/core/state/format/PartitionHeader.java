@@ -3,9 +3,18 @@ package io.tenure.core.state.format;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 
 /** The scalar part of a partition's committed state. */
 public final class PartitionHeader {
+  /**
+   * Precedes the extension list and its length. In a snapshot the header is followed by a row,
+   * which starts with a section number.
+   */
+  private static final byte EXTENSIONS_MARKER = -1;
+
+  private static final int AGES_INDEX_TAG = 1;
+
   public long appliedPrimaryEpoch;
   public long appliedIndex;
   public long appliedTimeMicros;
@@ -21,6 +30,9 @@ public final class PartitionHeader {
   /** The highest primary epoch and clock among the records of discarded request ids (R10). */
   public CallOrigin discardFloor = CallOrigin.NONE;
 
+  /** The index of the record from which deadlines are judged by ages (R11), or 0. */
+  public long agesIndex;
+
   public byte[] toByteArray() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(appliedPrimaryEpoch);
@@ -32,6 +44,12 @@ public final class PartitionHeader {
     writer.writeVarLong(sweptMicros);
     writer.writeVarLong(deadlineLimitMicros);
     discardFloor.encode(writer);
+    ByteWriter extensions = new ByteWriter(16);
+    Extensions.writeVarLong(extensions, AGES_INDEX_TAG, agesIndex);
+    if (extensions.getSize() > 0) {
+      writer.writeByte(EXTENSIONS_MARKER);
+      writer.writeBytes(extensions.toByteArray());
+    }
     return writer.toByteArray();
   }
 
@@ -46,6 +64,11 @@ public final class PartitionHeader {
     deadlineLimitMicros = reader.readVarLong();
     if (reader.getRemaining() > 0) { // A row of format version 1 ends here.
       discardFloor = CallOrigin.decode(reader);
+    }
+    if (reader.getRemaining() > 0 && reader.getArray()[reader.getOffset()] == EXTENSIONS_MARKER) {
+      reader.skip(1);
+      Extensions extensions = Extensions.decode(new ByteReader(reader.readBytes()));
+      agesIndex = extensions.getVarLong(AGES_INDEX_TAG);
     }
   }
 }

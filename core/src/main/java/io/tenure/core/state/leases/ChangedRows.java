@@ -36,7 +36,7 @@ final class ChangedRows {
     }
   }
 
-  void drainRows(Keyspace keyspace, StoreBatch batch) {
+  void drainRows(Keyspace keyspace, long agesIndex, StoreBatch batch) {
     // A removed row and its successor may have the same store key.
     rows.stream()
         .filter(row -> row.removed)
@@ -44,7 +44,7 @@ final class ChangedRows {
     ByteWriter value = new ByteWriter();
     for (MetadataRow<?> row : rows) {
       if (!row.removed) {
-        putRow(keyspace, row, value, batch);
+        putRow(keyspace, row, row.getStoredDeadlineIndex(agesIndex), value, batch);
       }
     }
     markAllStored();
@@ -55,7 +55,11 @@ final class ChangedRows {
    * encoding has two copies that no memory limit counts.
    */
   private static void putRow(
-      Keyspace keyspace, MetadataRow<?> row, ByteWriter buffer, StoreBatch batch) {
+      Keyspace keyspace,
+      MetadataRow<?> row,
+      long deadlineIndex,
+      ByteWriter buffer,
+      StoreBatch batch) {
     Effect effect = row.toEffect();
     buffer.truncate(0);
     effect.encode(buffer);
@@ -64,6 +68,7 @@ final class ChangedRows {
         target -> {
           ByteWriter value = new ByteWriter();
           effect.encode(value);
+          Lease.encodeDeadlineIndex(deadlineIndex, value);
           target.put(row.createStoreKey(keyspace), value.toByteArray(), 0, value.getSize());
         });
   }

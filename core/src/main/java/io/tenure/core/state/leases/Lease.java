@@ -4,12 +4,17 @@ import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A lease that has not ended in the log. */
 public final class Lease extends MetadataRow<Lease> {
+  private static final int DEADLINE_INDEX_TAG = 1;
+
   public final long id;
   public final int periodMillis;
   public final boolean endsWithLocks;
@@ -22,18 +27,26 @@ public final class Lease extends MetadataRow<Lease> {
   public final long secretHash;
 
   // As of the last appended record.
+
+  /** On a serving primary it is lowered by the lead of the record that set it (R11). */
   public long deadlineMicros;
+
+  /** The index of that record. It may be 0 for one before the start of the ages. */
+  long deadlineIndex;
+
   public boolean revoked;
 
   /** As of the last applied record, or 0 if that precedes the lease's grant. */
   public long committedDeadlineMicros;
+
+  public long committedDeadlineIndex;
 
   boolean committedRevoked;
 
   /** The index in the {@link DeadlineHeap}. */
   int heapIndex;
 
-  private final int textBytes;
+  private final short textBytes;
   private @Nullable Claim newestClaim;
   private @Nullable Attachment newestAttachment;
   private int claimCount;
@@ -52,7 +65,7 @@ public final class Lease extends MetadataRow<Lease> {
     this.endsWithLocks = change.endsWithLocks();
     this.owner = owner;
     this.address = address;
-    this.textBytes = textBytes;
+    this.textBytes = (short) Math.min(Short.MAX_VALUE, textBytes);
     this.secretHash = change.secretHash();
     this.deadlineMicros = change.deadlineMicros();
     this.revoked = change.kind() == EffectKind.LEASE_REVOKE;
@@ -135,6 +148,21 @@ public final class Lease extends MetadataRow<Lease> {
     return createEffect(
         committedRevoked ? EffectKind.LEASE_REVOKE : EffectKind.LEASE_GRANT,
         committedDeadlineMicros);
+  }
+
+  /** Replicas agree only on the indexes after {@code agesIndex}, and need no others. */
+  @Override
+  long getStoredDeadlineIndex(long agesIndex) {
+    return agesIndex != 0 && committedDeadlineIndex > agesIndex ? committedDeadlineIndex : 0;
+  }
+
+  /** Writes what follows the effect in a stored row. */
+  static void encodeDeadlineIndex(long index, ByteWriter writer) {
+    Extensions.writeVarLong(writer, DEADLINE_INDEX_TAG, index);
+  }
+
+  public static long decodeDeadlineIndex(ByteReader reader) {
+    return Extensions.decode(reader).getVarLong(DEADLINE_INDEX_TAG);
   }
 
   @Override

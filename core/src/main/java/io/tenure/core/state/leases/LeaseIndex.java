@@ -2,6 +2,7 @@ package io.tenure.core.state.leases;
 
 import io.tenure.core.state.format.EntryMap;
 import io.tenure.core.state.format.Key;
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.LockStatus;
@@ -33,6 +34,8 @@ public sealed class LeaseIndex permits LeaseTable {
 
   private final Set<Claim> provisionalGrants = new LinkedHashSet<>(0);
 
+  private List<AgeSample> ageSamples = List.of();
+
   LeaseIndex(long hashSeed) {
     leases = new EntryMap<>(hashSeed);
     grants = new EntryMap<>(hashSeed);
@@ -60,7 +63,7 @@ public sealed class LeaseIndex permits LeaseTable {
       return false;
     }
     Lease lease = findLease(leaseField);
-    return lease == null || lease.committedDeadlineMicros <= timeMicros;
+    return lease == null || getCommittedDueMicros(lease) <= timeMicros;
   }
 
   /** Returns the lock's current grant. */
@@ -171,6 +174,35 @@ public sealed class LeaseIndex permits LeaseTable {
   /** Returns the lease with the earliest deadline, of which there must be one. */
   public Lease getFirstLease() {
     return leasesByDeadline.getFirstLease();
+  }
+
+  /** Lowers each deadline by the lead that {@code samples} give its record, instead of the last. */
+  public void setAgeSamples(List<AgeSample> samples) {
+    if (samples.equals(ageSamples)) {
+      return;
+    }
+    for (Lease lease : leases.listEntries()) {
+      long deadlineMicros =
+          getLoggedDeadlineMicros(lease) - AgeSample.findLeadMicros(samples, lease.deadlineIndex);
+      if (deadlineMicros != lease.deadlineMicros) {
+        updateLease(lease, deadlineMicros, lease.revoked);
+      }
+    }
+    ageSamples = samples;
+  }
+
+  /** Returns the deadline of {@code lease} as its record states it. */
+  public long getLoggedDeadlineMicros(Lease lease) {
+    return lease.deadlineMicros + getLeadMicros(lease.deadlineIndex);
+  }
+
+  /** Returns the time at which the committed deadline of {@code lease} is due. */
+  public long getCommittedDueMicros(Lease lease) {
+    return lease.committedDeadlineMicros - getLeadMicros(lease.committedDeadlineIndex);
+  }
+
+  long getLeadMicros(long index) {
+    return AgeSample.findLeadMicros(ageSamples, index);
   }
 
   public int getLeaseCount() {

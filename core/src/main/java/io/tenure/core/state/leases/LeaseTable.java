@@ -9,6 +9,7 @@ import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -23,14 +24,20 @@ public final class LeaseTable extends LeaseIndex {
     REMOVE
   }
 
-  /** The last two fields are the new state of a lease that is added or updated. */
+  /** The last three fields are the new state of a lease that is added or updated. */
   private record Change(
-      long index, Action action, MetadataRow<?> row, long deadlineMicros, boolean revoked) {}
+      long index,
+      Action action,
+      MetadataRow<?> row,
+      long deadlineMicros,
+      long deadlineIndex,
+      boolean revoked) {}
 
   private final ChangedRows changedRows = new ChangedRows();
   private final ArrayDeque<Change> uncommittedChanges = new ArrayDeque<>(0);
   private boolean serving;
   private int servingPeriod;
+  private long deadlineLimitMicros;
 
   // Consecutive rows mostly have the same text, and then share one object.
   private String lastOwner = "";
@@ -56,19 +63,34 @@ public final class LeaseTable extends LeaseIndex {
     return servingPeriod;
   }
 
+  /** Returns a time above the deadline of every lease. */
+  public long getDeadlineLimitMicros() {
+    return deadlineLimitMicros;
+  }
+
   /** Undoes the uncommitted effects. */
   public void stopServing() {
     serving = false;
+    setAgeSamples(List.of());
     for (Change change; (change = uncommittedChanges.pollLast()) != null; ) {
       switch (change.action) {
         case ADD -> unlinkRow(change.row);
-        case REMOVE -> linkRow(change.row);
+        case REMOVE -> restoreRow(change.row);
         case UPDATE -> {
           Lease lease = (Lease) change.row;
+          lease.deadlineIndex = lease.committedDeadlineIndex;
           updateLease(lease, lease.committedDeadlineMicros, lease.committedRevoked);
         }
       }
     }
+  }
+
+  /** A removed lease may still have the lead of an earlier sample in its deadline. */
+  private void restoreRow(MetadataRow<?> row) {
+    if (row instanceof Lease lease) {
+      lease.deadlineMicros = lease.committedDeadlineMicros;
+    }
+    linkRow(row);
   }
 
   /** Commits the effects of the records up to {@code index}. */
@@ -84,7 +106,7 @@ public final class LeaseTable extends LeaseIndex {
     for (Change change : uncommittedChanges) {
       if (change.row instanceof Lease lease
           && lease.committedDeadlineMicros != 0
-          && lease.committedDeadlineMicros <= timeMicros) {
+          && getCommittedDueMicros(lease) <= timeMicros) {
         leaseIds.add(lease.id);
       }
     }
@@ -124,8 +146,8 @@ public final class LeaseTable extends LeaseIndex {
     listRows().forEach(row -> removeRow(row, 0));
   }
 
-  public void drainChanges(Keyspace keyspace, StoreBatch batch) {
-    changedRows.drainRows(keyspace, batch);
+  public void drainChanges(Keyspace keyspace, long agesIndex, StoreBatch batch) {
+    changedRows.drainRows(keyspace, agesIndex, batch);
   }
 
   /** Returns the number of committed rows that the store lacks or still has. */
@@ -159,11 +181,17 @@ public final class LeaseTable extends LeaseIndex {
               MetadataRow.estimateTextBytes(lastOwner, shared)
                   + MetadataRow.estimateTextBytes(lastAddress, addressShared),
               account);
+      lease.deadlineIndex = index;
       linkRow(lease);
     } else {
-      updateLease(lease, change.deadlineMicros(), change.kind() == EffectKind.LEASE_REVOKE);
+      boolean revoked = change.kind() == EffectKind.LEASE_REVOKE;
+      lease.deadlineIndex = revoked ? lease.deadlineIndex : index;
+      updateLease(lease, change.deadlineMicros() - getLeadMicros(lease.deadlineIndex), revoked);
     }
-    recordChange(new Change(index, action, lease, lease.deadlineMicros, lease.revoked));
+    deadlineLimitMicros = Math.max(deadlineLimitMicros, change.deadlineMicros() + 1);
+    recordChange(
+        new Change(
+            index, action, lease, change.deadlineMicros(), lease.deadlineIndex, lease.revoked));
   }
 
   private void applyLockChange(Effect.LockChange change, long index, MemoryAccount account) {
@@ -189,12 +217,12 @@ public final class LeaseTable extends LeaseIndex {
 
   private void addRow(MetadataRow<?> row, long index) {
     linkRow(row);
-    recordChange(new Change(index, Action.ADD, row, 0, false));
+    recordChange(new Change(index, Action.ADD, row, 0, 0, false));
   }
 
   private void removeRow(MetadataRow<?> row, long index) {
     unlinkRow(row);
-    recordChange(new Change(index, Action.REMOVE, row, 0, false));
+    recordChange(new Change(index, Action.REMOVE, row, 0, 0, false));
   }
 
   private void recordChange(Change change) {
@@ -212,6 +240,7 @@ public final class LeaseTable extends LeaseIndex {
     }
     if (change.row instanceof Lease lease) {
       lease.committedDeadlineMicros = change.deadlineMicros;
+      lease.committedDeadlineIndex = change.deadlineIndex;
       lease.committedRevoked = change.revoked;
     }
     changedRows.addRow(change.row);

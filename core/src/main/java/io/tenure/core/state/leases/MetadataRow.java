@@ -28,6 +28,13 @@ abstract sealed class MetadataRow<R extends MetadataRow<R>> extends EntryMap.Ent
   /** Returns the effect that recreates the committed row. */
   abstract Effect toEffect();
 
+  /**
+   * Returns the index of the record that set the row's deadline if that is stored, and otherwise 0.
+   */
+  long getStoredDeadlineIndex(long agesIndex) {
+    return 0;
+  }
+
   /** Returns the heap size of this object and of its entries in the table's indexes. */
   abstract int estimateBytes();
 

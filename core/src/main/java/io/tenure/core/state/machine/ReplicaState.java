@@ -63,6 +63,17 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public long getAgesIndex() {
+    return committed.header.agesIndex;
+  }
+
+  @Override
+  public long getDeadlineLimitMicros() {
+    return Math.max(
+        committed.header.deadlineLimitMicros, committed.leases.getDeadlineLimitMicros());
+  }
+
+  @Override
   public void applyRecord(LogRecord record) {
     long firstDeadlineMicros =
         committed.applyRecord(

@@ -1,6 +1,7 @@
 package io.tenure.core.state.rows;
 
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.runtime.ByteReader;
@@ -14,6 +15,8 @@ import java.util.Arrays;
  * @param valueLength -1 if the key is absent
  * @param changeIndex the index of the last change, or 0 for an absent key that was loaded from the
  *     store
+ * @param leaseField as in the effect: a key with a TTL has no lease, so it may be the {@link
+ *     #getDeadlineIndex deadline's index}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Row(
@@ -21,7 +24,7 @@ public record Row(
     int valueOffset,
     int valueLength,
     long changeIndex,
-    long leaseId,
+    long leaseField,
     long deadlineMicros) {
   /** A row that only a write needs keeps a value up to this length, which covers every counter. */
   private static final int MAX_KEPT_VALUE_BYTES = 256;
@@ -46,22 +49,22 @@ public record Row(
         effect.getValueOffset(),
         effect.getValueLength(),
         index,
-        effect.getLeaseId(),
+        effect.getLeaseField(),
         effect.getDeadlineMicros());
   }
 
   public static Row decode(byte[] stored) {
     ByteReader reader = new ByteReader(stored);
     long version = reader.readVarLong();
-    long leaseId = reader.readVarLong();
+    long leaseField = reader.readVarLong();
     long deadlineMicros = reader.readVarLong();
     return new Row(
-        stored, reader.getOffset(), reader.getRemaining(), version, leaseId, deadlineMicros);
+        stored, reader.getOffset(), reader.getRemaining(), version, leaseField, deadlineMicros);
   }
 
   void encode(ByteWriter writer) {
     writer.writeVarLong(changeIndex);
-    writer.writeVarLong(leaseId);
+    writer.writeVarLong(leaseField);
     writer.writeVarLong(deadlineMicros);
     writer.writeRaw(array, valueOffset, valueLength);
   }
@@ -69,7 +72,7 @@ public record Row(
   /** Returns this row without a large value. Its length, version, lease and deadline remain. */
   Row withoutLargeValue() {
     return valueLength > MAX_KEPT_VALUE_BYTES && hasValue()
-        ? new Row(EMPTY, 0, valueLength, changeIndex, leaseId, deadlineMicros)
+        ? new Row(EMPTY, 0, valueLength, changeIndex, leaseField, deadlineMicros)
         : this;
   }
 
@@ -90,6 +93,16 @@ public record Row(
 
   public long getVersion() {
     return isPresent() ? changeIndex : 0;
+  }
+
+  /** Returns the key's lease, one of {@code Origins}, or 0. */
+  public long leaseId() {
+    return Effect.Put.isDeadlineIndex(leaseField, deadlineMicros) ? LeaseIds.NONE : leaseField;
+  }
+
+  /** Returns the index of the record that set the deadline, which an increment keeps (R11). */
+  public long getDeadlineIndex() {
+    return Effect.Put.isDeadlineIndex(leaseField, deadlineMicros) ? leaseField : getVersion();
   }
 
   public boolean isTtlExpired(long timeMicros) {

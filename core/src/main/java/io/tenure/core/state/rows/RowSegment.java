@@ -137,7 +137,7 @@ final class RowSegment {
 
   void overwriteRow(int offset, Row row) {
     setLong(offset + CHANGE_INDEX, row.changeIndex());
-    setLong(offset + LEASE_ID, row.leaseId());
+    setLong(offset + LEASE_ID, row.leaseField());
     setLong(offset + DEADLINE, row.deadlineMicros());
     setInt(offset + VALUE_LENGTH, row.valueLength());
     System.arraycopy(

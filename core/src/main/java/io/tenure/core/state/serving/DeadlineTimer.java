@@ -20,7 +20,13 @@ final class DeadlineTimer {
     this.loop = loop;
     this.log = log;
     this.action = action;
-    log.addTimeJumpListener(this::rescheduleTimer);
+  }
+
+  /** Creates a timer that follows the jumps of partition time until serving stops. */
+  static DeadlineTimer createFollowingJumps(EventLoop loop, PrimaryLog log, Runnable action) {
+    DeadlineTimer timer = new DeadlineTimer(loop, log, action);
+    log.addTimeJumpListener(timer::rescheduleTimer);
+    return timer;
   }
 
   /**

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Completes each result that tells a caller of its lease or grant, at the moment when it is sent.
- * The result states the committed lease's time left (R11), which is 0 if the hold has ended. A
- * holder may count it only from the first send of a request that wrote the lease's grant or renewal
- * (R13).
+ * The result states the committed lease's period, or on the shared clock its time left (R11), and 0
+ * if the hold has ended. A holder may count it only from the first send of a request that wrote the
+ * lease's grant or renewal (R13).
  */
 final class HoldAnnouncer {
   private final SpeculativeState state;
@@ -220,7 +220,11 @@ final class HoldAnnouncer {
       return 0;
     }
     long latestMicros = log.getTimeMicros() + PrimaryLog.MAX_STORED_LEAD_MICROS;
-    return Math.max(0, (lease.committedDeadlineMicros - latestMicros) / 1000);
+    long leftMillis =
+        Math.max(0, (state.leases.getCommittedDueMicros(lease) - latestMicros) / 1000);
+    // A lease on record ages lasts its period from its record, which followed the request's send.
+    boolean onAges = log.getAgesIndex() != 0 && lease.committedDeadlineIndex > log.getAgesIndex();
+    return onAges && leftMillis > 0 ? lease.periodMillis : leftMillis;
   }
 
   private static boolean isForHolder(ClientCall call) {

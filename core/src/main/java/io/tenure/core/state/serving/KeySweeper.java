@@ -75,7 +75,11 @@ final class KeySweeper {
     this.header = state.committed.header;
     this.keyspace = state.committed.keyspace;
     this.pacer = resources.keyExpiry;
-    this.timer = new DeadlineTimer(resources.loop, log, this::requestSweep);
+    // A proven time advances with the node's clock alone.
+    this.timer =
+        provenTime == null
+            ? DeadlineTimer.createFollowingJumps(resources.loop, log, this::requestSweep)
+            : new DeadlineTimer(resources.loop, log, this::requestSweep);
     this.reportedSweptMicros = header.sweptMicros;
     if (header.deadlineLimitMicros > header.sweptMicros) {
       addDeadline(header.sweptMicros);

@@ -160,7 +160,8 @@ final class LeaseLifecycle {
   /** Blocks the lease's renewals, so that it ends at its deadline. */
   void revokeLease(Lease lease) {
     if (!lease.revoked) {
-      state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE, lease.deadlineMicros));
+      long deadlineMicros = state.leases.getLoggedDeadlineMicros(lease);
+      state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE, deadlineMicros));
     }
   }
 
@@ -190,7 +191,8 @@ final class LeaseLifecycle {
     }
     state.addEffect(
         lease.createEffect(
-            expired ? EffectKind.LEASE_EXPIRE : EffectKind.LEASE_RELEASE, lease.deadlineMicros));
+            expired ? EffectKind.LEASE_EXPIRE : EffectKind.LEASE_RELEASE,
+            state.leases.getLoggedDeadlineMicros(lease)));
   }
 
   private void endClaim(Claim claim, boolean expired) {

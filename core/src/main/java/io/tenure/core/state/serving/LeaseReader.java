@@ -43,7 +43,7 @@ final class LeaseReader {
     long observedIndex =
         grant != null
                 && grant.index <= state.committed.header.appliedIndex
-                && grant.lease.committedDeadlineMicros > state.getTimeMicros()
+                && state.leases.getCommittedDueMicros(grant.lease) > state.getTimeMicros()
             ? grant.index
             : state.getLeaseIndex();
     responder.sendObservedResult(call, observedIndex, checkToken(check, grant));

@@ -35,7 +35,7 @@ final class LeaseSweeper {
     this.leases = state.leases;
     this.lifecycle = lifecycle;
     this.pacer = resources.leaseExpiry;
-    this.timer = new DeadlineTimer(resources.loop, log, this::handleTimer);
+    this.timer = DeadlineTimer.createFollowingJumps(resources.loop, log, this::handleTimer);
     addDeadline(leases.getFirstDeadlineMicros());
   }
 

@@ -42,6 +42,7 @@ public final class PrimaryState {
   private final HoldAnnouncer announcer;
   private final LeaseSweeper leaseSweeper;
   private final MissedTimeSweeper missedTimeSweeper;
+  private final AgeSweeper ageSweeper;
   private final SessionSweeper sessionSweeper;
   private final KeyScanner scanner;
   private final ClaimQueues claimQueues;
@@ -64,6 +65,8 @@ public final class PrimaryState {
     leaseSweeper = new LeaseSweeper(resources, state, lifecycle, log);
     missedTimeSweeper = new MissedTimeSweeper(resources, state, lifecycle, log);
     log.setMissedTimeListener(missedTimeSweeper);
+    ageSweeper = new AgeSweeper(resources, state, leaseSweeper, missedTimeSweeper, log);
+    ageSweeper.startSweeping();
     sessionSweeper = new SessionSweeper(resources.loop, state, log);
     keyReader = new KeyReader(state, responder, lifecycle, sweeper);
     scanner = new KeyScanner(resources, state, responder, sweeper, leaseSweeper);
@@ -133,6 +136,7 @@ public final class PrimaryState {
   public List<ClientCall> stopServing() {
     leaseSweeper.stopSweeping();
     missedTimeSweeper.stopSweeping();
+    ageSweeper.stopSweeping();
     sessionSweeper.stopSweeping();
     sweeper.stopSweeping();
     unclaimedGrants.stopWatching();

@@ -24,7 +24,7 @@ record ProvenTime(long lastIndex, long offsetMicros, long deadlineLimitMicros) {
     long getLeadMicros(Row row) {
       long leadMicros = 0;
       for (int i = 0; i < provenTimes.size(); i++) {
-        if (row.getVersion() <= provenTimes.get(i).lastIndex) {
+        if (row.getDeadlineIndex() <= provenTimes.get(i).lastIndex) {
           leadMicros = Math.max(leadMicros, getLeadMicros(provenTimes.get(i)));
         }
       }

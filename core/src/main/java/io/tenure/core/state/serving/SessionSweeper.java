@@ -18,7 +18,7 @@ final class SessionSweeper {
   SessionSweeper(EventLoop loop, SpeculativeState state, PrimaryLog log) {
     this.state = state;
     this.requests = state.committed.requests;
-    this.timer = new DeadlineTimer(loop, log, this::handleTimer);
+    this.timer = DeadlineTimer.createFollowingJumps(loop, log, this::handleTimer);
     scheduleSweep();
   }
 

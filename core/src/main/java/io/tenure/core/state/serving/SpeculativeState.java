@@ -129,6 +129,11 @@ final class SpeculativeState {
     return timeMicros + readLeads().getLeadMicros(row);
   }
 
+  /** Returns the index that a put stores if it keeps the deadline of {@code row}, or 0. */
+  long getKeptDeadlineIndex(Row row) {
+    return row.deadlineMicros() != 0 && log.getAgesIndex() != 0 ? row.getDeadlineIndex() : 0;
+  }
+
   ProvenTime.Leads readLeads() {
     // The node's clock is read first, so that no lead is overstated.
     return provenTimes.isEmpty()

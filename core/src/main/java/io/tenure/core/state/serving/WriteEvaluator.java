@@ -140,7 +140,8 @@ final class WriteEvaluator {
             increment.key(),
             Long.toString(sum).getBytes(StandardCharsets.US_ASCII),
             Origins.toLeaseId(row.leaseId()),
-            row.deadlineMicros()));
+            row.deadlineMicros(),
+            state.getKeptDeadlineIndex(row)));
     return sum;
   }
 

@@ -2,6 +2,7 @@ package io.tenure.core.replication.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.Welcome;
@@ -73,26 +74,40 @@ class MessageCodecTest {
                 Append.TimeOrder.REPLACE,
                 List.of(new RecoveryPoint(7, 6, 5)),
                 records,
-                true),
+                true,
+                List.of()),
             Append::decode),
         new Example(
-            new Acknowledgement(
-                4095, 9, 7, 300, Acknowledgement.Status.RESEND, 11, 99, -5, 2, 98, null, null),
-            Acknowledgement::decode),
-        new Example(
-            new Acknowledgement(
+            new Append(
                 1,
                 9,
                 7,
                 300,
-                Acknowledgement.Status.SYNCED,
+                Append.Order.APPEND,
+                position,
+                11,
+                99,
+                Append.TimeOrder.RAISE,
+                List.of(),
+                records,
+                false,
+                List.of(new AgeSample(5, 70_000, 900))),
+            Append::decode),
+        new Example(
+            new Acknowledgement(
+                4095,
+                9,
+                7,
+                300,
+                Acknowledgement.Status.RESEND,
                 11,
                 99,
                 -5,
                 2,
                 98,
-                new Acknowledgement.TimeProof(6, 10, 500),
-                null),
+                null,
+                null,
+                List.of()),
             Acknowledgement::decode),
         new Example(
             new Acknowledgement(
@@ -107,7 +122,40 @@ class MessageCodecTest {
                 2,
                 98,
                 null,
-                new Acknowledgement.StoredTime(12, 400)),
+                null,
+                List.of(new AgeSample(5, 70_000, AgeSample.NO_LIMIT))),
+            Acknowledgement::decode),
+        new Example(
+            new Acknowledgement(
+                1,
+                9,
+                7,
+                300,
+                Acknowledgement.Status.SYNCED,
+                11,
+                99,
+                -5,
+                2,
+                98,
+                new Acknowledgement.TimeProof(6, 10, 500),
+                null,
+                List.of()),
+            Acknowledgement::decode),
+        new Example(
+            new Acknowledgement(
+                1,
+                9,
+                7,
+                300,
+                Acknowledgement.Status.SYNCED,
+                11,
+                99,
+                -5,
+                2,
+                98,
+                null,
+                new Acknowledgement.StoredTime(12, 400),
+                List.of()),
             Acknowledgement::decode),
         new Example(
             new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE, 0), Pong::decode),

@@ -30,7 +30,7 @@ class ChangedRowsTest {
     grantLease(1, 5);
     table.applyEffect(
         new Effect.LockChange(EffectKind.LOCK_GRANT, name, LEASE_ID, 2, "", 0, false), 2, account);
-    table.drainChanges(new Keyspace(0, (byte) 0), batch);
+    table.drainChanges(new Keyspace(0, (byte) 0), /* agesIndex= */ 0, batch);
 
     name[0] = 1; // Only an array that the batch shares with the table shows this.
     writeBatch();
@@ -42,7 +42,7 @@ class ChangedRowsTest {
   @Test
   void queuedBatchOmitsLaterRenewal() {
     grantLease(1, 5);
-    table.drainChanges(new Keyspace(0, (byte) 0), batch);
+    table.drainChanges(new Keyspace(0, (byte) 0), /* agesIndex= */ 0, batch);
 
     grantLease(2, 6);
     writeBatch();

@@ -2,6 +2,7 @@ package io.tenure.core.state.machine;
 
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.PrimaryLog;
+import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordMetadata;
@@ -9,6 +10,7 @@ import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The log of partition 0. The test decides when records are applied and replies released. */
@@ -64,6 +66,16 @@ final class FakePrimaryLog implements PrimaryLog {
   @Override
   public long getTimeMicros() {
     return clockOffsetMicros + loop.getNanos() / 1000;
+  }
+
+  @Override
+  public long getAgesIndex() {
+    return 0;
+  }
+
+  @Override
+  public List<AgeSample> listAgeSamples() {
+    return List.of();
   }
 
   @Override

@@ -73,6 +73,7 @@ record RunPlan(
         finalizeDelay = upgradeChoices.drawMillis(0, 6_000).multipliedBy(timeScale);
       }
     }
+    cluster.nodeSettings.recordAges = upgradeChoices.drawBoolean(0.9);
     return new RunPlan(
         cluster,
         workload,
@@ -145,7 +146,7 @@ record RunPlan(
 
   String describePlan() {
     NodeSettings settings = cluster.nodeSettings;
-    return "%d nodes, %d managers, %d gateways, %d partitions, %d zones, featureLevel=%d, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
+    return "%d nodes, %d managers, %d gateways, %d partitions, %d zones, featureLevel=%d, recordAges=%b, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
         .formatted(
             cluster.nodeCount,
             cluster.managerCount,
@@ -153,6 +154,7 @@ record RunPlan(
             cluster.partitionCount,
             cluster.zoneCount,
             cluster.featureLevel,
+            settings.recordAges,
             settings.readLease,
             settings.failureTimeout,
             settings.retention,

@@ -28,6 +28,8 @@ public abstract class Invariant implements ClusterObserver {
         new RequestsTakeEffectOnce(cluster),
         new GrantsAreExclusive(cluster),
         new LeasesExpireOnTime(cluster),
+        new AgesAreLowerBounds(cluster),
+        new DeadlinesFollowAges(cluster),
         new ScrubsFindNoMismatch(cluster));
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.core.log.ReplicaLog;
 import io.tenure.history.HistoryEvent.ClockLag;
 import io.tenure.history.HistoryEvent.PowerOutage;
 import io.tenure.protocol.log.Effect;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * P3 and R11, in true time: a lease never expires before the time that was left at its commit, and
  * the partition clock reaches its deadline within the skew bound, whatever failovers intervene.
  * Every record during the period tests the second part, so a long lease need not run to its end.
+ *
+ * <p>{@link DeadlinesFollowAges} takes over once a partition has started its ages.
  *
  * <p>Whether a primary is available to record the expiry is left to the liveness phase and the
  * history checker.
@@ -101,6 +104,9 @@ public final class LeasesExpireOnTime extends Invariant {
 
   private final Map<Integer, Restart> restarts = new HashMap<>();
 
+  /** For each partition on record ages, when the first such record committed. */
+  private final Map<Integer, Long> agesStartNanos = new HashMap<>();
+
   private @Nullable SimulatedNode committingNode;
 
   LeasesExpireOnTime(SimulatedCluster cluster) {
@@ -113,7 +119,20 @@ public final class LeasesExpireOnTime extends Invariant {
 
   /** Returns the intervals in which freezes may have kept a primary's time behind. */
   public List<ClockLag> listClockLags() {
-    return frozenClocks.stream().flatMap(clocks -> clocks.listLags().stream()).toList();
+    List<ClockLag> lags = new ArrayList<>();
+    for (ClockLag lag :
+        frozenClocks.stream().flatMap(clocks -> clocks.listLags().stream()).toList()) {
+      long endNanos = agesStartNanos.getOrDefault(lag.partition(), Long.MAX_VALUE);
+      if (lag.endNanos() <= endNanos) {
+        lags.add(lag);
+      } else if (lag.startNanos() < endNanos) {
+        // The ages start from the primary's time, so what it lacks then is lost.
+        lags.add(
+            new ClockLag(
+                lag.partition(), lag.startNanos(), endNanos, lag.lagNanos(), lag.lagNanos()));
+      }
+    }
+    return lags;
   }
 
   /** Returns the outages after which no intact member that kept power resumed. */
@@ -139,6 +158,7 @@ public final class LeasesExpireOnTime extends Invariant {
   public void onConfigChanged(@Nullable PartitionConfig previous, PartitionConfig config) {
     if (previous != null && config.generationIndex() > previous.generationIndex()) {
       periodsByPartitionAndLease.remove(config.partition());
+      agesStartNanos.remove(config.partition());
     }
     Map<Member, Long> times = joinTimes.computeIfAbsent(config.partition(), _ -> new HashMap<>());
     if (previous != null && !previous.inSync().contains(config.primary())) {
@@ -235,20 +255,29 @@ public final class LeasesExpireOnTime extends Invariant {
       return;
     }
     long creationNanos = cluster.getCommittedLog(partition).getCreationNanos(record);
+    ReplicaLog log = Objects.requireNonNull(committingNode).findLogWithAges(partition);
+    boolean onAges = log != null && record.getIndex() > log.getAges().getStartIndex();
+    if (onAges || record.getKind() == LogRecord.Kind.AGES_START) {
+      agesStartNanos.putIfAbsent(partition, cluster.getNanos());
+    }
     Restart restart = restarts.remove(partition);
     if (restart != null) {
       recordResumption(
           partition,
           restart,
-          record.getPosition().primaryEpoch() != cluster.getConfig(partition).primaryEpoch());
+          !onAges
+              && record.getPosition().primaryEpoch()
+                  != cluster.getConfig(partition).primaryEpoch());
     }
     FrozenClocks clocks = frozenClocks.get(partition);
     clocks.recordCommit(record, creationNanos);
     EpochGain gain = updateEpochGain(partition, record, creationNanos);
     Map<Long, Period> periods =
         periodsByPartitionAndLease.computeIfAbsent(partition, _ -> new LinkedHashMap<>());
-    periods.forEach(
-        (leaseId, period) -> checkNotLate(partition, record, creationNanos, leaseId, period));
+    if (!onAges) {
+      periods.forEach(
+          (leaseId, period) -> checkNotLate(partition, record, creationNanos, leaseId, period));
+    }
     for (Effect effect : effects) {
       if (!(effect instanceof Effect.LeaseChange change)) {
         continue;
@@ -283,7 +312,7 @@ public final class LeasesExpireOnTime extends Invariant {
                 creationNanos,
                 durationMicros * 1000,
                 change.deadlineMicros(),
-                creationNanos + computeMinLifetimeNanos(partition, change),
+                creationNanos + (onAges ? 0 : computeMinLifetimeNanos(partition, change)),
                 clocks.getLostNanos(),
                 creationNanos < gain.sharedAtNanos
                     ? Math.clamp(gain.gainNanos, 0, cluster.getNanos() - creationNanos)

@@ -7,6 +7,7 @@ import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
+import io.tenure.verification.simulator.invariant.DeadlinesFollowAges;
 import io.tenure.verification.simulator.invariant.LeasesExpireOnTime;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -60,6 +61,11 @@ final class OutageRecorder implements ClusterObserver {
     lastFreezes.values().forEach(this::recordFreeze);
     LeasesExpireOnTime invariant = cluster.getMonitor().getObserver(LeasesExpireOnTime.class);
     invariant.listClockLags().forEach(history::append);
+    cluster
+        .getMonitor()
+        .getObserver(DeadlinesFollowAges.class)
+        .listClockLags()
+        .forEach(history::append);
     invariant.listPowerOutages().forEach(history::append);
   }
 

@@ -19,7 +19,7 @@ import java.util.List;
  *
  * <p>The partition's last commit brought every member's time, in an acknowledgement that was no
  * older than that record. So the recorded lag is limited to that commit's latency, and a primary
- * that ignores its members' times gets no excuse.
+ * that ignores its members' times gets no excuse. Nor does one on record ages.
  */
 public final class PrimaryLagRecorder implements ClusterObserver {
   /** A smaller lag gets no excuse. */
@@ -44,7 +44,8 @@ public final class PrimaryLagRecorder implements ClusterObserver {
   @Override
   public void onAppended(SimulatedNode node, int partition, LogRecord record) {
     long nowNanos = cluster.getNanos();
-    if (cluster.getCommittedLog(partition).getCreationNanos(record) != nowNanos) {
+    if (cluster.getCommittedLog(partition).getCreationNanos(record) != nowNanos
+        || node.findLogWithAges(partition) != null) {
       return;
     }
     long lagNanos = Math.min(commitLatencyNanos[partition], measureLagNanos(partition, record));

@@ -11,6 +11,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,9 @@ class JoinClockTest extends ScriptedPartition {
     cluster.getNetwork().setExtraDelay(nodeA.getMachine(), nodeC.getMachine(), ofMillis(75));
     cluster.getNetwork().setExtraDelay(nodeC.getMachine(), nodeA.getMachine(), ofMillis(75));
 
+    // C gets each record well before the commit index that covers it.
+    cluster.getNetwork().setExtraDelay(nodeB.getMachine(), nodeA.getMachine(), ofMillis(15));
+
     for (int intervalMicros = 300; intervalMicros < 30_000; intervalMicros *= 2) {
       cluster.runFor(ofSeconds(5));
       FrameRules.Rule appends = evictNodeC();
@@ -117,5 +121,10 @@ class JoinClockTest extends ScriptedPartition {
   private void assertExpiry(Lock lock) {
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty(), PERIOD.multipliedBy(2));
     timeline.assertExpiredOnTime(lock, PERIOD);
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

@@ -41,7 +41,8 @@ final class LeaseTimeline implements ClusterObserver {
         lifetimesByLease.put(
             effect.leaseId(),
             Duration.ofNanos(cluster.getNanos() - startNanosByLease.get(effect.leaseId())));
-      } else if (effect instanceof Effect.LeaseChange) {
+      } else if (effect.kind() == EffectKind.LEASE_GRANT
+          || effect.kind() == EffectKind.LEASE_RENEW) {
         startNanosByLease.put(
             effect.leaseId(), cluster.getCommittedLog(partition).getCreationNanos(record));
       }

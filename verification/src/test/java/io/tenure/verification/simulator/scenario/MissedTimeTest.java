@@ -4,23 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
-import io.tenure.client.PutOptions;
 import io.tenure.client.system.OperationClient;
 import io.tenure.protocol.FrameTypes;
-import io.tenure.protocol.log.Effect;
-import io.tenure.protocol.log.EffectKind;
-import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
-import io.tenure.verification.simulator.ClusterObserver;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +33,8 @@ class MissedTimeTest extends ScriptedPartition {
 
   private final LeaseTimeline timeline = LeaseTimeline.observeLeases(cluster);
   private final Lock oldLock = acquireLock("old");
-  private final KeyTimeline keys = cluster.getMonitor().addObserver(new KeyTimeline());
+  private final KeyTimeline keys =
+      cluster.getMonitor().addObserver(new KeyTimeline(cluster, client));
 
   @Test
   void endsOlderLeaseOnTimeAndNewerOneNotEarly() {
@@ -285,39 +281,6 @@ class MissedTimeTest extends ScriptedPartition {
     periods.forEach(timeline::assertExpiredOnTime);
   }
 
-  /** Records in true time when the TTL of each key started, and when its expiry committed. */
-  private final class KeyTimeline implements ClusterObserver {
-    final Map<String, Long> expiryNanos = new HashMap<>();
-    private final Map<String, Long> startNanos = new HashMap<>();
-    private final Map<String, Duration> ttls = new HashMap<>();
-
-    void putKey(String key, Duration ttl) {
-      startNanos.put(key, cluster.getNanos());
-      ttls.put(key, ttl);
-      cluster.awaitResult(client.putAsync(key, "value", PutOptions.defaults().ttl(ttl)));
-    }
-
-    @Override
-    public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
-      for (Effect effect : effects) {
-        if (effect.kind() == EffectKind.KEY_EXPIRE) {
-          expiryNanos.put(new String(effect.key(), StandardCharsets.UTF_8), cluster.getNanos());
-        }
-      }
-    }
-
-    void assertAllExpireOnTime() {
-      cluster.runUntil(() -> expiryNanos.size() == ttls.size());
-      ttls.forEach(
-          (key, ttl) ->
-              assertThat(Duration.ofNanos(expiryNanos.get(key) - startNanos.get(key)))
-                  .as("lifetime of %s", key)
-                  .isBetween(
-                      ttl.minus(ttl.dividedBy(1000)),
-                      ttl.plus(ttl.dividedBy(500)).plusMillis(500)));
-    }
-  }
-
   private List<ScanRow> scanKeys(String prefix) {
     Operation scan = new Operation.Scan(toBytes(prefix), new byte[0], 10);
     return ((Result.KeyPage)
@@ -357,5 +320,10 @@ class MissedTimeTest extends ScriptedPartition {
     members.forEach(SimulatedNode::unfreeze);
     commitWrite();
     assertThat(cluster.getPrimary(0)).isEqualTo(nodeA);
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

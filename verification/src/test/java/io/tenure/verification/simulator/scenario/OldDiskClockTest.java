@@ -3,6 +3,7 @@ package io.tenure.verification.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.LockOptions;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -177,5 +178,10 @@ class OldDiskClockTest extends ScriptedPartition {
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty());
     assertThat(Duration.ofNanos(cluster.getNanos() - grantNanos))
         .isBetween(PERIOD.minusMillis(100), PERIOD.plusMillis(600));
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedHost;
@@ -81,5 +82,10 @@ class OldDiskTailClockTest extends ScriptedPartition {
     cluster.runFor(Duration.ofSeconds(1));
     lostAppends.remove();
     return copy;
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

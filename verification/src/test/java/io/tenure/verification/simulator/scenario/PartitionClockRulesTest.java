@@ -8,6 +8,7 @@ import io.tenure.client.PutOptions;
 import io.tenure.core.Counters;
 import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
@@ -450,5 +451,10 @@ class PartitionClockRulesTest extends ScriptedPartition {
   @Override
   boolean usesReadLease() {
     return true;
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

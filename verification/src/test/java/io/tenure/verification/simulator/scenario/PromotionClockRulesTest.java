@@ -13,6 +13,7 @@ import io.tenure.history.MemoryHistory;
 import io.tenure.history.RecordingClient;
 import io.tenure.history.check.HistoryChecks;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -290,5 +291,10 @@ class PromotionClockRulesTest extends ScriptedPartition {
   private static boolean hasEarlyExpiry(MemoryHistory history) {
     return HistoryChecks.checkHistory(history).stream()
         .anyMatch(result -> result.name().equals("no early expiry") && result.isViolated());
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

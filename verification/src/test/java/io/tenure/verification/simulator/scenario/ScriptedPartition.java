@@ -30,6 +30,7 @@ import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.SimulatedFrame;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -60,6 +61,7 @@ abstract class ScriptedPartition {
             spec.nodeSettings.journalSegmentBytes = 1 << 20;
             spec.managerSettings.primaryBalanceDelay = Duration.ofDays(1);
             spec.managerSettings.unlinkedPrimaryTimeout = Duration.ofDays(1);
+            configureCluster(spec);
           });
   final FrameRules rules = cluster.getFrameRules();
   final TenureClient client = cluster.connectClient().getApi();
@@ -370,4 +372,7 @@ abstract class ScriptedPartition {
   boolean usesReadLease() {
     return false;
   }
+
+  /** Changes the spec before the cluster starts, and before the fields of a subclass are set. */
+  void configureCluster(ClusterSpec spec) {}
 }

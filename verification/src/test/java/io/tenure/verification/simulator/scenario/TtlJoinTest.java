@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.PutOptions;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedHost;
 import java.util.ArrayList;
@@ -70,5 +71,10 @@ class TtlJoinTest extends ScriptedPartition {
     heldAppends.remove();
     cluster.runUntil(heldAnswers::hasMatched);
     return heldAnswers;
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

@@ -27,7 +27,10 @@ final class CommitVariants {
         new BrokenVariant(
                 "Inherited records commit before the epoch start",
                 "CommitRulesTest.commitsInheritedRecordOnlyWithEpochStartRecord")
-            .replaceSource(PRIMARY, "if (syncedIndex >= epochStartIndex)", "if (true)"),
+            .replaceSource(
+                PRIMARY,
+                "if (syncedIndex >= Math.max(epochStartIndex, getAgesIndex()))",
+                "if (true)"),
         new BrokenVariant(
                 "Primary replaces its pending proposal",
                 "CommitRulesTest.makesNoSecondProposalInOneEpoch")

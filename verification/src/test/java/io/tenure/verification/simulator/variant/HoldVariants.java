@@ -43,7 +43,7 @@ final class HoldVariants {
             .replaceSource(
                 "core.state.serving.LeaseLifecycle",
                 "state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE,"
-                    + " lease.deadlineMicros));",
+                    + " deadlineMicros));",
                 "endLease(lease, false);"),
         new BrokenVariant(
                 "Closing reports no loss",

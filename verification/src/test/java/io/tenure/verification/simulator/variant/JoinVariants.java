@@ -18,7 +18,7 @@ final class JoinVariants {
             .replaceSource(
                 MEMBERSHIP, "|| learner.getSyncedIndex() < primary.getEpochStartIndex()", "")
             .replaceSource(
-                "core.replication.FollowerStream",
+                "core.replication.FollowerClock",
                 "&& acknowledgement.index() >= primary.getEpochStartIndex()",
                 ""),
         new BrokenVariant(
@@ -50,7 +50,8 @@ final class JoinVariants {
                 "JoinRulesTest.discardsLearnerProgressFromEarlierEpoch")
             .replaceSource(MEMBERSHIP, "stream.restart();", "")
             .replaceSource(MEMBERSHIP, "|| acknowledgement.epoch() != config.epoch()", "")
-            .replaceSource(MEMBERSHIP, "|| !learner.hasAnsweredCommitOrders()", ""),
+            .replaceSource(
+                "core.replication.FollowerClock", "|| !followsCommitOrders(acknowledgement)", ""),
         new BrokenVariant(
                 "Snapshot discards a longer log",
                 "JoinRulesTest.keepsAcknowledgedRecordsWhenOlderSnapshotArrives")

@@ -5,6 +5,7 @@ import java.util.List;
 /** Defects in the partition clock (R11) and in the use of read leases (R21). */
 final class ServerClockVariants {
   private static final String SECONDARY = "core.replication.Secondary";
+  private static final String SECONDARY_CLOCK = "core.replication.SecondaryClock";
   private static final String STREAM = "core.replication.FollowerStream";
   private static final String CLOCK = "core.replication.FollowerClock";
   private static final String LINK = "core.peer.PeerLink";
@@ -16,11 +17,11 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A delayed sample lowers a member's time",
                 "PartitionClockRulesTest.keepsDeadlineWhenSecondariesGetDelayedAppendBeforeFailover")
-            .replaceSource(SECONDARY, "if (ordered ||", "if (true ||"),
+            .replaceSource(SECONDARY_CLOCK, "if (ordered ||", "if (true ||"),
         new BrokenVariant(
                 "Primary ignores its members' times",
                 "PartitionClockRulesTest.adoptsMembersTimeBeforeCommittingLeaseAfterFreeze")
-            .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", ""),
+            .replaceSource(CLOCK, "primary.raiseTime(acknowledgement.timeMicros());", ""),
         new BrokenVariant(
                 "A jump of partition time discards recent idempotency keys",
                 "IdempotentWriteTest.repeatsResultOfWriteThatFollowedFreezeOfFormerPrimary")
@@ -45,7 +46,7 @@ final class ServerClockVariants {
                 "A learner joins on an answer that is older than a TTL",
                 "TtlJoinTest.keepsKeyWhenLearnersAnswerFromBeforeFreezeArrives")
             .replaceSource(
-                "core.replication.Membership", "? JoinObstacle.OLD_ANSWER", "? JoinObstacle.NONE"),
+                CLOCK, "? Membership.JoinObstacle.OLD_ANSWER", "? Membership.JoinObstacle.NONE"),
         new BrokenVariant(
                 "A TTL does not wait for a joining learner",
                 "TtlJoinTest.admitsDistantLearnerBesideContinuousPutsWithTtl")
@@ -66,7 +67,7 @@ final class ServerClockVariants {
                 "MissedTimeTest.endsOlderKeyOnTimeAndNewerOneNotEarly")
             .replaceSource(
                 "core.state.serving.ProvenTime",
-                "row.getVersion() <= provenTimes.get(i).lastIndex",
+                "row.getDeadlineIndex() <= provenTimes.get(i).lastIndex",
                 "true"),
         new BrokenVariant(
                 "Missed time ends a key at the index of a truncated record",
@@ -83,7 +84,7 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "A learner joins while an append can lower its time",
                 "JoinClockTest.endsLeaseOnTimeAfterLearnerIsPausedBeforeCommitOrder")
-            .replaceSource(CLOCK, "> lastCommitOrderMicros", "> Long.MIN_VALUE"),
+            .replaceSource(CLOCK, ">= lastCommitOrderMicros", "> Long.MIN_VALUE"),
         new BrokenVariant(
                 "An awaited learner keeps getting commit indexes",
                 "JoinClockTest.admitsDistantLearnerUnderSteadyWrites")
@@ -110,14 +111,16 @@ final class ServerClockVariants {
                 "Raising adds the message's delay",
                 "PartitionClockRulesTest.advancesNoFasterThanFastestClock")
             .replaceSource(
-                STREAM,
+                CLOCK,
                 "primary.raiseTime(acknowledgement.timeMicros());",
                 "primary.raiseTime(acknowledgement.timeMicros() + 1_000);"),
         new BrokenVariant(
                 "Timers ignore a jump of the time",
                 "PartitionClockRulesTest.reschedulesExpiryAfterPrimaryWasFrozen")
             .replaceSource(
-                "core.replication.Primary", "timeJumpListeners.forEach(Runnable::run);", ""),
+                "core.replication.Primary",
+                "unreportedJumpMicros >= MIN_REPORTED_JUMP_MICROS",
+                "false"),
         new BrokenVariant(
                 "An idle primary falls behind",
                 "PartitionClockRulesTest.grantsWholePeriodAfterIdleTimeDespiteDrift")
@@ -125,21 +128,22 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "An idle secondary stays behind",
                 "PartitionClockRulesTest.raisesTimeOfFrozenSecondaryInIdlePartition")
-            .replaceSource(STREAM, "> MAX_IDLE_LAG_MICROS", "> Long.MAX_VALUE"),
+            .replaceSource(CLOCK, "> MAX_IDLE_LAG_MICROS", "> Long.MAX_VALUE"),
         new BrokenVariant(
                 "A joining replica keeps its time",
                 "PartitionClockRulesTest.replacesTimeOfJoiningReplicaThatIsAhead")
             .replaceSource(
-                SECONDARY, "if (ordered || commitsWithoutThisTime(append))", "if (false)")
+                SECONDARY_CLOCK, "if (ordered || commitsWithoutThisTime(append))", "if (false)")
             .replaceSource(CLOCK, "lagMicros >= 0 &&", ""),
         new BrokenVariant(
                 "A learner keeps its time when it commits a lease",
                 "PartitionClockRulesTest.ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease")
-            .replaceSource(SECONDARY, "? log.getCommitIndex()", "? log.getLastIndex()"),
+            .replaceSource(SECONDARY_CLOCK, "? log.getCommitIndex()", "? log.getLastIndex()"),
         new BrokenVariant(
                 "An evicted replica keeps its time despite an uncommitted lease",
                 "PartitionClockRulesTest.ignoresTimeOfReplicaThatWasEvictedBeforeItAcknowledgedLease")
-            .replaceSource(SECONDARY, "limitTimeByUncommittedDeadline(append);", ""),
+            .replaceSource(
+                SECONDARY_CLOCK, "limitTimeByUncommittedDeadline(append, matchedIndex);", ""),
         new BrokenVariant(
                 "A learner keeps its time when it installs a lease",
                 "PartitionClockRulesTest.ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease")
@@ -200,20 +204,22 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "An inherited record replaces a member's time",
                 "PromotionClockRulesTest.regainsFrozenTimeFromListedMemberThatLacksRecord")
-            .replaceSource(STREAM, "primary.raiseTime(acknowledgement.timeMicros());", "")
+            .replaceSource(CLOCK, "primary.raiseTime(acknowledgement.timeMicros());", "")
             .replaceSource(
-                STREAM,
+                CLOCK,
                 "return Append.TimeOrder.RAISE;",
                 "return Append.TimeOrder.REPLACE_BEFORE_EFFECTS;"),
         new BrokenVariant(
                 "A silent learner is ordered to replace its time",
                 "PromotionClockRulesTest.regainsFrozenTimeFromEvictedReplicaThatGotLateAppendWithoutRecords")
-            .replaceSource(STREAM, "return lastAcknowledgement == null", "return false"),
+            .replaceSource(CLOCK, "return stream.getLastAcknowledgement() == null", "return false"),
         new BrokenVariant(
                 "A lease that never committed limits the time",
                 "PromotionClockRulesTest.regainsFrozenTimeFromEvictedReplicaWhoseLateLeaseIsTruncated")
             .replaceSource(
-                SECONDARY, "Math.min(matchedIndex, log.getLastIndex())", "log.getLastIndex()"),
+                SECONDARY_CLOCK,
+                "Math.min(matchedIndex, log.getLastIndex())",
+                "log.getLastIndex()"),
         new BrokenVariant(
                 "A power loss forgets the idle time before it",
                 "PartitionClockRulesTest.countsTimeUpToPowerLossOfIdlePartition")

@@ -20,6 +20,7 @@ final class VariantCatalog {
             GatewayVariants.listVariants(),
             JoinVariants.listVariants(),
             ServerClockVariants.listVariants(),
+            RecordAgesVariants.listVariants(),
             BaseIndexVariants.listVariants(),
             LivenessVariants.listVariants(),
             ManagerVariants.listVariants(),
