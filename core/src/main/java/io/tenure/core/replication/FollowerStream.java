@@ -54,7 +54,13 @@ public final class FollowerStream {
   private Mode mode = Mode.WAITING;
   private long round;
   private LogPosition sentPosition = LogPosition.ORIGIN;
+
+  /** The commit index in the last append. */
+  private long statedCommitIndex;
+
+  /** The part of it that the sent records cover. */
   private long sentCommitIndex;
+
   private long syncedIndex;
   private long inFlightReadIndex = Long.MAX_VALUE;
 
@@ -289,7 +295,9 @@ public final class FollowerStream {
    * last one.
    */
   private long getStatedCommitIndex() {
-    return primary.isAwaitingLearner() && !isListed() ? sentCommitIndex : log.getCommitIndex();
+    return primary.isAwaitingLearner() && matched && !isListed()
+        ? statedCommitIndex
+        : log.getCommitIndex();
   }
 
   boolean isListed() {
@@ -421,6 +429,7 @@ public final class FollowerStream {
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();
     }
+    statedCommitIndex = commitIndex;
     sentCommitIndex = Math.min(commitIndex, sentPosition.index());
   }
 }

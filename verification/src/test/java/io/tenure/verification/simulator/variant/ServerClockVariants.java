@@ -88,7 +88,7 @@ final class ServerClockVariants {
         new BrokenVariant(
                 "An awaited learner keeps getting commit indexes",
                 "JoinClockTest.admitsDistantLearnerUnderSteadyWrites")
-            .replaceSource(STREAM, "? sentCommitIndex :", "? log.getCommitIndex() :"),
+            .replaceSource(STREAM, "? statedCommitIndex :", "? log.getCommitIndex() :"),
         new BrokenVariant(
                 "A learner joins before its raised time is synced",
                 "JoinClockTest.keepsTimeOfLearnerThatRestartsJustAfterItsJoin")
