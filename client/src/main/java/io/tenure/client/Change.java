@@ -36,7 +36,29 @@ public interface Change {
      * removals are lost. A copy must now replace its keys and locks of that partition by those of a
      * new snapshot. This change has no key, and the reader's kinds do not select it.
      */
-    HISTORY_GAP
+    HISTORY_GAP,
+    /**
+     * A grant of a shared lock or of permits started. A name can have several at a time, which
+     * their tokens tell apart. A filter selects each shared kind together with its exclusive
+     * counterpart.
+     */
+    SHARED_LOCK_GRANT,
+    SHARED_LOCK_RELEASE,
+    SHARED_LOCK_EXPIRE,
+    SHARED_WAITER_ADD,
+    SHARED_WAITER_REMOVE;
+
+    /** Returns the exclusive counterpart of a shared kind, and otherwise this kind. */
+    public Kind toExclusive() {
+      return switch (this) {
+        case SHARED_LOCK_GRANT -> LOCK_GRANT;
+        case SHARED_LOCK_RELEASE -> LOCK_RELEASE;
+        case SHARED_LOCK_EXPIRE -> LOCK_EXPIRE;
+        case SHARED_WAITER_ADD -> WAITER_ADD;
+        case SHARED_WAITER_REMOVE -> WAITER_REMOVE;
+        default -> this;
+      };
+    }
   }
 
   /**
@@ -77,6 +99,11 @@ public interface Change {
   /** Returns the fencing token of the grant that started or ended, or 0. */
   long token();
 
+  /** Returns the permits and the weight of a shared kind. Any other kind's mode is exclusive. */
+  default LockMode lockMode() {
+    return LockMode.EXCLUSIVE;
+  }
+
   /** Returns the id of the lease that changed or that the key or lock was attached to, or 0. */
   long lease();
 
@@ -106,8 +133,8 @@ public interface Change {
   boolean isExpiry();
 
   /**
-   * Returns whether this is an existing key ({@code PUT}) or held lock ({@code LOCK_GRANT}) from a
-   * snapshot. Rows are in key order, not index order.
+   * Returns whether this is an existing key ({@code PUT}) or live grant ({@code LOCK_GRANT}, {@code
+   * SHARED_LOCK_GRANT}) from a snapshot. Rows are in key order, not index order.
    */
   boolean isSnapshot();
 }

@@ -30,7 +30,7 @@ final class FeedOptionValues implements FeedOptions {
         cursor,
         time,
         List.of(""),
-        EnumSet.complementOf(EnumSet.of(Change.Kind.HISTORY_GAP)),
+        toSelectors(EnumSet.complementOf(EnumSet.of(Change.Kind.HISTORY_GAP))),
         List.of(),
         false,
         false);
@@ -81,8 +81,7 @@ final class FeedOptionValues implements FeedOptions {
 
   @Override
   public FeedOptions kinds(Change.Kind... kinds) {
-    Set<Change.Kind> selectedKinds = EnumSet.noneOf(Change.Kind.class);
-    selectedKinds.addAll(List.of(kinds));
+    Set<Change.Kind> selectedKinds = toSelectors(List.of(kinds));
     // Stored consumers and cursors have no such kind, so only their other kinds can imply it.
     if (selectedKinds.remove(Change.Kind.HISTORY_GAP)
         && Set.of(Change.Kind.PUT, Change.Kind.LOCK_GRANT).containsAll(selectedKinds)) {
@@ -167,5 +166,12 @@ final class FeedOptionValues implements FeedOptions {
   @Override
   public boolean isSnapshotIfExpired() {
     return snapshotIfExpired;
+  }
+
+  /** Filters, cursors and stored consumers name a shared kind by its exclusive counterpart. */
+  private static Set<Change.Kind> toSelectors(Collection<Change.Kind> kinds) {
+    Set<Change.Kind> selectors = EnumSet.noneOf(Change.Kind.class);
+    kinds.forEach(kind -> selectors.add(kind.toExclusive()));
+    return selectors;
   }
 }

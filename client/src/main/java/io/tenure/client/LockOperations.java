@@ -1,6 +1,9 @@
 package io.tenure.client;
 
+import io.tenure.client.internal.support.Operations;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +21,7 @@ public interface LockOperations {
    * Acquires the lock. Waiters are served first in, first out.
    *
    * @throws LockHeldException if the lock is still held when the wait time ends
+   * @throws ConditionFailedException if its holders or waiters have another number of permits
    */
   Lock acquireLock(String name, LockOptions options);
 
@@ -35,6 +39,30 @@ public interface LockOperations {
   Optional<Lock> tryAcquireLock(String name, LockOptions options);
 
   CompletableFuture<Optional<Lock>> tryAcquireLockAsync(String name, LockOptions options);
+
+  /**
+   * Acquires all of 1 to 128 locks, in any partitions, or none. Sets never deadlock with each
+   * other, in whatever order they name their locks. While it waits for one lock, it may hold
+   * others.
+   *
+   * @param options apply to every lock, and must not name an existing lease
+   * @throws LockHeldException if a lock is still held when the wait time ends
+   */
+  default LockSet acquireAll(Collection<String> names, LockOptions options) {
+    return acquireAll(Operations.toLockModes(names, options.getMode()), options);
+  }
+
+  /** Like {@link #acquireAll(Collection, LockOptions)}, with a mode for each lock. */
+  LockSet acquireAll(Map<String, LockMode> modesByName, LockOptions options);
+
+  /** Cancelling the future, or completing it as {@code orTimeout} does, releases every lock. */
+  default CompletableFuture<LockSet> acquireAllAsync(
+      Collection<String> names, LockOptions options) {
+    return acquireAllAsync(Operations.toLockModes(names, options.getMode()), options);
+  }
+
+  CompletableFuture<LockSet> acquireAllAsync(
+      Map<String, LockMode> modesByName, LockOptions options);
 
   /**
    * Finds the first key with {@code prefix} for which the lock of the same name is free, and
@@ -55,7 +83,7 @@ public interface LockOperations {
    * acquired it, its lease is only revoked, and the lock is free once that holder has been told and
    * releases it, or at its deadline.
    *
-   * @throws StaleTokenException if {@code fencingToken} is not the current grant
+   * @throws StaleTokenException if {@code fencingToken} is not a live grant
    */
   void releaseLock(String name, long fencingToken);
 
@@ -70,7 +98,7 @@ public interface LockOperations {
   CompletableFuture<Void> releaseLockAsync(String name, long fencingToken, String secret);
 
   /**
-   * Returns whether {@code fencingToken} was the lock's current grant at an instant during the
+   * Returns whether {@code fencingToken} was a live grant of the lock at an instant during the
    * call.
    */
   boolean checkToken(String name, long fencingToken);

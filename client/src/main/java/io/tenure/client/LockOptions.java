@@ -45,6 +45,21 @@ public sealed interface LockOptions {
   /** Applies {@link LeaseOptions#releaseSecret} to the lock's own lease. */
   Builder releaseSecret(String secret);
 
+  /** Shares the lock with other shared holders, and excludes only exclusive ones. */
+  default Builder shared() {
+    return mode(LockMode.SHARED);
+  }
+
+  /** Takes one of {@code permits}, so that at most that many hold the lock at a time. */
+  default Builder permits(int permits) {
+    return mode(LockMode.ofPermits(permits));
+  }
+
+  /** Sets how much of the lock the grant takes. The default is {@link LockMode#EXCLUSIVE}. */
+  Builder mode(LockMode mode);
+
+  LockMode getMode();
+
   /** Returns the options of the lease that is created if {@link #getLease} is null. */
   LeaseOptions getLeaseOptions();
 
@@ -56,7 +71,8 @@ public sealed interface LockOptions {
 
   /** Complete, immutable options on which {@code ttl} and {@code lease} keep the others. */
   final class Builder implements LockOptions {
-    private static final Builder DEFAULTS = new Builder(null, Duration.ZERO, "", null);
+    private static final Builder DEFAULTS =
+        new Builder(null, Duration.ZERO, "", null, LockMode.EXCLUSIVE);
 
     /** Null unless an option of the lock's own lease is set. */
     private final LeaseOptions.@Nullable Builder leaseOptions;
@@ -64,12 +80,14 @@ public sealed interface LockOptions {
     private final Duration waitTime;
     private final String holder;
     private final @Nullable Lease lease;
+    private final LockMode mode;
 
     private Builder(
         LeaseOptions.@Nullable Builder leaseOptions,
         Duration waitTime,
         String holder,
-        @Nullable Lease lease) {
+        @Nullable Lease lease,
+        LockMode mode) {
       if (leaseOptions != null && lease != null) {
         throw new IllegalArgumentException(
             "ttl, releaseSecret and withoutRenewal do not apply to the existing lease "
@@ -79,36 +97,49 @@ public sealed interface LockOptions {
       this.waitTime = waitTime;
       this.holder = holder;
       this.lease = lease;
+      this.mode = mode;
     }
 
     public Builder ttl(Duration ttl) {
-      return new Builder(getLeaseOptions().ttl(ttl), waitTime, holder, lease);
+      return new Builder(getLeaseOptions().ttl(ttl), waitTime, holder, lease, mode);
     }
 
     public Builder lease(Lease lease) {
-      return new Builder(leaseOptions, waitTime, holder, Objects.requireNonNull(lease, "lease"));
+      return new Builder(
+          leaseOptions, waitTime, holder, Objects.requireNonNull(lease, "lease"), mode);
     }
 
     @Override
     public Builder waitUpTo(Duration waitTime) {
       Durations.checkRange("wait time", waitTime, 0, Long.MAX_VALUE);
-      return new Builder(leaseOptions, waitTime, holder, lease);
+      return new Builder(leaseOptions, waitTime, holder, lease, mode);
     }
 
     @Override
     public Builder holder(String holder) {
       Operations.checkText("holder", holder);
-      return new Builder(leaseOptions, waitTime, holder, lease);
+      return new Builder(leaseOptions, waitTime, holder, lease, mode);
     }
 
     @Override
     public Builder withoutRenewal() {
-      return new Builder(getLeaseOptions().withoutRenewal(), waitTime, holder, lease);
+      return new Builder(getLeaseOptions().withoutRenewal(), waitTime, holder, lease, mode);
     }
 
     @Override
     public Builder releaseSecret(String secret) {
-      return new Builder(getLeaseOptions().releaseSecret(secret), waitTime, holder, lease);
+      return new Builder(getLeaseOptions().releaseSecret(secret), waitTime, holder, lease, mode);
+    }
+
+    @Override
+    public Builder mode(LockMode mode) {
+      return new Builder(
+          leaseOptions, waitTime, holder, lease, Objects.requireNonNull(mode, "mode"));
+    }
+
+    @Override
+    public LockMode getMode() {
+      return mode;
     }
 
     @Override

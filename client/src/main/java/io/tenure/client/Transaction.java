@@ -36,6 +36,12 @@ public interface Transaction {
     return fencedBy(lock.name(), lock.fencingToken());
   }
 
+  /** Fences the transaction by every lock of {@code locks}. Each counts as one operation. */
+  default Transaction fencedBy(LockSet locks) {
+    locks.grants().forEach(grant -> fencedBy(grant.name(), grant.fencingToken()));
+    return this;
+  }
+
   Transaction fencedBy(String lockName, long fencingToken);
 
   default Transaction put(String key, byte[] value) {

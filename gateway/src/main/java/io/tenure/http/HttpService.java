@@ -8,6 +8,7 @@ import io.tenure.http.api.KeyApi;
 import io.tenure.http.api.LeaseApi;
 import io.tenure.http.api.ListingApi;
 import io.tenure.http.api.LockApi;
+import io.tenure.http.api.LockSetApi;
 import io.tenure.http.api.TopApi;
 import io.tenure.http.monitor.ConsumerMonitor;
 import io.tenure.http.monitor.GatewayMonitor;
@@ -117,6 +118,7 @@ public final class HttpService {
     return Stream.of(
             new KeyApi(clients).listRoutes(),
             new LockApi(clients).listRoutes(),
+            new LockSetApi(clients).listRoutes(),
             new LeaseApi(clients).listRoutes(),
             new ListingApi(clients).listRoutes(),
             new FeedApi(clients).listRoutes(),

@@ -20,6 +20,12 @@ public final class Limits {
   public static final long MAX_CALL_TIMEOUT_MILLIS = 30_000;
   public static final int MAX_LOCK_WAITERS = 10_000;
 
+  /** Also bounds the holders of a lock, which one page of a listing contains. */
+  public static final int MAX_LOCK_CAPACITY = 10_000;
+
+  /** All locks of a set may be in one partition, and then take one transaction. */
+  public static final int MAX_LOCK_SET_SIZE = MAX_TRANSACTION_OPERATIONS;
+
   /**
    * How long a grant waits for a waiter that does not poll: longer than a reconnect or a failover.
    */

@@ -7,6 +7,7 @@ import io.tenure.cli.common.PlainText;
 import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.consumer.AssignedShard;
+import io.tenure.http.api.LockJson;
 import io.tenure.runtime.Timestamps;
 import java.time.Duration;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class ChangeFormat {
     } else {
       json.putNull("value");
     }
+    LockJson.putMode(json, change.lockMode());
     return json.put("token", findToken(change))
         .put("lease", findLease(change))
         .put("id", change.id())

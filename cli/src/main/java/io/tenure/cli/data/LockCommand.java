@@ -5,11 +5,14 @@ import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
-import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
+import io.tenure.client.LockMode;
+import io.tenure.client.LockOptions;
+import io.tenure.client.LockSet;
 import io.tenure.client.TenureClient;
 import io.tenure.http.api.LockJson;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,25 +35,35 @@ public final class LockCommand {
 
   @Command(
       name = "acquire",
-      description = "Acquire a lock for one lease period and print its fencing token.")
+      description = {
+        "Acquire a lock for one lease period and print its fencing token.",
+        "With several names, acquire all or none, and print one line for each."
+      })
   static final class Acquire extends ClientCommand {
-    @Parameters(index = "0", paramLabel = "NAME")
-    String name;
+    @Parameters(arity = "1..*", paramLabel = "NAME")
+    List<String> names;
 
     @Mixin AcquireArguments acquisition;
+
+    @Mixin LockModeArguments mode;
 
     @Mixin SecretArguments secret;
 
     @Override
     int runCommand(TenureClient client) throws IOException {
-      Lock lock =
-          client.acquireLock(
-              name, acquisition.createOptions().withoutRenewal().releaseSecret(secret.getSecret()));
-      printResult(
-          lock.fencingToken(),
-          describeGrant(lock.name(), lock.fencingToken())
-              .put("lease", Long.toString(lock.leaseId()))
-              .put("release_secret", secret.getSecret()));
+      LockOptions options =
+          acquisition
+              .createOptions()
+              .mode(mode.createMode())
+              .withoutRenewal()
+              .releaseSecret(secret.getSecret());
+      for (LockSet.Grant grant : Acquisition.acquireLocks(client, names, options).grants()) {
+        printResult(
+            grant.fencingToken(),
+            describeGrant(grant.name(), grant.fencingToken())
+                .put("lease", Long.toString(grant.leaseId()))
+                .put("release_secret", secret.getSecret()));
+      }
       return ExitCodes.SUCCESS;
     }
   }
@@ -90,7 +103,7 @@ public final class LockCommand {
 
   @Command(
       name = "check",
-      description = "Exit with 0 if a token is the lock's current grant, otherwise with 1.")
+      description = "Exit with 0 if a token is that of a live grant, otherwise with 1.")
   static final class Check extends ClientCommand {
     @Mixin GrantArguments grant;
 
@@ -107,7 +120,8 @@ public final class LockCommand {
   @Command(
       name = "show",
       description =
-          "Print a lock's holder with its principal and address, token, time left and waiters.")
+          "Print a lock's holders with their principal, address, token and time left, and its"
+              + " waiters.")
   static final class Show extends ClientCommand {
     @Parameters(paramLabel = "NAME")
     String name;
@@ -127,7 +141,7 @@ public final class LockCommand {
     }
   }
 
-  @Command(name = "list", description = "Print the held locks.")
+  @Command(name = "list", description = "Print the held locks, with one line for each grant.")
   static final class ListLocks extends ClientCommand {
     @Parameters(paramLabel = "PREFIX", defaultValue = "")
     String prefix;
@@ -135,19 +149,27 @@ public final class LockCommand {
     @Override
     int runCommand(TenureClient client) throws IOException {
       for (LockInfo lock : client.listLocks(prefix)) {
-        printResult(
-            "%s\tholder=%s\ttoken=%d\ttime_left_ms=%d\twaiters=%d\tprincipal=%s\taddress=%s"
-                .formatted(
-                    PlainText.escapeText(lock.name()),
-                    PlainText.escapeText(lock.holder()),
-                    lock.fencingToken(),
-                    lock.timeLeft().toMillis(),
-                    lock.waiterCount(),
-                    PlainText.escapeText(lock.principal()),
-                    PlainText.escapeText(lock.address())),
-            LockJson.toJson(lock));
+        for (LockInfo.Grant grant : lock.grants()) {
+          printResult(formatGrant(lock, grant), LockJson.toJson(lock, grant));
+        }
       }
       return ExitCodes.SUCCESS;
+    }
+
+    private static String formatGrant(LockInfo lock, LockInfo.Grant grant) {
+      LockMode mode = grant.mode();
+      return "%s\tholder=%s\ttoken=%d\ttime_left_ms=%d\twaiters=%d\tprincipal=%s\taddress=%s%s"
+          .formatted(
+              PlainText.escapeText(lock.name()),
+              PlainText.escapeText(grant.holder()),
+              grant.fencingToken(),
+              grant.timeLeft().toMillis(),
+              lock.waiterCount(),
+              PlainText.escapeText(grant.principal()),
+              PlainText.escapeText(grant.address()),
+              mode.isExclusive()
+                  ? ""
+                  : "\tpermits=%d\tweight=%d".formatted(mode.permits(), mode.weight()));
     }
   }
 
@@ -158,10 +180,11 @@ public final class LockCommand {
   static Optional<String> describeRelease(
       TenureClient client, String name, long token, ObjectNode json) {
     Optional<Long> timeLeftMillis =
-        client
-            .getLockInfo(name)
-            .filter(lock -> lock.fencingToken() == token)
-            .map(lock -> lock.timeLeft().toMillis());
+        client.getLockInfo(name).stream()
+            .flatMap(lock -> lock.grants().stream())
+            .filter(grant -> grant.fencingToken() == token)
+            .findFirst()
+            .map(grant -> grant.timeLeft().toMillis());
     json.put("released", timeLeftMillis.isEmpty());
     timeLeftMillis.ifPresent(millis -> json.put("revoked", true).put("time_left_ms", millis));
     return timeLeftMillis.map(

@@ -5,15 +5,20 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.Libc;
 import io.tenure.cli.common.PlainText;
 import io.tenure.cli.common.RawArguments;
-import io.tenure.client.Lock;
+import io.tenure.client.Hold;
+import io.tenure.client.LockOptions;
+import io.tenure.client.LockSet;
 import io.tenure.client.TenureClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IParameterConsumer;
@@ -37,6 +42,15 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
   @Parameters(index = "0", paramLabel = "NAME")
   String name;
 
+  @Option(
+      names = "--with",
+      paramLabel = "NAME",
+      description = {
+        "Also hold this lock: all or none. Repeat it for several.",
+        "Their tokens are in TENURE_FENCING_TOKEN_2, TENURE_FENCING_TOKEN_3 and so on."
+      })
+  List<String> otherNames = new ArrayList<>();
+
   @Mixin AcquireArguments acquisition;
 
   /** Tracing costs a debugger and, unless as root, sudo. See journal/lock-run.md. */
@@ -46,6 +60,8 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
           "Do not trace the command, so that it can use sudo or a debugger. A descendant may then"
               + " outlive the lock.")
   boolean untraced;
+
+  @Mixin LockModeArguments mode;
 
   @Parameters(
       index = "1..*",
@@ -86,14 +102,15 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
 
   private int runUnderLock(TenureClient client) throws IOException, InterruptedException {
     Duration gracePeriod = Collections.min(List.of(acquisition.ttl.dividedBy(8), MAX_GRACE_PERIOD));
+    LockOptions options = acquisition.createOptions().mode(mode.createMode());
+    List<String> names = Stream.concat(Stream.of(name), otherNames.stream()).toList();
     // The watchdog starts while the lock is acquired. Its second entry ends it before the release.
     try (SupervisedProcess process = startWatchdog(gracePeriod);
-        Lock lock = client.acquireLock(name, acquisition.createOptions());
+        Acquisition locks = Acquisition.acquireLocks(client, names, options);
         process) {
-      process.startCommand(
-          Map.of("TENURE_FENCING_TOKEN", lock.fencingToken(), "TENURE_LEASE", lock.leaseId()));
+      process.startCommand(createVariables(locks.grants()));
       while (true) {
-        long stopNanos = getStopNanos(lock, gracePeriod);
+        long stopNanos = getStopNanos(locks.hold(), gracePeriod);
         process.setDeadline(stopNanos);
         boolean exited = process.waitForExit(CHECK_INTERVAL);
         if (System.nanoTime() - stopNanos >= 0) {
@@ -102,12 +119,22 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
         if (exited) {
           return process.getExitCode().orElseThrow(this::createTimeoutException);
         }
-        if (!lock.isHeld()) {
+        if (!locks.hold().isHeld()) {
           throw createLossException(
               ExitCodes.CONDITION_FAILED, "was released or revoked by another client");
         }
       }
     }
+  }
+
+  private static Map<String, Long> createVariables(List<LockSet.Grant> grants) {
+    Map<String, Long> variables = new HashMap<>();
+    variables.put("TENURE_LEASE", grants.getFirst().leaseId());
+    for (int i = 0; i < grants.size(); i++) {
+      variables.put(
+          "TENURE_FENCING_TOKEN" + (i == 0 ? "" : "_" + (i + 1)), grants.get(i).fencingToken());
+    }
+    return variables;
   }
 
   @Override
@@ -141,8 +168,8 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
   }
 
   /** Returns the time of SIGTERM. SIGKILL then precedes the lock's deadline by one grace period. */
-  private static long getStopNanos(Lock lock, Duration gracePeriod) {
-    return lock.deadlineNanos() - 2 * gracePeriod.toNanos();
+  private static long getStopNanos(Hold hold, Duration gracePeriod) {
+    return hold.deadlineNanos() - 2 * gracePeriod.toNanos();
   }
 
   private CommandException createTimeoutException() {
@@ -152,6 +179,8 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
   private CommandException createLossException(int exitCode, String cause) {
     return new CommandException(
         exitCode,
-        "lock '%s' %s; the command was ended".formatted(PlainText.escapeText(name), cause));
+        "%slock '%s' %s; the command was ended"
+            .formatted(
+                otherNames.isEmpty() ? "" : "the set with ", PlainText.escapeText(name), cause));
   }
 }

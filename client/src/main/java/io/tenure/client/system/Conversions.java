@@ -3,6 +3,7 @@ package io.tenure.client.system;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.Fence;
 import io.tenure.client.LockInfo;
+import io.tenure.client.LockMode;
 import io.tenure.client.TenureException;
 import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.call.Results;
@@ -10,6 +11,7 @@ import io.tenure.client.internal.feed.CursorDifference;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
@@ -17,6 +19,7 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.CloseReason;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,33 @@ public final class Conversions {
   public static Operation createKeyWrite(
       Mutation mutation, List<Condition> keyConditions, @Nullable Fence fence) {
     return Operations.createKeyWrite(mutation, keyConditions, fence);
+  }
+
+  public static LockShare toShare(LockMode mode) {
+    return Operations.toShare(mode);
+  }
+
+  /** Adds a lock to a set, and refuses a duplicate. */
+  public static void addLockMode(Map<String, LockMode> modesByName, String name, LockMode mode) {
+    Operations.addLockMode(modesByName, name, mode);
+  }
+
+  /**
+   * Returns the mode that the options {@code shared}, {@code permits} and {@code weight} select. An
+   * absent number is null.
+   */
+  public static LockMode toLockMode(
+      boolean shared, @Nullable Integer permits, @Nullable Integer weight) {
+    if (shared && permits != null) {
+      throw new IllegalArgumentException("shared and permits exclude each other");
+    }
+    if (permits == null && weight != null) {
+      throw new IllegalArgumentException("weight %d needs permits".formatted(weight));
+    }
+    if (permits == null) {
+      return shared ? LockMode.SHARED : LockMode.EXCLUSIVE;
+    }
+    return LockMode.ofPermits(permits, weight == null ? 1 : weight);
   }
 
   public static LockInfo toLockInfo(LockStatus lock) {

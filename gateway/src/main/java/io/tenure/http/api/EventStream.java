@@ -167,6 +167,7 @@ final class EventStream {
       json.put("token", change.token());
     }
     ResultJson.putLease(json, change.lease());
+    LockJson.putMode(json, change.lockMode());
     change.ttl().ifPresent(ttl -> json.put("ttl_ms", ttl.toMillis()));
     change.time().ifPresent(time -> json.put("time", Timestamps.formatTime(time)));
     change.principal().ifPresent(principal -> json.put("principal", principal));

@@ -6,6 +6,7 @@ import io.tenure.client.system.OperationClient;
 import io.tenure.client.system.SharedClient;
 import io.tenure.gateway.forward.LocalCallers;
 import io.tenure.http.server.Exchange;
+import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayClients {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final int NAME_OVERHEAD_BYTES = 24;
-  private static final int WAITER_OVERHEAD_BYTES = 192;
+  private static final int CLAIM_OVERHEAD_BYTES = 192;
 
   private record Engine(SharedClient client, LocalCallers callers) {}
 
@@ -89,8 +90,12 @@ public final class GatewayClients {
       case Result.LockPage page ->
           exchange.reserveValue(
               page.locks().stream()
-                  .flatMap(lock -> lock.waiters().stream())
-                  .mapToInt(waiter -> waiter.holder().length() + WAITER_OVERHEAD_BYTES)
+                  .flatMap(
+                      lock ->
+                          Stream.concat(
+                              lock.waiters().stream().map(LockStatus.Waiter::holder),
+                              lock.sharedGrants().stream().map(LockStatus.Grant::holder)))
+                  .mapToInt(holder -> holder.length() + CLAIM_OVERHEAD_BYTES)
                   .sum());
       default -> {}
     }

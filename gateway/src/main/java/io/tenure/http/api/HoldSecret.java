@@ -33,6 +33,11 @@ record HoldSecret(ReleaseSecret value, @Nullable String generatedText) {
     return new HoldSecret(ReleaseSecret.fromText(text), text);
   }
 
+  /** Returns the text of the secret of {@link #createForLease}. */
+  String getText(Exchange exchange) {
+    return generatedText != null ? generatedText : exchange.getHeader(HEADER);
+  }
+
   ObjectNode addToResponse(ObjectNode json) {
     return generatedText == null ? json : json.put("release_secret", generatedText);
   }

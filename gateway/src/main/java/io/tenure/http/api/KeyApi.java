@@ -229,7 +229,7 @@ public final class KeyApi {
           fields.checkNames("increment", "delta", "min", "max").getText("increment"), fields);
     }
     if (fields.hasField("acquire")) {
-      fields.checkNames("acquire", "ttl_ms", "lease", "holder");
+      fields.checkNames("acquire", "ttl_ms", "lease", "holder", "shared", "permits", "weight");
       return LockApi.createAcquire(
           encodeField(fields, "acquire"),
           fields,

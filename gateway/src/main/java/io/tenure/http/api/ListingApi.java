@@ -168,10 +168,15 @@ public final class ListingApi {
         clients
             .getOperationClient(request.exchange)
             .listLocks(request.prefix, request.toOptions(), partitionFilter);
-    page.putArray("locks")
-        .addAll(locks.stream().limit(request.limit).map(LockJson::toJson).toList());
-    return locks.size() > request.limit
-        ? page.put("next_start_after", locks.get(request.limit - 1).name())
-        : page;
+    ArrayNode rows = page.putArray("locks");
+    int grantCount = 0;
+    for (LockInfo lock : locks) {
+      if (grantCount >= request.limit) {
+        return page.put("next_start_after", locks.get(rows.size() - 1).name());
+      }
+      rows.add(LockJson.toJson(lock));
+      grantCount += lock.grants().size();
+    }
+    return page;
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.http.api;
 
+import io.tenure.client.LockMode;
 import io.tenure.client.system.Conversions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
@@ -9,16 +10,18 @@ import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of single locks. */
 public final class LockApi {
-  private static final long MAX_WAIT_MILLIS = 3_600_000;
+  static final long MAX_WAIT_MILLIS = 3_600_000;
 
   private final GatewayClients clients;
 
@@ -50,7 +53,19 @@ public final class LockApi {
         LeaseApi.getPeriodMillis(fields),
         fields.getText("holder", ""),
         queue,
-        secret);
+        secret,
+        Conversions.toShare(getMode(fields)));
+  }
+
+  static LockMode getMode(Parameters fields) {
+    return Conversions.toLockMode(
+        fields.getBoolean("shared"),
+        findPermitCount(fields, "permits"),
+        findPermitCount(fields, "weight"));
+  }
+
+  private static @Nullable Integer findPermitCount(Parameters fields, String name) {
+    return fields.hasField(name) ? (int) fields.getLong(name, 1, Limits.MAX_LOCK_CAPACITY) : null;
   }
 
   private void claimNext(Exchange exchange) {
@@ -80,7 +95,16 @@ public final class LockApi {
 
   private void acquireLock(Exchange exchange) {
     Parameters body =
-        exchange.parseBody("ttl_ms", "wait_ms", "holder", "lease", "keep_queued", "wait_id");
+        exchange.parseBody(
+            "ttl_ms",
+            "wait_ms",
+            "holder",
+            "lease",
+            "keep_queued",
+            "wait_id",
+            "shared",
+            "permits",
+            "weight");
     long waitMillis = body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0);
     WaitId waitId = body.hasField("wait_id") ? WaitId.parse(body.getText("wait_id")) : null;
     HoldSecret secret;

@@ -61,7 +61,7 @@ class ArrivedResultsTest {
   void chargesWaitersOfLock() throws Exception {
     List<LockStatus.Waiter> waiters =
         Collections.nCopies(100, new LockStatus.Waiter("x".repeat(256), LEASE_ID, "", ""));
-    LockStatus lock = new LockStatus(KEY, "", 1, LEASE_ID, 10_000, 100, "", "", waiters);
+    LockStatus lock = new LockStatus(KEY, "", 1, LEASE_ID, 10_000, 100, "", "", waiters, List.of());
     checkReadCharged(new Result.LockPage(List.of(lock), false, 1));
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.protocol.feed;
 
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
@@ -71,15 +72,39 @@ public class EncodedChange {
       long leaseId,
       long token,
       long ttlMillis) {
+    writeHeader(writer, index, ordinal, kind, leaseId, token, ttlMillis, LockShare.EXCLUSIVE);
+  }
+
+  /** For a change of a lock, whose value {@link #writeShare} writes. */
+  public static void writeHeader(
+      ByteWriter writer,
+      long index,
+      int ordinal,
+      EffectKind kind,
+      long leaseId,
+      long token,
+      long ttlMillis,
+      LockShare share) {
     int lengthOffset = writer.getSize();
     writer.writeByte(0);
     writer.writeVarLong(index);
     writer.writeVarInt(ordinal);
-    writer.writeEnum(kind);
+    writer.writeVarInt(kind.getCode(!share.isExclusive()));
     writer.writeVarLong(leaseId);
     writer.writeVarLong(token);
     writer.writeVarLong(ttlMillis);
     writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
+  }
+
+  /** Writes the value of a change other than a put, which is empty unless it has a share. */
+  public static void writeShare(ByteWriter writer, LockShare share) {
+    if (share.isExclusive()) {
+      writer.writeVarInt(0);
+    } else {
+      ByteWriter value = new ByteWriter(8);
+      share.encode(value);
+      writer.writeBytes(value.toByteArray());
+    }
   }
 
   /**
@@ -127,7 +152,9 @@ public class EncodedChange {
             ? Math.max(1, (deadlineOrToken - record.getTimeMicros()) / 1000)
             : 0;
     int lengthOffset = writer.getSize();
-    writeHeader(writer, record.getIndex(), ordinal, kind, effect.getLeaseId(), token, ttlMillis);
+    LockShare share = effect.getShare();
+    writeHeader(
+        writer, record.getIndex(), ordinal, kind, effect.getLeaseId(), token, ttlMillis, share);
     writer.writeByte(RecordBody.isVersion1(record, effect) ? VERSION_1_FLAG : 0);
     ByteReader body = record.openBody();
     int metadataLength = RecordMetadata.skipIfPresent(body);
@@ -135,18 +162,32 @@ public class EncodedChange {
     writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
     writer.writeVarInt(effect.getKeyLength());
     writer.writeRaw(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
-    int valueLength = kind == EffectKind.PUT ? effect.getValueLength() : 0;
-    writer.writeVarInt(valueLength);
-    writer.writeRaw(effect.getArray(), effect.getValueOffset(), valueLength);
+    if (kind == EffectKind.PUT) {
+      writer.writeVarInt(effect.getValueLength());
+      writer.writeRaw(effect.getArray(), effect.getValueOffset(), effect.getValueLength());
+    } else {
+      writeShare(writer, share);
+    }
   }
 
   /** Returns false for a kind of a later version, which a reader skips. */
   public final boolean hasKnownKind() {
-    return kindCode < KINDS.length;
+    return (kindCode & ~EffectKind.SHARED_FLAG) < KINDS.length;
   }
 
   public final EffectKind getEffectKind() {
-    return KINDS[kindCode];
+    return KINDS[kindCode & ~EffectKind.SHARED_FLAG];
+  }
+
+  /** Returns whether this is a change of a lock or its queue whose claim is not exclusive. */
+  public final boolean isShared() {
+    return (kindCode & EffectKind.SHARED_FLAG) != 0;
+  }
+
+  public final LockShare getShare() {
+    return isShared()
+        ? LockShare.decode(new ByteReader(array, valueOffset, valueLength))
+        : LockShare.EXCLUSIVE;
   }
 
   public final long index() {
@@ -209,7 +250,7 @@ public class EncodedChange {
   }
 
   public final byte[] value() {
-    return Arrays.copyOfRange(array, valueOffset, valueOffset + valueLength);
+    return Arrays.copyOfRange(array, valueOffset, valueOffset + (isShared() ? 0 : valueLength));
   }
 
   public final ByteBuffer keyBuffer() {
@@ -217,6 +258,8 @@ public class EncodedChange {
   }
 
   public final ByteBuffer valueBuffer() {
-    return ByteBuffer.wrap(array).slice(valueOffset, valueLength).asReadOnlyBuffer();
+    return ByteBuffer.wrap(array)
+        .slice(valueOffset, isShared() ? 0 : valueLength)
+        .asReadOnlyBuffer();
   }
 }

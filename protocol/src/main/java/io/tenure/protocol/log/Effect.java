@@ -1,5 +1,6 @@
 package io.tenure.protocol.log;
 
+import io.tenure.protocol.LockShare;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
@@ -38,7 +39,8 @@ public sealed interface Effect {
 
   private static void encodeHeader(
       Effect effect, long leaseField, long deadlineOrToken, ByteWriter writer) {
-    writer.writeEnum(effect.kind());
+    writer.writeByte(
+        effect.kind().getCode(effect instanceof LockChange change && !change.share.isExclusive()));
     writer.writeBytes(effect.key());
     writer.writeVarLong(leaseField);
     writer.writeVarLong(deadlineOrToken);
@@ -144,18 +146,23 @@ public sealed interface Effect {
       long token,
       String holder,
       long claimId,
-      boolean provisional)
+      boolean provisional,
+      LockShare share)
       implements Effect {
     /** Precedes a claim id in the payload. No UTF-8 text has this byte. */
     static final byte CLAIM_ID_MARKER = (byte) 0xFF;
 
     public LockChange(EffectKind kind, byte[] key, long leaseId, long token, String holder) {
-      this(kind, key, leaseId, token, holder, 0, /* provisional= */ false);
+      this(kind, key, leaseId, token, holder, 0, /* provisional= */ false, LockShare.EXCLUSIVE);
     }
 
     @Override
     public void encode(ByteWriter writer) {
       encodeHeader(this, token, writer);
+      if (!share.isExclusive()) {
+        writer.writeBytes(encodeSharedPayload());
+        return;
+      }
       if (claimId == 0) {
         writer.writeString(holder);
         return;
@@ -165,6 +172,15 @@ public sealed interface Effect {
       writer.writeByte(CLAIM_ID_MARKER);
       writer.writeLong(provisional ? -claimId : claimId);
       writer.writeRaw(label, 0, label.length);
+    }
+
+    private byte[] encodeSharedPayload() {
+      ByteWriter payload = new ByteWriter(64);
+      share.encode(payload);
+      payload.writeString(holder);
+      payload.writeVarLong(claimId);
+      payload.writeBoolean(provisional);
+      return payload.toByteArray();
     }
   }
 }

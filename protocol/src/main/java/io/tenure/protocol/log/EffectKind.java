@@ -23,5 +23,17 @@ public enum EffectKind {
   LOCK_EXPIRE,
   WAITER_ADD,
   /** A lease left the queue without the lock. */
-  WAITER_REMOVE
+  WAITER_REMOVE;
+
+  /**
+   * Is added to the code of a lock's or a waiter's effect if its claim is not exclusive. A reader
+   * of release 0.2.0 skips such a change as one of an unknown kind.
+   */
+  public static final int SHARED_FLAG = 64;
+
+  /** Returns the stored value. */
+  @SuppressWarnings("EnumOrdinal")
+  public int getCode(boolean shared) {
+    return shared ? ordinal() | SHARED_FLAG : ordinal();
+  }
 }

@@ -1,7 +1,9 @@
 package io.tenure.protocol.log;
 
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.LockShare;
 import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -13,6 +15,7 @@ public final class EffectReader {
 
   private final ByteReader reader;
   private EffectKind kind = EffectKind.PUT;
+  private boolean shared;
   private int effectOffset;
   private int keyOffset;
   private int keyLength;
@@ -35,7 +38,12 @@ public final class EffectReader {
       return false;
     }
     effectOffset = reader.getOffset();
-    kind = reader.readEnum(KINDS);
+    int kindCode = reader.readByte();
+    shared = (kindCode & EffectKind.SHARED_FLAG) != 0;
+    if ((kindCode & ~EffectKind.SHARED_FLAG) >= KINDS.length) {
+      throw new MalformedDataException(kindCode + " is not a valid EffectKind");
+    }
+    kind = KINDS[kindCode & ~EffectKind.SHARED_FLAG];
     keyLength = reader.readVarInt();
     keyOffset = reader.getOffset();
     reader.skip(keyLength);
@@ -49,6 +57,13 @@ public final class EffectReader {
 
   public EffectKind getKind() {
     return kind;
+  }
+
+  /** Returns the share of a lock's or a waiter's effect. That of any other is exclusive. */
+  public LockShare getShare() {
+    return shared
+        ? LockShare.decode(new ByteReader(getArray(), payloadOffset, payloadLength))
+        : LockShare.EXCLUSIVE;
   }
 
   public byte[] getArray() {
@@ -144,11 +159,27 @@ public final class EffectReader {
     };
   }
 
+  boolean isShared() {
+    return shared;
+  }
+
   boolean hasClaimId() {
     return payloadLength > 0 && getArray()[payloadOffset] == Effect.LockChange.CLAIM_ID_MARKER;
   }
 
   private Effect toLockChange(ByteReader payload) {
+    if (shared) {
+      LockShare share = LockShare.decode(payload);
+      return new Effect.LockChange(
+          kind,
+          copyKey(),
+          leaseId,
+          deadlineOrToken,
+          payload.readString(),
+          payload.readVarLong(),
+          payload.readBoolean(),
+          share);
+    }
     long claimId = 0;
     if (hasClaimId()) {
       payload.skip(1);
@@ -163,6 +194,7 @@ public final class EffectReader {
         deadlineOrToken,
         holder,
         Math.abs(claimId),
-        /* provisional= */ claimId < 0);
+        /* provisional= */ claimId < 0,
+        LockShare.EXCLUSIVE);
   }
 }

@@ -25,7 +25,7 @@ public final class RecordBody {
   /** Returns whether {@code effect} is a put or a grant, and release 0.1.0 wrote {@code record}. */
   public static boolean isVersion1(LogRecord record, EffectReader effect) {
     EffectKind kind = effect.getKind();
-    if (kind != EffectKind.PUT && kind != EffectKind.LOCK_GRANT) {
+    if ((kind != EffectKind.PUT && kind != EffectKind.LOCK_GRANT) || effect.isShared()) {
       return false;
     }
     int causeType = record.openBody().readByte();

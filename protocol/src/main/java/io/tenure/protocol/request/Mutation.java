@@ -1,6 +1,7 @@
 package io.tenure.protocol.request;
 
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.LockShare;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +20,15 @@ public sealed interface Mutation extends Operation {
       case Increment.BOUNDED_TYPE ->
           new Increment(
               reader.readBytes(), reader.readLong(), reader.readLong(), reader.readLong());
-      case Acquire.TYPE ->
+      case Acquire.TYPE, Acquire.SHARED_TYPE ->
           new Acquire(
               reader.readBytes(),
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readString(),
               reader.readBoolean(),
-              ReleaseSecret.decode(reader));
+              ReleaseSecret.decode(reader),
+              type == Acquire.TYPE ? LockShare.EXCLUSIVE : LockShare.decode(reader));
       case Release.TYPE ->
           new Release(reader.readBytes(), reader.readVarLong(), ReleaseSecret.decode(reader));
       default -> throw new UnsupportedOperationTypeException("operation", type);
@@ -106,7 +108,8 @@ public sealed interface Mutation extends Operation {
   /**
    * Acquires a lock. By itself it gets {@link Result.LockGranted}, {@link Result.Queued} or a
    * {@link Result.Conflict} with {@code LOCK_HELD}. A lease that already holds or waits for the
-   * lock always gets the conflict.
+   * lock always gets the conflict. A capacity other than that of the lock's holders and waiters
+   * gets one with {@code CONDITION_FAILED}.
    *
    * @param leaseId an existing lease, whose deadline does not change, or 0 to create one that ends
    *     when it no longer holds or waits for a lock
@@ -123,9 +126,23 @@ public sealed interface Mutation extends Operation {
       long periodMillis,
       String holder,
       boolean queue,
-      ReleaseSecret secret)
+      ReleaseSecret secret,
+      LockShare share)
       implements Mutation {
     static final int TYPE = 2;
+
+    /** With a share, which an earlier release must refuse rather than skip. */
+    static final int SHARED_TYPE = 20;
+
+    public Acquire(
+        byte[] name,
+        long leaseId,
+        long periodMillis,
+        String holder,
+        boolean queue,
+        ReleaseSecret secret) {
+      this(name, leaseId, periodMillis, holder, queue, secret, LockShare.EXCLUSIVE);
+    }
 
     public Acquire(byte[] name, long leaseId, long periodMillis, String holder, boolean queue) {
       this(name, leaseId, periodMillis, holder, queue, ReleaseSecret.NONE);
@@ -137,14 +154,22 @@ public sealed interface Mutation extends Operation {
     }
 
     @Override
+    public @Nullable String findLevel3Feature() {
+      return share.isExclusive() ? null : "a shared lock or permit";
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TYPE);
+      writer.writeByte(share.isExclusive() ? TYPE : SHARED_TYPE);
       writer.writeBytes(name);
       writer.writeVarLong(leaseId);
       writer.writeVarLong(periodMillis);
       writer.writeString(holder);
       writer.writeBoolean(queue);
       secret.encode(writer);
+      if (!share.isExclusive()) {
+        share.encode(writer);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -123,12 +124,20 @@ public sealed interface Operation
               reader.readVarLong(),
               ReleaseSecret.decode(reader));
       case CheckToken.TYPE -> new CheckToken(reader.readBytes(), reader.readVarLong());
-      case ShowLock.TYPE -> new ShowLock(reader.readBytes());
+      case ShowLock.TYPE -> new ShowLock(reader.readBytes(), decodeSharedFlag(reader));
       case ListLocks.TYPE ->
-          new ListLocks(reader.readBytes(), reader.readBytes(), reader.readVarInt());
+          new ListLocks(
+              reader.readBytes(),
+              reader.readBytes(),
+              reader.readVarInt(),
+              decodeSharedFlag(reader));
       case ShowTraffic.TYPE -> new ShowTraffic();
       default -> Mutation.decodeFields(type, reader);
     };
+  }
+
+  private static boolean decodeSharedFlag(ByteReader reader) {
+    return Extensions.decode(reader).getVarLong(ShowLock.INCLUDES_SHARED_TAG) != 0;
   }
 
   /** Reads a key from committed state. Gets {@link Result.Found} or {@link Result.NotFound}. */
@@ -525,14 +534,25 @@ public sealed interface Operation
     }
   }
 
-  /** Gets a {@link Result.LockPage} with the lock, or an empty one if the lock is free. */
-  record ShowLock(byte[] name) implements Operation {
+  /**
+   * Gets a {@link Result.LockPage} with the lock, or an empty one if the lock is free.
+   *
+   * @param includesShared false from a client of release 0.2.0. Its feed skips the changes of
+   *     shared grants, so its snapshots must omit them too
+   */
+  record ShowLock(byte[] name, boolean includesShared) implements Operation {
     static final int TYPE = 14;
+    static final int INCLUDES_SHARED_TAG = 40;
+
+    public ShowLock(byte[] name) {
+      this(name, /* includesShared= */ true);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeBytes(name);
+      Extensions.writeVarLong(writer, INCLUDES_SHARED_TAG, includesShared ? 1 : 0);
     }
   }
 
@@ -549,9 +569,18 @@ public sealed interface Operation
     }
   }
 
-  /** Like {@link Scan}, for held locks. Gets {@link Result.LockPage}. */
-  record ListLocks(byte[] prefix, byte[] startAfter, int limit) implements Operation {
+  /**
+   * Like {@link Scan}, for held locks. Gets {@link Result.LockPage}.
+   *
+   * @param includesShared as in {@link ShowLock}
+   */
+  record ListLocks(byte[] prefix, byte[] startAfter, int limit, boolean includesShared)
+      implements Operation {
     static final int TYPE = 15;
+
+    public ListLocks(byte[] prefix, byte[] startAfter, int limit) {
+      this(prefix, startAfter, limit, /* includesShared= */ true);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -559,6 +588,7 @@ public sealed interface Operation
       writer.writeBytes(prefix);
       writer.writeBytes(startAfter);
       writer.writeVarInt(limit);
+      Extensions.writeVarLong(writer, ShowLock.INCLUDES_SHARED_TAG, includesShared ? 1 : 0);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.protocol.request;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.Slots;
 import java.nio.charset.StandardCharsets;
@@ -126,6 +127,9 @@ public final class OperationValidator {
 
   private void checkAcquire(Mutation.Acquire acquire) {
     checkKey("lock name", acquire.name());
+    if (!acquire.share().isExclusive()) {
+      LockShare.of(acquire.share().capacity(), acquire.share().weight());
+    }
     Limits.checkRange(
         "holder size in bytes",
         acquire.holder().getBytes(StandardCharsets.UTF_8).length,

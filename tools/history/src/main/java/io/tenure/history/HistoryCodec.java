@@ -39,7 +39,8 @@ final class HistoryCodec {
     PRIMARY_LAG,
     CLOCK_LAG,
     VALUE_CONDITION,
-    INCREMENT
+    INCREMENT,
+    GRANT_HELD
   }
 
   private HistoryCodec() {}
@@ -96,6 +97,17 @@ final class HistoryCodec {
         out.writeString(loss.lock());
         out.writeVarLong(loss.token());
         out.writeLong(loss.timeNanos());
+      }
+      case HistoryEvent.GrantHeld held -> {
+        out.writeEnum(Tag.GRANT_HELD);
+        out.writeVarInt(held.clientId());
+        out.writeString(held.lock());
+        out.writeVarLong(held.token());
+        out.writeVarInt(held.permits());
+        out.writeVarInt(held.weight());
+        out.writeLong(held.timeNanos());
+        out.writeLong(held.deadlineNanos());
+        out.writeBoolean(held.ended());
       }
       case FeedOpened opened -> {
         out.writeEnum(Tag.FEED_OPENED);
@@ -229,6 +241,16 @@ final class HistoryCodec {
               in.readVarLong());
       case LOCK_LOST ->
           new LockLost(in.readVarInt(), readName(in, names), in.readVarLong(), in.readLong());
+      case GRANT_HELD ->
+          new HistoryEvent.GrantHeld(
+              in.readVarInt(),
+              readName(in, names),
+              in.readVarLong(),
+              in.readVarInt(),
+              in.readVarInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean());
       case FEED_OPENED ->
           new FeedOpened(
               in.readVarInt(),

@@ -137,6 +137,24 @@ public sealed interface HistoryEvent {
   /** The client library reported the loss of a hold. */
   record LockLost(int clientId, String lock, long token, long timeNanos) implements HistoryEvent {}
 
+  /**
+   * A holder's view of a shared grant, or of a grant in a lock set. It relies on the grant from its
+   * first event until its largest {@code deadlineNanos} or its {@code ended} event.
+   *
+   * @param permits 0 for an exclusive grant, like {@code weight}
+   * @param ended whether the holder is about to release the grant, or has learned of its loss
+   */
+  record GrantHeld(
+      int clientId,
+      String lock,
+      long token,
+      int permits,
+      int weight,
+      long timeNanos,
+      long deadlineNanos,
+      boolean ended)
+      implements HistoryEvent {}
+
   /** A reader opened the feed for keys and locks that start with {@code prefix}. */
   record FeedOpened(int readerId, long timeNanos, Origin origin, String prefix)
       implements HistoryEvent {

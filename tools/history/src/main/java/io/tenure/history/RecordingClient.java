@@ -106,6 +106,10 @@ public final class RecordingClient {
    * from {@link #grantLeaseAsync}.
    */
   public CompletableFuture<Lock> acquireLockAsync(String name, LockOptions options) {
+    if (!options.getMode().isExclusive()) {
+      throw new IllegalArgumentException(
+          "lock '%s' is shared; record it with a GrantRecorder".formatted(name));
+    }
     Lease lease = options.getLease();
     long ttlMillis = (lease == null ? options.getLeaseOptions().getTtl() : lease.ttl()).toMillis();
     LockOptions clientOptions =

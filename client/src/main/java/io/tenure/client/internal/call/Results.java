@@ -6,9 +6,11 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.LeaseInfo;
 import io.tenure.client.Lock;
 import io.tenure.client.LockInfo;
+import io.tenure.client.LockMode;
 import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Converts results to the values of the public API. Each method throws the exception of a refusal.
  */
 public final class Results {
+  /** About the memory of one decoded grant with its text. */
+  private static final int SHARED_GRANT_BYTES = 256;
+
   private Results() {}
 
   public static Optional<KeyValue> toKeyValue(String key, Result result) {
@@ -120,8 +125,30 @@ public final class Results {
             .map(
                 waiter ->
                     new LockInfo.Waiter(
-                        waiter.holder(), waiter.leaseId(), waiter.principal(), waiter.address()))
+                        waiter.holder(),
+                        waiter.leaseId(),
+                        waiter.principal(),
+                        waiter.address(),
+                        toLockMode(waiter.share())))
+            .toList(),
+        status.listGrants().stream()
+            .map(
+                grant ->
+                    new LockInfo.Grant(
+                        grant.holder(),
+                        grant.token(),
+                        grant.leaseId(),
+                        Duration.ofMillis(grant.remainingMillis()),
+                        grant.principal(),
+                        grant.address(),
+                        toLockMode(grant.share())))
             .toList());
+  }
+
+  public static LockMode toLockMode(LockShare share) {
+    return share.isExclusive()
+        ? LockMode.EXCLUSIVE
+        : new LockMode(share.capacity(), share.weight());
   }
 
   public static Optional<LeaseInfo> toLeaseInfo(Result result) {
@@ -163,7 +190,11 @@ public final class Results {
     return new MergedScan.Page<>(
         page.locks().stream()
             .map(
-                lock -> new MergedScan.Row<>(lock.name(), lock.holder().length(), toLockInfo(lock)))
+                lock ->
+                    new MergedScan.Row<>(
+                        lock.name(),
+                        lock.holder().length() + SHARED_GRANT_BYTES * lock.sharedGrants().size(),
+                        toLockInfo(lock)))
             .toList(),
         page.hasMore(),
         new byte[0],

@@ -22,7 +22,9 @@ import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
 import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
+import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
+import io.tenure.client.LockSet;
 import io.tenure.client.PutOptions;
 import io.tenure.client.Scan;
 import io.tenure.client.ScanOptions;
@@ -40,6 +42,7 @@ import io.tenure.client.internal.hold.KeyClaim;
 import io.tenure.client.internal.hold.LeaseHold;
 import io.tenure.client.internal.hold.LockAcquisition;
 import io.tenure.client.internal.hold.LockHold;
+import io.tenure.client.internal.hold.LockSetAcquisition;
 import io.tenure.client.internal.hold.LossCallbacks;
 import io.tenure.client.internal.hold.ReleasingCalls;
 import io.tenure.client.internal.keys.Batch;
@@ -207,6 +210,17 @@ final class DefaultClient implements TenureClient {
     return engine.publish(
         submitTryAcquire(name, options),
         lock -> lock.map(Lock::releaseAsync).orElseGet(CompletableFuture::allOf));
+  }
+
+  @Override
+  public LockSet acquireAll(Map<String, LockMode> modesByName, LockOptions options) {
+    return await(submitAcquireAll(modesByName, options));
+  }
+
+  @Override
+  public CompletableFuture<LockSet> acquireAllAsync(
+      Map<String, LockMode> modesByName, LockOptions options) {
+    return engine.publish(submitAcquireAll(modesByName, options), LockSet::releaseAsync);
   }
 
   @Override
@@ -468,6 +482,13 @@ final class DefaultClient implements TenureClient {
   private CompletableFuture<Lock> submitAcquire(String name, LockOptions options) {
     LockAcquisition acquisition =
         new LockAcquisition(engine, partitionCount, heldLocks, name, options);
+    return invoker.submitTask(0, acquisition.getFuture(), acquisition::start);
+  }
+
+  private CompletableFuture<LockSet> submitAcquireAll(
+      Map<String, LockMode> modesByName, LockOptions options) {
+    LockSetAcquisition acquisition =
+        new LockSetAcquisition(engine, partitionCount, modesByName, options);
     return invoker.submitTask(0, acquisition.getFuture(), acquisition::start);
   }
 

@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Writes format versions 2 to 4, and also reads version 1. See {@code docs/formats/cursor.md}. */
+/** Writes format versions 2 to 5, and also reads version 1. See {@code docs/formats/cursor.md}. */
 final class CursorCodec {
   private static final int FORMAT_VERSION = 2;
   private static final int SEVERAL_PREFIXES_VERSION = 3;
   private static final int COVERED_ROWS_VERSION = 4;
+  private static final int SHARED_GRANTS_VERSION = 5;
   private static final int ALL_KINDS = 0;
   private static final int KEEPS_VERSION_1_IDS = 1;
   private static final int EXACT_NAME = 2;
@@ -34,12 +35,7 @@ final class CursorCodec {
   static byte[] encodeCursor(PositionCursor cursor) {
     ByteWriter writer = new ByteWriter();
     @Nullable Position[] positions = cursor.copyPositions();
-    int version =
-        Arrays.stream(positions).anyMatch(CursorCodec::hasCoveredRows)
-            ? COVERED_ROWS_VERSION
-            : cursor.getFilter().alternatives().isEmpty()
-                ? FORMAT_VERSION
-                : SEVERAL_PREFIXES_VERSION;
+    int version = selectVersion(cursor.getFilter(), positions);
     writer.writeByte(version);
     writer.writeUuid(cursor.getClusterId());
     writer.writeVarInt(cursor.getPartitionCount());
@@ -61,9 +57,9 @@ final class CursorCodec {
       if (position == null) {
         skippedCount++;
       } else {
-        writePosition(writer, position, skippedCount, previousIndex);
-        if (version == COVERED_ROWS_VERSION) {
-          writeCoveredRows(writer, position);
+        writePosition(writer, position, skippedCount, previousIndex, version);
+        if (version >= COVERED_ROWS_VERSION) {
+          writeCoveredRows(writer, position, version);
         }
         skippedCount = 0;
         previousIndex = position.index();
@@ -71,6 +67,26 @@ final class CursorCodec {
     }
     writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
     return writer.toByteArray();
+  }
+
+  private static int selectVersion(FeedFilter filter, @Nullable Position[] positions) {
+    if (Arrays.stream(positions).anyMatch(CursorCodec::isInsideSharedLock)) {
+      return SHARED_GRANTS_VERSION;
+    }
+    if (Arrays.stream(positions).anyMatch(CursorCodec::hasCoveredRows)) {
+      return COVERED_ROWS_VERSION;
+    }
+    return filter.alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION;
+  }
+
+  private static boolean isInsideSharedLock(@Nullable Position position) {
+    return position != null
+        && (hasToken(position.snapshotBound())
+            || position.getCoveredRanges().stream().anyMatch(range -> hasToken(range.lastRow())));
+  }
+
+  private static boolean hasToken(@Nullable SnapshotBound bound) {
+    return bound != null && bound.lastToken() != SnapshotBound.WHOLE_NAME;
   }
 
   /**
@@ -88,7 +104,7 @@ final class CursorCodec {
 
   /** The index is a difference, because a restore or a recovery raises all partitions alike. */
   private static void writePosition(
-      ByteWriter writer, Position position, int skippedCount, long previousIndex) {
+      ByteWriter writer, Position position, int skippedCount, long previousIndex, int version) {
     SnapshotBound bound = position.snapshotBound();
     writer.writeVarLong(
         (position.primaryEpoch() << FLAG_BITS)
@@ -104,10 +120,28 @@ final class CursorCodec {
       writer.writeVarInt(position.nextOrdinal());
     }
     if (bound != null) {
-      writer.writeBoolean(bound.locksComplete());
-      writer.writeBytes(bound.lastName());
+      writeLastRow(writer, bound, version);
       writer.writeVarLong(bound.coveredIndex());
     }
+  }
+
+  private static void writeLastRow(ByteWriter writer, SnapshotBound bound, int version) {
+    writer.writeBoolean(bound.locksComplete());
+    writer.writeBytes(bound.lastName());
+    if (version >= SHARED_GRANTS_VERSION) {
+      writer.writeVarLong(hasToken(bound) ? bound.lastToken() : 0);
+    }
+  }
+
+  private static SnapshotBound readLastRow(ByteReader reader, int version) {
+    boolean locksComplete = reader.readBoolean();
+    byte[] lastName = reader.readBytes();
+    long lastToken = version >= SHARED_GRANTS_VERSION ? reader.readVarLong() : 0;
+    if (lastToken != 0 && lastName.length == 0) {
+      throw new MalformedDataException("token %d has no lock name".formatted(lastToken));
+    }
+    return new SnapshotBound(
+        locksComplete, lastName, lastToken == 0 ? SnapshotBound.WHOLE_NAME : lastToken);
   }
 
   private static boolean hasCoveredRows(@Nullable Position position) {
@@ -115,7 +149,7 @@ final class CursorCodec {
         && (position.pendingRowHashes() != null || !position.getCoveredRanges().isEmpty());
   }
 
-  private static void writeCoveredRows(ByteWriter writer, Position position) {
+  private static void writeCoveredRows(ByteWriter writer, Position position, int version) {
     if (position.nextOrdinal() > 0) {
       List<Long> hashes = position.pendingRowHashes();
       writer.writeBoolean(hashes != null);
@@ -124,17 +158,17 @@ final class CursorCodec {
       }
     }
     if (position.snapshotBound() != null) {
-      writer.writeList(position.getCoveredRanges(), CursorCodec::writeRange);
+      writer.writeList(
+          position.getCoveredRanges(), (range, target) -> writeRange(target, range, version));
     }
   }
 
-  private static void writeRange(CoveredRange range, ByteWriter writer) {
+  private static void writeRange(ByteWriter writer, CoveredRange range, int version) {
     SnapshotBound lastRow = range.lastRow();
     writer.writeVarLong(range.index());
     writer.writeBoolean(lastRow != null);
     if (lastRow != null) {
-      writer.writeBoolean(lastRow.locksComplete());
-      writer.writeBytes(lastRow.lastName());
+      writeLastRow(writer, lastRow, version);
     }
     writeHashes(writer, range.pendingRowHashes());
   }
@@ -143,10 +177,10 @@ final class CursorCodec {
     writer.writeList(hashes, (hash, target) -> target.writeLong(hash));
   }
 
-  private static CoveredRange readRange(ByteReader reader) {
+  private static CoveredRange readRange(ByteReader reader, int version) {
     return new CoveredRange(
         reader.readVarLong(),
-        reader.readBoolean() ? new SnapshotBound(reader.readBoolean(), reader.readBytes()) : null,
+        reader.readBoolean() ? readLastRow(reader, version) : null,
         readHashes(reader));
   }
 
@@ -172,10 +206,10 @@ final class CursorCodec {
 
   private static PositionCursor decodeContent(ByteReader reader) {
     int version = reader.readByte();
-    if (version < 1 || version > COVERED_ROWS_VERSION) {
+    if (version < 1 || version > SHARED_GRANTS_VERSION) {
       throw new IllegalArgumentException(
           "cursor has format version %d; this client supports 1 to %d"
-              .formatted(version, COVERED_ROWS_VERSION));
+              .formatted(version, SHARED_GRANTS_VERSION));
     }
     UUID clusterId = reader.readUuid();
     int partitionCount = reader.readVarInt();
@@ -210,14 +244,14 @@ final class CursorCodec {
       int nextOrdinal = (header & HAS_ORDINAL) != 0 ? reader.readVarInt() : 0;
       SnapshotBound bound = readBound(reader, header, version);
       List<Long> pendingRowHashes = null;
-      if (version == COVERED_ROWS_VERSION && nextOrdinal > 0 && reader.readBoolean()) {
+      if (version >= COVERED_ROWS_VERSION && nextOrdinal > 0 && reader.readBoolean()) {
         pendingRowHashes = readHashes(reader);
       }
-      if (version == COVERED_ROWS_VERSION && bound != null) {
+      if (version >= COVERED_ROWS_VERSION && bound != null) {
         bound =
             bound.withCoverage(
                 bound.coveredIndex(),
-                reader.readList(reader.getRemaining(), CursorCodec::readRange));
+                reader.readList(reader.getRemaining(), range -> readRange(range, version)));
       }
       positions[(int) partition] =
           new Position(index, primaryEpoch, nextOrdinal, bound, pendingRowHashes);
@@ -233,11 +267,8 @@ final class CursorCodec {
 
   private static @Nullable SnapshotBound readBound(ByteReader reader, long header, int version) {
     return (header & HAS_SNAPSHOT_BOUND) != 0
-        ? new SnapshotBound(
-            reader.readBoolean(),
-            reader.readBytes(),
-            version == 1 ? 0 : reader.readVarLong(),
-            List.of())
+        ? readLastRow(reader, version)
+            .withCoverage(version == 1 ? 0 : reader.readVarLong(), List.of())
         : null;
   }
 }

@@ -1,6 +1,8 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.client.Change;
+import io.tenure.client.LockMode;
+import io.tenure.client.internal.call.Results;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
@@ -80,7 +82,21 @@ final class DecodedChange extends EncodedChange implements Change {
 
   @Override
   public Kind kind() {
+    if (isShared()) {
+      return switch (getEffectKind()) {
+        case LOCK_GRANT -> Kind.SHARED_LOCK_GRANT;
+        case LOCK_RELEASE -> Kind.SHARED_LOCK_RELEASE;
+        case LOCK_EXPIRE -> Kind.SHARED_LOCK_EXPIRE;
+        case WAITER_ADD -> Kind.SHARED_WAITER_ADD;
+        default -> Kind.SHARED_WAITER_REMOVE;
+      };
+    }
     return isGap() ? Kind.HISTORY_GAP : toKind(getEffectKind());
+  }
+
+  @Override
+  public LockMode lockMode() {
+    return Results.toLockMode(getShare());
   }
 
   @Override

@@ -130,7 +130,7 @@ final class SnapshotLoader {
       scan =
           filter.exact()
               ? new Operation.ShowLock(prefix)
-              : new Operation.ListLocks(prefix, bound.lastName(), rowLimit);
+              : new Operation.ListLocks(prefix, bound.computeLockPageStart(), rowLimit);
     }
     long startNanos = client.getLoop().getNanos();
     int firstScanCount = follower.hasDiscardedPage() ? 0 : 1;

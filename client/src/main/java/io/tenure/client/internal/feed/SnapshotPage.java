@@ -1,6 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.feed.EncodedChange;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
@@ -30,15 +31,19 @@ record SnapshotPage(
     return encodeRows(
         page.readIndex(),
         locks.stream()
-            .map(
+            .flatMap(
                 lock ->
-                    new Row(
-                        EffectKind.LOCK_GRANT,
-                        lock.token(),
-                        lock.name(),
-                        NO_VALUE,
-                        lock.leaseId(),
-                        0))
+                    lock.listGrants().stream()
+                        .map(
+                            grant ->
+                                new Row(
+                                    EffectKind.LOCK_GRANT,
+                                    grant.token(),
+                                    lock.name(),
+                                    NO_VALUE,
+                                    grant.leaseId(),
+                                    0,
+                                    grant.share())))
             .toList(),
         filter,
         nextBound);
@@ -62,7 +67,8 @@ record SnapshotPage(
                         key.key(),
                         key.value(),
                         key.leaseId(),
-                        key.remainingTtlMillis()))
+                        key.remainingTtlMillis(),
+                        LockShare.EXCLUSIVE))
             .toList(),
         filter,
         nextBound);
@@ -70,7 +76,13 @@ record SnapshotPage(
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Row(
-      EffectKind kind, long index, byte[] key, byte[] value, long leaseId, long ttlMillis) {}
+      EffectKind kind,
+      long index,
+      byte[] key,
+      byte[] value,
+      long leaseId,
+      long ttlMillis,
+      LockShare share) {}
 
   private static SnapshotPage encodeRows(
       long readIndex, List<Row> rows, FeedFilter filter, @Nullable SnapshotBound nextBound) {
@@ -80,9 +92,13 @@ record SnapshotPage(
       if (filter.includesKind(row.kind) && (filter.exact() || !Keys.isInternal(row.key))) {
         long token = row.kind == EffectKind.LOCK_GRANT ? row.index : 0;
         EncodedChange.writeHeader(
-            writer, row.index, 0, row.kind, row.leaseId, token, row.ttlMillis);
+            writer, row.index, 0, row.kind, row.leaseId, token, row.ttlMillis, row.share);
         writer.writeBytes(row.key);
-        writer.writeBytes(row.value);
+        if (row.kind == EffectKind.PUT) {
+          writer.writeBytes(row.value);
+        } else {
+          EncodedChange.writeShare(writer, row.share);
+        }
         rowCount++;
       }
     }

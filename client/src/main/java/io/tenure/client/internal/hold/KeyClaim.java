@@ -50,6 +50,11 @@ public final class KeyClaim {
       throw new IllegalArgumentException(
           "a claim creates its own lease and cannot use lease %d; set a ttl".formatted(lease.id()));
     }
+    if (!options.getMode().isExclusive()) {
+      throw new IllegalArgumentException(
+          "a claim is exclusive, but options has %d permits"
+              .formatted(options.getMode().permits()));
+    }
     this.engine = engine;
     this.heldLocks = heldLocks;
     this.prefix = Operations.encodeText("prefix", prefix);

@@ -11,13 +11,28 @@ import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A lease that the user created. */
 public final class LeaseHold extends LocalHold implements Lease {
   final LockNames lockNames = new LockNames();
 
+  private @Nullable Runnable lossListener;
+
   private LeaseHold(ClientEngine engine, LeaseRenewer renewer) {
     super(engine, renewer);
+  }
+
+  /** Returns the hold that owns the lease of {@code renewer}. */
+  static LeaseHold createHold(ClientEngine engine, LeaseRenewer renewer) {
+    LeaseHold lease = new LeaseHold(engine, renewer);
+    renewer.addHold(lease);
+    return lease;
+  }
+
+  /** Sets what runs on the event loop as soon as this lease is lost. */
+  void setLossListener(@Nullable Runnable listener) {
+    lossListener = listener;
   }
 
   /** Grants a lease, and releases it if {@code future} is completed otherwise in the meantime. */
@@ -51,8 +66,7 @@ public final class LeaseHold extends LocalHold implements Lease {
       LeaseRenewer renewer,
       LeaseOptions options,
       CompletableFuture<Lease> future) {
-    LeaseHold lease = new LeaseHold(engine, renewer);
-    renewer.addHold(lease);
+    LeaseHold lease = createHold(engine, renewer);
     if (engine.isClosing()) {
       future.completeExceptionally(
           new OutcomeUnknownException("the client was closed during the grant of " + lease));
@@ -83,6 +97,9 @@ public final class LeaseHold extends LocalHold implements Lease {
   void detachHold() {
     renewer.endLease();
     lockNames.completeCalls();
+    if (lossListener != null && !isReleasedBeforeLoss()) {
+      lossListener.run();
+    }
   }
 
   @Override

@@ -58,6 +58,9 @@ final class LeaseRenewer {
   /** Null until a loss callback starts. */
   private volatile @Nullable LossCallbacks lossCallbacks;
 
+  /** The renewer whose loss callbacks delay this lease's release. */
+  private volatile LeaseRenewer callbackOwner = this;
+
   private boolean renewing;
   private boolean ended;
   private @Nullable ScheduledTask renewalTimer;
@@ -116,6 +119,11 @@ final class LeaseRenewer {
     return lossCallbacks;
   }
 
+  /** Makes the loss callbacks of {@code owner} count for this lease too, as in a lock set. */
+  void shareLossCallbacks(LeaseRenewer owner) {
+    callbackOwner = owner;
+  }
+
   long getLeaseId() {
     return leaseId;
   }
@@ -149,7 +157,7 @@ final class LeaseRenewer {
 
   /** Returns whether the application may still work under a lost hold of this lease. */
   boolean isLossCallbackRunning() {
-    LossCallbacks callbacks = lossCallbacks;
+    LossCallbacks callbacks = callbackOwner.lossCallbacks;
     return callbacks != null && callbacks.isRunning();
   }
 
@@ -239,7 +247,7 @@ final class LeaseRenewer {
    * lease must have expired.
    */
   void sendRelease(Operation operation, boolean lost, Consumer<Result> callback) {
-    LossCallbacks callbacks = ended || lost ? lossCallbacks : null;
+    LossCallbacks callbacks = ended || lost ? callbackOwner.lossCallbacks : null;
     if (callbacks == null) {
       startRelease(operation, callback);
     } else {
@@ -343,7 +351,7 @@ final class LeaseRenewer {
     LocalHold owner = holds.get(0);
     endLease();
     owner.releaseOnClose();
-    LossCallbacks callbacks = lossCallbacks;
+    LossCallbacks callbacks = callbackOwner.lossCallbacks;
     if (callbacks != null) {
       CompletableFuture<Boolean> finished = new CompletableFuture<>();
       ScheduledTask timeout =

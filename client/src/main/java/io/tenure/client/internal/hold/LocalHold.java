@@ -177,7 +177,7 @@ abstract class LocalHold implements Hold, TimedHold {
   }
 
   /** Reports the loss of a hold that is not released, even if it is suspended. Thread-safe. */
-  private void forceLossReport() {
+  final void forceLossReport() {
     synchronized (monitor) {
       if (!released) {
         lost = true;
@@ -228,9 +228,17 @@ abstract class LocalHold implements Hold, TimedHold {
 
   /** Releases the hold from the event loop, with nobody waiting for the result. */
   final void releaseInBackground() {
-    if (markReleased()) {
-      sendRelease(new CompletableFuture<>());
+    var unused = releaseOnLoop();
+  }
+
+  /** Releases the hold from the event loop. The result completes with the first call's. */
+  final CompletableFuture<Void> releaseOnLoop() {
+    if (!markReleased()) {
+      return CompletableFuture.allOf();
     }
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    sendRelease(future);
+    return future;
   }
 
   /**
@@ -242,7 +250,7 @@ abstract class LocalHold implements Hold, TimedHold {
     sendRelease(new CompletableFuture<>());
   }
 
-  private CompletableFuture<Void> startRelease() {
+  final CompletableFuture<Void> startRelease() {
     CompletableFuture<Void> future = new CompletableFuture<>();
     synchronized (monitor) {
       // After a pause, the caller can see that the deadline has passed before the loss timer runs.

@@ -2,10 +2,12 @@ package io.tenure.client.internal.support;
 
 import io.tenure.client.Fence;
 import io.tenure.client.Lease;
+import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -13,7 +15,10 @@ import io.tenure.protocol.request.ReleaseSecret;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the arguments of the public API to operations. */
@@ -114,6 +119,26 @@ public final class Operations {
         options.getLeaseOptions().getTtl().toMillis(),
         options.getHolder(),
         !options.getWaitTime().isZero(),
-        secret);
+        secret,
+        toShare(options.getMode()));
+  }
+
+  public static LockShare toShare(LockMode mode) {
+    return mode.isExclusive() ? LockShare.EXCLUSIVE : new LockShare(mode.permits(), mode.weight());
+  }
+
+  /** Returns {@code mode} for each of {@code names}, in their order, and refuses a duplicate. */
+  public static Map<String, LockMode> toLockModes(Collection<String> names, LockMode mode) {
+    Map<String, LockMode> modesByName = new LinkedHashMap<>();
+    names.forEach(name -> addLockMode(modesByName, name, mode));
+    return modesByName;
+  }
+
+  public static void addLockMode(Map<String, LockMode> modesByName, String name, LockMode mode) {
+    if (modesByName.put(name, mode) != null) {
+      throw new IllegalArgumentException(
+          "the lock set names lock %s more than once"
+              .formatted(Keys.formatKey(encodeLockName(name))));
+    }
   }
 }

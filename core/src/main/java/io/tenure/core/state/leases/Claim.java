@@ -2,6 +2,7 @@ package io.tenure.core.state.leases;
 
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.Keyspace;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 
@@ -9,6 +10,7 @@ import io.tenure.protocol.log.EffectKind;
 public final class Claim extends LeaseMember<Claim> {
   public final String holder;
   public final boolean granted;
+  public final LockShare share;
 
   /**
    * The index of the record that created this claim: a grant's token (R12), or a waiter's queue
@@ -37,6 +39,9 @@ public final class Claim extends LeaseMember<Claim> {
   /** Whether a serving primary's last answer to this waiter went to an open connection. */
   public boolean pollExpected;
 
+  /** For a shared grant, a lower bound of its lease's deadline. See {@link SharedLock}. */
+  long checkMicros;
+
   private final short holderBytes;
 
   Claim(
@@ -51,6 +56,7 @@ public final class Claim extends LeaseMember<Claim> {
     this.id = change.claimId() != 0 ? change.claimId() : index;
     this.provisional = change.provisional();
     this.holder = holder;
+    this.share = change.share();
     this.holderBytes = holderBytes;
     this.granted = change.kind() == EffectKind.LOCK_GRANT;
     this.index = index;
@@ -64,13 +70,14 @@ public final class Claim extends LeaseMember<Claim> {
         granted ? index : 0,
         holder,
         kind == EffectKind.LOCK_GRANT && id != index ? id : 0,
-        kind == EffectKind.LOCK_GRANT && provisional);
+        kind == EffectKind.LOCK_GRANT && provisional,
+        share);
   }
 
   /** Returns the effect that continues this claim as a grant with {@code token}. */
   public Effect createGrant(long token, boolean provisional) {
     return new Effect.LockChange(
-        EffectKind.LOCK_GRANT, name, lease.id, token, holder, id, provisional);
+        EffectKind.LOCK_GRANT, name, lease.id, token, holder, id, provisional, share);
   }
 
   @Override
@@ -85,6 +92,6 @@ public final class Claim extends LeaseMember<Claim> {
 
   @Override
   int estimateBytes() {
-    return 200 + name.length + holderBytes;
+    return (share.isExclusive() ? 216 : 320) + name.length + holderBytes;
   }
 }

@@ -37,6 +37,10 @@ final class LazyIndex<T> {
     return sorted;
   }
 
+  int getSize() {
+    return size;
+  }
+
   /** Notes an element that the collection already contains. */
   void addElement(T element) {
     if (++size > MAX_UNSORTED_SIZE && sorted == null) {

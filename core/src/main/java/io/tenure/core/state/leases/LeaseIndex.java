@@ -4,10 +4,12 @@ import io.tenure.core.state.format.EntryMap;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.LockStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 public sealed class LeaseIndex permits LeaseTable {
   private final EntryMap<Lease> leases;
   private final DeadlineHeap leasesByDeadline = new DeadlineHeap();
+
+  /** The exclusive grants. */
   private final EntryMap<Claim> grants;
+
+  private final Map<Key, SharedLock> sharedLocks = new HashMap<>();
   private final LazyIndex<byte[]> lockNames;
   private final EntryMap<Attachment> attachments;
 
@@ -40,10 +47,7 @@ public sealed class LeaseIndex permits LeaseTable {
     leases = new EntryMap<>(hashSeed);
     grants = new EntryMap<>(hashSeed);
     attachments = new EntryMap<>(hashSeed);
-    lockNames =
-        new LazyIndex<>(
-            Arrays::compareUnsigned,
-            () -> grants.listEntries().stream().map(grant -> grant.name).toList());
+    lockNames = new LazyIndex<>(Arrays::compareUnsigned, this::listHeldLocks);
   }
 
   public @Nullable Lease findLease(long leaseId) {
@@ -66,15 +70,74 @@ public sealed class LeaseIndex permits LeaseTable {
     return lease == null || getCommittedDueMicros(lease) <= timeMicros;
   }
 
-  /** Returns the lock's current grant. */
+  /** Returns the lock's oldest live grant. */
   public @Nullable Claim findGrant(byte[] name) {
-    return LeaseMember.findMember(grants, name, computeHash(name));
+    Claim grant = LeaseMember.findMember(grants, name, computeHash(name));
+    SharedLock shared = grant == null ? findSharedLock(name) : null;
+    return shared == null ? grant : shared.findOldestGrant();
   }
 
-  /** Returns the lock's current grant if it has {@code token}. */
+  /** Returns the lock's live grant with {@code token}. */
   public @Nullable Claim findGrant(byte[] name, long token) {
-    Claim grant = findGrant(name);
-    return grant != null && grant.index == token ? grant : null;
+    Claim grant = LeaseMember.findMember(grants, name, computeHash(name));
+    if (grant != null) {
+      return grant.index == token ? grant : null;
+    }
+    SharedLock shared = findSharedLock(name);
+    return shared == null ? null : shared.findGrant(token);
+  }
+
+  /**
+   * Returns the lock's live grants in order of token. The result is valid until the next change.
+   */
+  public Collection<Claim> getGrants(byte[] name) {
+    Claim grant = LeaseMember.findMember(grants, name, computeHash(name));
+    if (grant != null) {
+      return List.of(grant);
+    }
+    SharedLock shared = findSharedLock(name);
+    return shared == null ? List.of() : shared.getGrants();
+  }
+
+  /** Returns a grant of the lock whose lease's deadline is at most {@code timeMicros}. */
+  public @Nullable Claim findDueGrant(byte[] name, long timeMicros) {
+    Claim grant = LeaseMember.findMember(grants, name, computeHash(name));
+    if (grant != null) {
+      return grant.lease.deadlineMicros <= timeMicros ? grant : null;
+    }
+    SharedLock shared = findSharedLock(name);
+    return shared == null ? null : shared.findDueGrant(timeMicros);
+  }
+
+  /** Returns the capacity of the lock's shared holders and waiters, or 0 if it has none. */
+  public int getCapacity(byte[] name) {
+    SharedLock shared = findSharedLock(name);
+    return shared == null ? 0 : shared.capacity;
+  }
+
+  /** Returns the sum of the weights of the lock's shared grants. */
+  public int getHeldWeight(byte[] name) {
+    SharedLock shared = findSharedLock(name);
+    return shared == null ? 0 : shared.getHeldWeight();
+  }
+
+  /** Returns whether the lock's live grants leave room for {@code share}. */
+  public boolean hasRoom(byte[] name, LockShare share) {
+    if (LeaseMember.findMember(grants, name, computeHash(name)) != null) {
+      return false;
+    }
+    return getHeldWeight(name) + share.weight() <= share.capacity();
+  }
+
+  /** Returns whether a new claim gets the lock at once. It never overtakes a waiter. */
+  public boolean canGrant(byte[] name, LockShare share) {
+    return findWaiters(name) == null && hasRoom(name, share);
+  }
+
+  /** Returns the lock's first waiter if the live grants leave room for it. */
+  public @Nullable Claim findGrantableWaiter(byte[] name) {
+    Claim waiter = findFirstWaiter(name);
+    return waiter != null && hasRoom(name, waiter.share) ? waiter : null;
   }
 
   public @Nullable Claim findClaim(byte[] name, long leaseId) {
@@ -83,7 +146,8 @@ public sealed class LeaseIndex permits LeaseTable {
     if (grant != null && grant.lease.id == leaseId) {
       return grant;
     }
-    Lease lease = findWaiters(name) == null ? null : findLease(leaseId);
+    Lease lease =
+        findWaiters(name) == null && findSharedLock(name) == null ? null : findLease(leaseId);
     return lease == null ? null : lease.findClaim(name, hash);
   }
 
@@ -143,7 +207,8 @@ public sealed class LeaseIndex permits LeaseTable {
                                 waiter.holder,
                                 waiter.lease.id,
                                 waiter.lease.owner,
-                                waiter.lease.address))
+                                waiter.lease.address,
+                                waiter.share))
                     .toList());
   }
 
@@ -210,7 +275,7 @@ public sealed class LeaseIndex permits LeaseTable {
   }
 
   public int getLockCount() {
-    return grants.getSize();
+    return lockNames.getSize();
   }
 
   int computeHash(long leaseId) {
@@ -230,6 +295,7 @@ public sealed class LeaseIndex permits LeaseTable {
     List<MetadataRow<?>> rows = new ArrayList<>(attachments.listEntries());
     waitersByName.values().forEach(waiters -> rows.addAll(waiters.values()));
     rows.addAll(grants.listEntries());
+    sharedLocks.values().forEach(shared -> rows.addAll(shared.getGrants()));
     rows.addAll(leases.listEntries());
     return rows;
   }
@@ -277,34 +343,60 @@ public sealed class LeaseIndex permits LeaseTable {
   }
 
   void updateLease(Lease lease, long deadlineMicros, boolean revoked) {
+    boolean lowered = deadlineMicros < lease.deadlineMicros;
     lease.deadlineMicros = deadlineMicros;
     lease.revoked = revoked;
     leasesByDeadline.moveLease(lease);
+    if (lowered) {
+      for (Claim claim : lease.listClaims()) {
+        if (claim.granted && !claim.share.isExclusive()) {
+          Objects.requireNonNull(findSharedLock(claim.name)).updateCheckTime(claim);
+        }
+      }
+    }
   }
 
   private void linkClaim(Claim claim) {
+    Claim oldestGrant = claim.granted ? findGrant(claim.name) : null;
+    if (oldestGrant != null && (claim.share.isExclusive() || oldestGrant.share.isExclusive())) {
+      throw new IllegalStateException(
+          "lock %s is granted while it is held".formatted(new Key(claim.name)));
+    }
     claim.lease.addClaim(claim);
+    if (!claim.share.isExclusive()) {
+      sharedLocks
+          .computeIfAbsent(new Key(claim.name), _ -> new SharedLock(claim.share.capacity()))
+          .addClaim(claim);
+    } else if (claim.granted) {
+      grants.addEntry(claim);
+    }
     if (!claim.granted) {
       waitersByName
           .computeIfAbsent(new Key(claim.name), _ -> new TreeMap<>())
           .put(claim.index, claim);
-    } else if (LeaseMember.findMember(grants, claim.name, claim.hash) == null) {
-      grants.addEntry(claim);
+    } else if (oldestGrant == null) {
       lockNames.addElement(claim.name);
-      if (claim.provisional) {
-        provisionalGrants.add(claim);
-      }
-    } else {
-      throw new IllegalStateException(
-          "lock %s is granted while it is held".formatted(new Key(claim.name)));
+    }
+    if (claim.provisional) {
+      provisionalGrants.add(claim);
     }
   }
 
   private void unlinkClaim(Claim claim) {
     claim.lease.removeClaim(claim);
-    if (claim.granted) {
+    if (!claim.share.isExclusive()) {
+      SharedLock shared = Objects.requireNonNull(findSharedLock(claim.name));
+      shared.removeClaim(claim);
+      if (!shared.hasClaims()) {
+        sharedLocks.remove(new Key(claim.name));
+      }
+    } else if (claim.granted) {
       grants.removeEntry(claim);
-      lockNames.removeElement(claim.name);
+    }
+    if (claim.granted) {
+      if (getHeldWeight(claim.name) == 0) {
+        lockNames.removeElement(claim.name);
+      }
       if (claim.provisional) {
         provisionalGrants.remove(claim);
       }
@@ -319,5 +411,18 @@ public sealed class LeaseIndex permits LeaseTable {
 
   private @Nullable NavigableMap<Long, Claim> findWaiters(byte[] name) {
     return waitersByName.isEmpty() ? null : waitersByName.get(new Key(name));
+  }
+
+  private @Nullable SharedLock findSharedLock(byte[] name) {
+    return sharedLocks.isEmpty() ? null : sharedLocks.get(new Key(name));
+  }
+
+  private List<byte[]> listHeldLocks() {
+    return Stream.concat(
+            grants.listEntries().stream().map(grant -> grant.name),
+            sharedLocks.entrySet().stream()
+                .filter(entry -> entry.getValue().getHeldWeight() > 0)
+                .map(entry -> entry.getKey().bytes))
+        .toList();
   }
 }

@@ -48,13 +48,13 @@ final class LeaseLifecycle {
   }
 
   /**
-   * Leaves each of the locks free or with a live holder, and with a live first waiter if it has
-   * any, as of the last clock reading.
+   * Leaves each of the locks free or with live holders, and with a live first waiter if it has any,
+   * as of the last clock reading.
    */
   void expireLocks(List<byte[]> names) {
     for (byte[] name : names) {
-      Claim grant = state.leases.findGrant(name);
-      if (grant != null && isDue(grant.lease)) {
+      for (Claim grant;
+          (grant = state.leases.findDueGrant(name, state.getTimeMicros())) != null; ) {
         expireLease(grant.lease);
       }
     }
@@ -201,12 +201,21 @@ final class LeaseLifecycle {
       return;
     }
     state.addEffect(claim.createEffect(expired ? EffectKind.LOCK_EXPIRE : EffectKind.LOCK_RELEASE));
-    Claim next = state.leases.findFirstWaiter(claim.name);
+    grantFirstWaiter(claim.name);
+  }
+
+  /**
+   * Grants the lock to its first waiter, which must be live, and returns false if the grants leave
+   * no room for it. A record has at most one grant of a lock, since its index is the token.
+   */
+  boolean grantFirstWaiter(byte[] name) {
+    Claim next = state.leases.findGrantableWaiter(name);
     if (next != null) {
       state.addEffect(next.createGrant(state.getNextIndex(), !waiterPresence.test(next)));
-      Claim grant = Objects.requireNonNull(state.leases.findGrant(claim.name));
+      Claim grant = Objects.requireNonNull(state.leases.findGrant(name, state.getNextIndex()));
       grant.unannouncedPeriod = state.leases.getServingPeriod();
       grant.lastContactNanos = next.lastContactNanos;
     }
+    return next != null;
   }
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the records that it observed (R9).
  */
 final class LeaseReader {
-  private static final int MAX_PAGE_LOCKS = 1000;
+  /** A page ends with the lock that reaches this, so that no lock's grants are divided. */
+  private static final int MAX_PAGE_GRANTS = 1000;
 
   private final SpeculativeState state;
   private final Responder responder;
@@ -49,18 +50,38 @@ final class LeaseReader {
     responder.sendObservedResult(call, observedIndex, checkToken(check, grant));
   }
 
-  void answerShowLock(ClientCall call, byte[] name) {
-    Claim grant = state.leases.findGrant(name);
+  void answerShowLock(ClientCall call, Operation.ShowLock show) {
+    Claim grant = state.leases.findGrant(show.name());
     sendPage(
         call,
-        grant == null
+        grant == null || !(show.includesShared() || grant.share.isExclusive())
             ? List.of()
-            : List.of(
-                state.leases.describeGrant(
-                    grant,
-                    missedTime.getShownTimeMicros(grant.lease),
-                    LockStatus.MAX_LISTED_WAITERS)),
+            : List.of(describeLock(grant, LockStatus.MAX_LISTED_WAITERS)),
         false);
+  }
+
+  private LockStatus describeLock(Claim oldestGrant, int maxWaiterCount) {
+    LockStatus status =
+        state.leases.describeGrant(
+            oldestGrant, missedTime.getShownTimeMicros(oldestGrant.lease), maxWaiterCount);
+    return oldestGrant.share.isExclusive()
+        ? status
+        : status.withSharedGrants(
+            state.leases.getGrants(oldestGrant.name).stream()
+                .map(this::describeSharedGrant)
+                .toList());
+  }
+
+  private LockStatus.Grant describeSharedGrant(Claim grant) {
+    Lease lease = grant.lease;
+    return new LockStatus.Grant(
+        grant.holder,
+        grant.index,
+        lease.id,
+        lease.getRemainingMillis(missedTime.getShownTimeMicros(lease)),
+        lease.owner,
+        lease.address,
+        grant.share);
   }
 
   void answerShowLease(ClientCall call, long leaseId) {
@@ -81,7 +102,7 @@ final class LeaseReader {
 
   /** Answers with a page in which no lock was due at {@code arrivalMicros}. */
   void answerListing(ClientCall call, Operation.ListLocks list, long arrivalMicros) {
-    int limit = Math.min(list.limit(), MAX_PAGE_LOCKS);
+    int grantCount = 0;
     List<LockStatus> locks = new ArrayList<>();
     for (byte[] name :
         state.leases.getLockNamesFrom(Key.getPageStart(list.prefix(), list.startAfter()).bytes)) {
@@ -92,17 +113,21 @@ final class LeaseReader {
         continue;
       }
       Claim grant = Objects.requireNonNull(state.leases.findGrant(name));
-      if (grant.lease.deadlineMicros <= arrivalMicros) {
+      if (!list.includesShared() && !grant.share.isExclusive()) {
+        continue;
+      }
+      if (state.leases.findDueGrant(name, arrivalMicros) != null) {
         sweeper.awaitExpiry(
             arrivalMicros,
             responder.createContinuation(call, () -> answerListing(call, list, arrivalMicros)));
         return;
       }
-      if (locks.size() == limit) {
+      if (locks.size() == list.limit() || grantCount >= MAX_PAGE_GRANTS) {
         sendPage(call, locks, true);
         return;
       }
-      locks.add(state.leases.describeGrant(grant, missedTime.getShownTimeMicros(grant.lease), 0));
+      locks.add(describeLock(grant, 0));
+      grantCount += state.leases.getGrants(name).size();
     }
     sendPage(call, locks, false);
   }

@@ -39,6 +39,7 @@ public final class PrimaryState {
   private final LeaseReader leaseReader;
   private final GrantPolls polls;
   private final UnclaimedGrants unclaimedGrants;
+  private final QueueAdvancer queueAdvancer;
   private final HoldAnnouncer announcer;
   private final LeaseSweeper leaseSweeper;
   private final MissedTimeSweeper missedTimeSweeper;
@@ -54,6 +55,7 @@ public final class PrimaryState {
     state = new SpeculativeState(resources, committed, log);
     lifecycle = new LeaseLifecycle(state, log);
     unclaimedGrants = new UnclaimedGrants(state, lifecycle, log, resources.loop);
+    queueAdvancer = new QueueAdvancer(state, lifecycle, resources.loop);
     announcer = new HoldAnnouncer(state, lifecycle, unclaimedGrants, log);
     responder = new Responder(log, announcer);
     admission = new WriteAdmission(resources, state, log, responder);
@@ -81,6 +83,7 @@ public final class PrimaryState {
     state.setEffectListener(this::onEffect);
     lifecycle.setWaiterPresence(polls::isWaiterPresent);
     unclaimedGrants.startWatching();
+    queueAdvancer.startAdvancing();
   }
 
   public void handleCall(ClientCall call) {
@@ -140,6 +143,7 @@ public final class PrimaryState {
     sessionSweeper.stopSweeping();
     sweeper.stopSweeping();
     unclaimedGrants.stopWatching();
+    queueAdvancer.stopAdvancing();
     loads.discardTasks();
 
     List<ClientCall> unansweredCalls = new ArrayList<>();
@@ -190,7 +194,7 @@ public final class PrimaryState {
       }
       case Operation.ShowLock show -> {
         lifecycle.expireObservedLeases(show, readKeys);
-        leaseReader.answerShowLock(call, show.name());
+        leaseReader.answerShowLock(call, show);
       }
       case Operation.ShowLease show -> {
         lifecycle.expireObservedLeases(show, readKeys);
@@ -237,6 +241,7 @@ public final class PrimaryState {
     claimQueues.onEffect(effect);
     if (effect instanceof Effect.LockChange change) {
       polls.onLockChanged(change);
+      queueAdvancer.checkQueue(change.key());
     } else if (effect instanceof Effect.LeaseChange change
         && change.kind() == EffectKind.LEASE_GRANT) {
       leaseSweeper.addDeadline(change.deadlineMicros());

@@ -4,6 +4,7 @@ import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Result;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +47,47 @@ final class Refusals {
     Claim grant = state.leases.findGrant(name);
     LockStatus status =
         grant == null ? null : state.leases.createStatus(grant, state.getTimeMicros());
-    String current = status == null ? "is free" : "is held with token " + status.token();
+    String current =
+        grant == null
+            ? "is free"
+            : "is held with token " + grant.index + describeShares(state, grant);
     return new Result.Conflict(
         ErrorCode.STALE_TOKEN,
         "token " + token + " is stale; lock " + Keys.formatKey(name) + " " + current,
         conditionIndex,
         0,
         status);
+  }
+
+  /** Returns what a message about {@code oldestGrant} adds if its lock is shared. */
+  static String describeShares(SpeculativeState state, Claim oldestGrant) {
+    byte[] name = oldestGrant.name;
+    return oldestGrant.share.isExclusive()
+        ? ""
+        : " (holders: %d, permits in use: %d of %d, waiters: %d)"
+            .formatted(
+                state.leases.getGrants(name).size(),
+                state.leases.getHeldWeight(name),
+                oldestGrant.share.capacity(),
+                state.leases.getWaiterCount(name));
+  }
+
+  static Result createCapacityMismatch(byte[] name, int capacity, int requestedCapacity) {
+    return new Result.Conflict(
+        ErrorCode.CONDITION_FAILED,
+        "lock %s is in use %s, so it cannot be acquired %s until its holders and waiters have left"
+            .formatted(
+                Keys.formatKey(name),
+                describeCapacity(capacity),
+                describeCapacity(requestedCapacity)),
+        NO_CONDITION,
+        0,
+        null);
+  }
+
+  private static String describeCapacity(int capacity) {
+    return capacity == Limits.MAX_LOCK_CAPACITY
+        ? "as a shared lock"
+        : "with %d permits".formatted(capacity);
   }
 }

@@ -115,7 +115,8 @@ final class Responder {
           page.rows().stream().mapToLong(row -> 96L + row.key().length + row.value().length).sum();
       case Result.Written written -> written.estimateReadBytes();
       case Result.Claimed claimed -> claimed.row().value().length;
-      case Result.LockPage page -> 64L * page.locks().size();
+      case Result.LockPage page ->
+          page.locks().stream().mapToLong(lock -> 64L * (1 + lock.sharedGrants().size())).sum();
       case Result.LeaseStatus lease -> 8L * (lease.keys().size() + lease.lockNames().size());
       default -> 0;
     };

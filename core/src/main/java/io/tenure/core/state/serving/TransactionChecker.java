@@ -8,6 +8,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.LockStatus;
@@ -233,9 +234,16 @@ final class TransactionChecker {
     if (grant == null) {
       return null;
     }
+    LockShare share = acquire.share();
+    int capacity = state.leases.getCapacity(name);
+    if (capacity != 0 && !share.isExclusive() && share.capacity() != capacity) {
+      return Refusals.createCapacityMismatch(name, capacity, share.capacity());
+    }
     String detail;
     if (state.leases.findClaim(name, acquire.leaseId()) != null) {
       detail = "; lease " + acquire.leaseId() + " already holds or waits for it";
+    } else if (state.leases.canGrant(name, share)) {
+      return null;
     } else if (!acquire.queue()) {
       detail = "";
     } else if (state.leases.getWaiterCount(name) >= Limits.MAX_LOCK_WAITERS) {
@@ -257,6 +265,7 @@ final class TransactionChecker {
             + holder
             + " with token "
             + status.token()
+            + Refusals.describeShares(state, grant)
             + detail,
         Refusals.NO_CONDITION,
         0,

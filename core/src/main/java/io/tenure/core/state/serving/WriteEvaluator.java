@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteEvaluator {
   /** Bounds the time for which a search by secret blocks the event loop. */
-  private static final int MAX_SEARCHED_LOCKS = 16_384;
+  private static final int MAX_SEARCHED_GRANTS = 16_384;
 
   private static final Result UNCHANGED = new Result.Written(0, 0);
 
@@ -179,20 +179,20 @@ final class WriteEvaluator {
         acquire.leaseId() != LeaseIds.NONE
             ? acquire.leaseId()
             : grantLease(acquire.periodMillis(), true, call, acquire.secret());
-    if (acquire.queue() && state.leases.findGrant(acquire.name()) != null) {
-      state.addEffect(
-          new Effect.LockChange(
-              EffectKind.WAITER_ADD, acquire.name(), leaseId, 0, acquire.holder()));
-      return new Result.Queued(leaseId, state.getNextIndex(), 0);
-    }
+    boolean queued = acquire.queue() && !state.leases.canGrant(acquire.name(), acquire.share());
     state.addEffect(
         new Effect.LockChange(
-            EffectKind.LOCK_GRANT,
+            queued ? EffectKind.WAITER_ADD : EffectKind.LOCK_GRANT,
             acquire.name(),
             leaseId,
-            state.getNextIndex(),
-            acquire.holder()));
-    return new Result.LockGranted(state.getNextIndex(), leaseId, 0);
+            queued ? 0 : state.getNextIndex(),
+            acquire.holder(),
+            /* claimId= */ 0,
+            /* provisional= */ false,
+            acquire.share()));
+    return queued
+        ? new Result.Queued(leaseId, state.getNextIndex(), 0)
+        : new Result.LockGranted(state.getNextIndex(), leaseId, 0);
   }
 
   /** Returns the id of this record's new lease, and grants it unless an earlier mutation did. */
@@ -278,9 +278,9 @@ final class WriteEvaluator {
     long secretHash = secret.computeHash(sha256);
     Claim grant =
         state.leases.getLockNamesFrom(prefix).stream()
-            .limit(secretHash == ReleaseSecret.NO_HASH ? 0 : MAX_SEARCHED_LOCKS)
             .takeWhile(name -> Keys.hasPrefix(name, 0, name.length, prefix))
-            .map(name -> Objects.requireNonNull(state.leases.findGrant(name)))
+            .flatMap(name -> state.leases.getGrants(name).stream())
+            .limit(secretHash == ReleaseSecret.NO_HASH ? 0 : MAX_SEARCHED_GRANTS)
             .filter(candidate -> candidate.lease.secretHash == secretHash)
             .findFirst()
             .orElse(null);

@@ -29,7 +29,7 @@ class ChangedRowsTest {
     byte[] name = new byte[1000];
     grantLease(1, 5);
     table.applyEffect(
-        new Effect.LockChange(EffectKind.LOCK_GRANT, name, LEASE_ID, 2, "", 0, false), 2, account);
+        new Effect.LockChange(EffectKind.LOCK_GRANT, name, LEASE_ID, 2, ""), 2, account);
     table.drainChanges(new Keyspace(0, (byte) 0), /* agesIndex= */ 0, batch);
 
     name[0] = 1; // Only an array that the batch shares with the table shows this.

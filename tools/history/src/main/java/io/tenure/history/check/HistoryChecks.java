@@ -17,6 +17,7 @@ public final class HistoryChecks {
           new WriteOrderChecker(),
           new TransactionIsolationChecker(),
           new ExclusionChecker(),
+          new CapacityChecker(),
           new TokenOrderChecker(),
           new EarlyExpiryChecker(),
           new LateExpiryChecker(),

@@ -34,6 +34,7 @@ final class IndexedHistory {
   final long readLeaseNanos;
   final Map<String, KeyHistory> keys = new LinkedHashMap<>();
   final Map<String, LockHistory> locks = new LinkedHashMap<>();
+  final Map<String, List<HistoryEvent.GrantHeld>> heldGrants = new LinkedHashMap<>();
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
   final List<HistoryEvent.ValueCondition> valueConditions = new ArrayList<>();
   final List<HistoryEvent.Increment> increments = new ArrayList<>();
@@ -194,6 +195,8 @@ final class IndexedHistory {
       case PowerOutage outage -> outages.add(outage);
       case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);
       case HistoryEvent.PrimaryLag lag -> primaryLags.add(lag);
+      case HistoryEvent.GrantHeld held ->
+          heldGrants.computeIfAbsent(held.lock(), _ -> new ArrayList<>()).add(held);
       case HistoryEvent.ClockLag lag -> clockLags.add(lag);
     }
   }

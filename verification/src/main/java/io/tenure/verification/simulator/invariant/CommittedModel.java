@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.client.Change;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
@@ -32,8 +33,8 @@ public final class CommittedModel implements ClusterObserver {
       switch (effect.kind()) {
         case PUT, DELETE, KEY_EXPIRE ->
             getChanges(decodeKey(effect)).put(record.getIndex(), effect);
-        case LOCK_GRANT -> grantsByLock.put(decodeKey(effect), (Effect.LockChange) effect);
-        case LOCK_RELEASE, LOCK_EXPIRE -> grantsByLock.remove(decodeKey(effect));
+        case LOCK_GRANT -> grantsByLock.put(formatGrantId(effect), (Effect.LockChange) effect);
+        case LOCK_RELEASE, LOCK_EXPIRE -> grantsByLock.remove(formatGrantId(effect));
         case LEASE_GRANT ->
             periodMillisByLeaseId.put(
                 effect.leaseId(), ((Effect.LeaseChange) effect).periodMillis());
@@ -85,6 +86,32 @@ public final class CommittedModel implements ClusterObserver {
   long getToken(String lock) {
     Effect.LockChange grant = grantsByLock.get(lock);
     return grant == null ? 0 : grant.token();
+  }
+
+  boolean isGrantLive(String lock, long token) {
+    return getToken(lock) == token || grantsByLock.containsKey(formatSharedGrantId(lock, token));
+  }
+
+  /** Returns the live grants with the label {@code holder}. */
+  List<Effect.LockChange> listGrants(String holder) {
+    return grantsByLock.values().stream().filter(grant -> grant.holder().equals(holder)).toList();
+  }
+
+  /** Returns the key or lock name of {@code effect}, with the token of a shared grant. */
+  static String formatGrantId(Effect effect) {
+    return effect instanceof Effect.LockChange change && !change.share().isExclusive()
+        ? formatSharedGrantId(decodeKey(effect), change.token())
+        : decodeKey(effect);
+  }
+
+  static String formatGrantId(Change change) {
+    return change.lockMode().isExclusive()
+        ? change.key()
+        : formatSharedGrantId(change.key(), change.token());
+  }
+
+  private static String formatSharedGrantId(String lock, long token) {
+    return lock + "#" + token;
   }
 
   boolean isLeaseLive(long leaseId) {

@@ -2,6 +2,7 @@ package io.tenure.verification.simulator.invariant;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
+import io.tenure.client.LockMode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
@@ -107,11 +108,17 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
   }
 
   static boolean isDeliveryOf(Change change, Effect effect) {
-    return change.kind() == toChangeKind(effect)
+    return change.kind().toExclusive() == toChangeKind(effect)
         && change.key().equals(CommittedModel.decodeKey(effect))
         && change.lease() == effect.leaseId()
         && (!(effect instanceof Effect.Put put) || Arrays.equals(change.value(), put.value()))
-        && (!(effect instanceof Effect.LockChange lock) || change.token() == lock.token());
+        && (!(effect instanceof Effect.LockChange lock) || isDeliveryOfLockChange(change, lock));
+  }
+
+  private static boolean isDeliveryOfLockChange(Change change, Effect.LockChange lock) {
+    return change.token() == lock.token()
+        && change.lockMode().equals(new LockMode(lock.share().capacity(), lock.share().weight()))
+        && (change.kind() == change.kind().toExclusive()) == lock.share().isExclusive();
   }
 
   private boolean isHistoryRetained(int partition) {

@@ -12,7 +12,7 @@ import java.util.Map;
 
 /**
  * P3 and R12: in the committed log a lock is granted only while it is free, and its token is the
- * grant's index.
+ * grant's index. {@link SharesFitCapacity} checks shared grants.
  */
 final class GrantsAreExclusive extends Invariant {
   private final Map<String, LogRecord> grantsByLock = new HashMap<>();
@@ -24,7 +24,9 @@ final class GrantsAreExclusive extends Invariant {
   @Override
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     for (Effect effect : effects) {
-      if (!(effect instanceof Effect.LockChange change) || change.token() == 0) {
+      if (!(effect instanceof Effect.LockChange change)
+          || change.token() == 0
+          || !change.share().isExclusive()) {
         continue;
       }
       String name = new String(change.key(), StandardCharsets.UTF_8);

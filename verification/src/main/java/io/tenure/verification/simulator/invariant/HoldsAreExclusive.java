@@ -4,6 +4,7 @@ import io.tenure.client.Fence;
 import io.tenure.client.Hold;
 import io.tenure.client.Lease;
 import io.tenure.client.Lock;
+import io.tenure.client.LockSet;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.SimulatedClient;
@@ -41,7 +42,23 @@ public final class HoldsAreExclusive extends Invariant {
             client,
             lock,
             "lock " + lock.name() + " with token " + lock.fencingToken(),
-            () -> model.getToken(lock.name()) == lock.fencingToken()));
+            () -> model.isGrantLive(lock.name(), lock.fencingToken())));
+  }
+
+  /** A caller believes in a set only while every one of its grants is live. */
+  public void trackLockSet(SimulatedClient client, LockSet locks) {
+    String caller = "caller %d in %s".formatted(callersByGrant.size(), client);
+    locks
+        .grants()
+        .forEach(grant -> trackGrant(caller, new Fence(grant.name(), grant.fencingToken())));
+    trackHold(
+        new TrackedHold(
+            client,
+            locks,
+            locks.grants().toString(),
+            () ->
+                locks.grants().stream()
+                    .allMatch(grant -> model.isGrantLive(grant.name(), grant.fencingToken()))));
   }
 
   /** Notes that {@code caller} was told that {@code grant} is its own. */

@@ -27,6 +27,7 @@ public abstract class Invariant implements ClusterObserver {
         new CommitsAreDurable(cluster),
         new RequestsTakeEffectOnce(cluster),
         new GrantsAreExclusive(cluster),
+        new SharesFitCapacity(cluster),
         new LeasesExpireOnTime(cluster),
         new AgesAreLowerBounds(cluster),
         new DeadlinesFollowAges(cluster),

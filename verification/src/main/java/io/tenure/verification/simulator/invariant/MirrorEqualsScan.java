@@ -62,7 +62,11 @@ public final class MirrorEqualsScan extends Invariant {
   public void applyChange(Change change) {
     SnapshotReproducesState.checkCommitted(this, change);
     RowChange applied =
-        toRowChange(change.partition(), change.index(), change.kind(), change.key());
+        toRowChange(
+            change.partition(),
+            change.index(),
+            change.kind().toExclusive(),
+            CommittedModel.formatGrantId(change));
     if (applied == null) {
       return;
     }
@@ -114,7 +118,7 @@ public final class MirrorEqualsScan extends Invariant {
                 partition,
                 record.getIndex(),
                 FeedMatchesLog.toChangeKind(effect),
-                CommittedModel.decodeKey(effect));
+                CommittedModel.formatGrantId(effect));
         if (change == null || !change.row.name.startsWith(options.getPrefix())) {
           continue;
         }

@@ -64,7 +64,7 @@ public final class WatchMatchesLog extends Invariant implements FeedCheck {
   @Override
   public void checkChange(Change change) {
     updateHistory();
-    Name name = new Name(change.key(), isLockKind(change.kind()));
+    Name name = new Name(CommittedModel.formatGrantId(change), isLockKind(change.kind()));
     List<Entry> entries = history.entriesByName.getOrDefault(name, List.of());
     Integer passedCount = passedCounts.get(name);
     int offset = passedCount == null ? 0 : passedCount;
@@ -151,7 +151,9 @@ public final class WatchMatchesLog extends Invariant implements FeedCheck {
                 : text.equals(options.getName()))) {
           history
               .entriesByName
-              .computeIfAbsent(new Name(text, isLockKind(kind)), _ -> new ArrayList<>())
+              .computeIfAbsent(
+                  new Name(CommittedModel.formatGrantId(effect), isLockKind(kind)),
+                  _ -> new ArrayList<>())
               .add(new Entry(record.getIndex(), effect));
         }
       }

@@ -21,5 +21,7 @@ public enum Activity {
   /** Closing a client that has holds and calls in flight. */
   CLIENT_CLOSES,
   /** Client clocks whose rate changes by up to 10%. */
-  CLOCK_SLEWS
+  CLOCK_SLEWS,
+  /** Shared locks, permits and lock sets. */
+  SHARED_LOCKS
 }

@@ -116,11 +116,13 @@ final class FeedActor extends Actor {
   }
 
   private CompletableFuture<?> openNewWatch() {
-    KeyNamespace namespace = context.drawNamespace();
+    KeyNamespace namespace = context.drawObservedNamespace();
     WatchOptions options =
         switch (choices.drawInt(0, 3)) {
           case 0 -> WatchOptions.key(namespace.drawKey());
-          case 1 -> WatchOptions.lock(context.guarded.drawLock());
+          case 1 ->
+              WatchOptions.lock(
+                  (namespace.equals(context.shared) ? namespace : context.guarded).drawLock());
           case 2 -> WatchOptions.keyAndLock(namespace.drawKey());
           default ->
               WatchOptions.prefix(

@@ -23,7 +23,7 @@ final class MirrorActor extends Actor {
     private @Nullable String savedCursor;
 
     private Output(WorkloadContext context) {
-      start = FeedOptions.fromSnapshot().prefix(context.drawNamespace().getPrefix());
+      start = FeedOptions.fromSnapshot().prefix(context.drawObservedNamespace().getPrefix());
       mirror =
           new MirrorEqualsScan(
               context.cluster,

@@ -146,6 +146,10 @@ final class WorkloadClient {
     if (context.isEnabled(Activity.READING_TRANSACTIONS)) {
       writers.add(new ReadingTransactionActor(context, host));
     }
+    if (context.isEnabled(Activity.SHARED_LOCKS)) {
+      writers.add(new SharedLockActor(context, host));
+      writers.add(new SharedLockActor(context, host));
+    }
     if (context.isEnabled(Activity.PIPELINES)) {
       writers.add(new PipelineActor(context, host));
     }

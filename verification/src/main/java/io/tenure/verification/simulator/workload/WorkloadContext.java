@@ -10,6 +10,7 @@ import io.tenure.verification.simulator.invariant.CommittedModel;
 import io.tenure.verification.simulator.invariant.CountersAreExact;
 import io.tenure.verification.simulator.invariant.HoldersAreToldFirst;
 import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
+import io.tenure.verification.simulator.invariant.LockSetsAreWhole;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
 import io.tenure.verification.simulator.invariant.TransactionsReadOneState;
 import io.tenure.verification.simulator.invariant.UpdatesAreNotLost;
@@ -33,6 +34,7 @@ final class WorkloadContext {
   final UpdatesAreNotLost updates;
   final ClaimsMatchLog claims;
   final CountersAreExact counters;
+  final LockSetsAreWhole sets;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
   final HistoryRecorder recorder;
   final OutageRecorder outages;
@@ -46,12 +48,16 @@ final class WorkloadContext {
   /** Each lock guards one key, in the next partition. */
   final KeyNamespace guarded;
 
+  /** Has shared locks, permits and lock sets, and no key. */
+  final KeyNamespace shared;
+
   boolean stopping;
 
   /** The true time before which no writer starts a step. */
   long idleEndNanos;
 
   int lastHistoryId;
+  int lastHolderId;
 
   ConsumerActor.@Nullable Group consumerGroup;
 
@@ -69,6 +75,9 @@ final class WorkloadContext {
     updates = cluster.getMonitor().addObserver(new UpdatesAreNotLost(cluster, model));
     claims = cluster.getMonitor().addObserver(new ClaimsMatchLog(cluster, model));
     counters = cluster.getMonitor().addObserver(new CountersAreExact(cluster));
+    sets = new LockSetsAreWhole(cluster, model);
+    shared =
+        new KeyNamespace(cluster, choices, "shared/", 1, isEnabled(Activity.SHARED_LOCKS) ? 5 : 0);
     guarded = new KeyNamespace(cluster, choices, "guarded/", 1, 1);
     plain = new KeyNamespace(cluster, choices, "plain/", spec.keyCount(), spec.lockCount());
     mixed = new KeyNamespace(cluster, choices, "mixed/", spec.keyCount(), spec.lockCount());
@@ -89,6 +98,11 @@ final class WorkloadContext {
 
   KeyNamespace drawNamespace() {
     return choices.drawBoolean(0.6) ? plain : mixed;
+  }
+
+  /** Returns a namespace for a watch or a mirror. */
+  KeyNamespace drawObservedNamespace() {
+    return isEnabled(Activity.SHARED_LOCKS) && choices.drawBoolean(0.5) ? shared : drawNamespace();
   }
 
   byte[] createValue() {

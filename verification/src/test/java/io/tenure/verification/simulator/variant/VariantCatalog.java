@@ -17,6 +17,7 @@ final class VariantCatalog {
             CommitVariants.listVariants(),
             FeedVariants.listVariants(),
             HoldVariants.listVariants(),
+            SharedLockVariants.listVariants(),
             GatewayVariants.listVariants(),
             JoinVariants.listVariants(),
             ServerClockVariants.listVariants(),
