@@ -23,12 +23,17 @@ import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
+import io.tenure.client.Hold;
+import io.tenure.client.LockMode;
+import io.tenure.client.LockSet;
 
 // Runs the conformance suite's commands, one JSON object per line, on the Java client.
 
 final HexFormat hex = HexFormat.of();
 TenureClient client;
 Lock lock;
+LockSet lockSet;
+Hold hold;
 CountDownLatch lost;
 Supplier<Object> batchReader;
 
@@ -139,6 +144,15 @@ Object runCommand(JsonNode command) throws Exception {
       trackLock(client.acquireLock(key, createLockOptions(command)));
       return lock.fencingToken();
     }
+    case "acquire_all" -> {
+      List<String> names = command.path("keys").valueStream().map(JsonNode::asText).toList();
+      lockSet = client.acquireAll(names, createLockOptions(command));
+      trackHold(lockSet);
+      return names.stream().collect(Collectors.toMap(name -> name, lockSet::fencingToken));
+    }
+    case "put_under_set" -> {
+      return client.transaction().fencedBy(lockSet).put(key, value).commit();
+    }
     case "claim" -> {
       Optional<ClaimedKey> job = client.claimNext(key, createLockOptions(command));
       job.map(ClaimedKey::lock).ifPresent(this::trackLock);
@@ -156,12 +170,12 @@ Object runCommand(JsonNode command) throws Exception {
           .commitWithResult()
           .counters();
     }
-    case "release" -> lock.release();
+    case "release" -> hold.release();
     case "is_held" -> {
-      return lock.isHeld();
+      return hold.isHeld();
     }
     case "get_time_left" -> {
-      return lock.timeLeft().toNanos() / 1e9;
+      return hold.timeLeft().toNanos() / 1e9;
     }
     case "wait_for_loss" -> {
       return lost.await(getDuration(command, "wait", 0).toNanos(), TimeUnit.NANOSECONDS);
@@ -204,12 +218,21 @@ List<String> encodeValues(List<Change> changes) {
 
 void trackLock(Lock newLock) {
   lock = newLock;
+  trackHold(newLock);
+}
+
+void trackHold(Hold newHold) {
+  hold = newHold;
   lost = new CountDownLatch(1);
-  lock.onLost(lost::countDown);
+  hold.onLost(lost::countDown);
 }
 
 LockOptions createLockOptions(JsonNode command) {
-  return LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
+  LockOptions options = LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
+  if (command.has("permits")) {
+    return options.mode(LockMode.ofPermits(command.path("permits").asInt(), command.path("weight").asInt(1)));
+  }
+  return command.path("shared").asBoolean() ? options.shared() : options;
 }
 
 FeedOptions createFeedOptions(JsonNode command) {

@@ -23,6 +23,7 @@ class Adapter:
         fence = self.lock if command.get("fenced") else None
         lock_options = {name: command[name] for name in ("ttl", "wait") if name in command}
         bounds = {name: command[name] for name in ("min", "max") if name in command}
+        mode = {name: command[name] for name in ("shared", "permits", "weight") if name in command}
         feed_options = {
             "start": command.get("start", "latest"),
             "prefix": key,
@@ -59,8 +60,15 @@ class Adapter:
                 return self.client.delete_prefix(key)
             case "acquire":
                 self.lost = threading.Event()
-                self.lock = self.client.acquire_lock(key, on_lost=self.lost.set, **lock_options)
+                self.lock = self.client.acquire_lock(key, on_lost=self.lost.set, **lock_options, **mode)
                 return self.lock.token
+            case "acquire_all":
+                self.lost = threading.Event()
+                names = dict.fromkeys(command["keys"], tenure.LockMode(**mode)) if mode else command["keys"]
+                self.lock = self.client.acquire_all(names, on_lost=self.lost.set, **lock_options)
+                return self.lock.tokens
+            case "put_under_set":
+                return self.client.begin_transaction().if_held(self.lock).put(key, value).commit().version
             case "claim":
                 self.lost = threading.Event()
                 if job := self.client.claim_next(key, on_lost=self.lost.set, **lock_options):

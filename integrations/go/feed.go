@@ -29,6 +29,8 @@ type Change struct {
 	Principal string
 	Expiry    bool
 	Snapshot  bool
+	Permits   int // Of a shared kind, like Weight.
+	Weight    int
 }
 
 // Batch has changes, possibly none, and the cursor after them. A named consumer's cursor is empty.

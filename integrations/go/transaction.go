@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"slices"
 	"unicode/utf8"
 )
@@ -13,7 +14,7 @@ import (
 type Transaction struct {
 	client                 *Client
 	conditions, operations []fields
-	fences, releasedLocks  []*Lock
+	fences, releasedLocks  []*hold
 	err                    error
 }
 
@@ -59,8 +60,17 @@ func (t *Transaction) IfValue(key string, value []byte) *Transaction {
 
 // IfHeld requires the token of lock to be current.
 func (t *Transaction) IfHeld(lock *Lock) *Transaction {
-	t.fences = append(t.fences, lock)
+	t.fences = append(t.fences, &lock.hold)
 	t.conditions = append(t.conditions, fields{"lock": lock.Name, "token": lock.Token})
+	return t
+}
+
+// IfAllHeld requires every grant of set to be live.
+func (t *Transaction) IfAllHeld(set *LockSet) *Transaction {
+	t.fences = append(t.fences, &set.hold)
+	for _, name := range slices.Sorted(maps.Keys(set.Tokens)) {
+		t.conditions = append(t.conditions, fields{"lock": name, "token": set.Tokens[name]})
+	}
 	return t
 }
 
@@ -86,7 +96,7 @@ func (t *Transaction) Increment(key string, delta int64, options ...WriteOption)
 
 // Release requires lock to be held, and releases it. Commit stops its renewal, whatever the result.
 func (t *Transaction) Release(lock *Lock) *Transaction {
-	t.releasedLocks = append(t.releasedLocks, lock)
+	t.releasedLocks = append(t.releasedLocks, &lock.hold)
 	return t.addOperation(lock.Name, fields{"release": lock.Name, "token": lock.Token})
 }
 

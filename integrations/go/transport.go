@@ -126,8 +126,9 @@ func buildPath(collection, name string) string {
 type request struct {
 	method, target       string
 	body                 []byte
-	repeatable           bool // It needs no idempotency key.
-	sendOnce             bool // Servers cannot deduplicate it, so an attempt that may still take effect is the last.
+	repeatable           bool   // It needs no idempotency key.
+	sendOnce             bool   // Servers cannot deduplicate it, so an attempt that may still take effect is the last.
+	releaseSecret        string // It replaces the client's.
 	wait, attemptTimeout time.Duration
 	uploadTime           time.Duration
 	idempotencyKey       string
@@ -140,7 +141,10 @@ func (c *Client) call(ctx context.Context, r request, result any) error {
 		r.idempotencyKey = rand.Text()
 		r.firstAttemptMillis = time.Now().UnixMilli() + c.clockOffsetMillis.Load()
 	}
-	timeout := min(c.timeout+r.wait, retryWindow)
+	timeout := c.timeout + r.wait
+	if !r.sendOnce {
+		timeout = min(timeout, retryWindow)
+	}
 	deadline := readClock() + timeout
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -229,6 +233,9 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 		return nil, wrapError("invalid_argument", err)
 	}
 	httpRequest.Header = c.header.Clone()
+	if r.releaseSecret != "" {
+		httpRequest.Header.Set("Tenure-Release-Secret", r.releaseSecret)
+	}
 	if r.idempotencyKey != "" {
 		httpRequest.Header.Set("Idempotency-Key", r.idempotencyKey)
 		httpRequest.Header.Set("Tenure-First-Attempt-Ms", fmt.Sprint(r.firstAttemptMillis))

@@ -6,13 +6,15 @@ import ssl
 import threading
 import weakref
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Self, TypeVar, cast
 
 from ._clock import read_clock
-from ._lock import Lock
+from ._lock import Hold, Lock, LockMode, LockSet
+from ._lock_set import request_lock_set
 from ._model import (
     Batch,
     Entry,
@@ -50,18 +52,18 @@ class Job(Entry):
     lock: Lock
 
 
-class LockSet:
-    """The locks that one client has acquired in one process."""
+class HoldRegistry:
+    """The locks and lock sets that one client has acquired in one process."""
 
     def __init__(self) -> None:
         self._mutex = threading.RLock()  # A signal handler may close the client.
-        self._locks: weakref.WeakSet[Lock] = weakref.WeakSet()
+        self._locks: weakref.WeakSet[Hold] = weakref.WeakSet()
 
-    def add_lock(self, lock: Lock) -> None:
+    def add_lock(self, lock: Hold) -> None:
         with self._mutex:
             self._locks.add(lock)
 
-    def list_locks(self) -> list[Lock]:
+    def list_locks(self) -> list[Hold]:
         with self._mutex:
             return list(self._locks)
 
@@ -83,7 +85,7 @@ class Client:
         urls = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._transport = Transport(urls, access_token, ssl_context, timeout)
         self._timeout = timeout
-        self._locks = ProcessLocal(LockSet(), LockSet)
+        self._locks = ProcessLocal(HoldRegistry(), HoldRegistry)
 
     def __enter__(self) -> Self:
         return self
@@ -197,10 +199,35 @@ class Client:
         wait: float = 0,
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
+        shared: bool = False,
+        permits: int | None = None,
+        weight: int | None = None,
     ) -> Lock:
-        """Raises `lock_held` after `wait`. `on_lost` runs on a background thread when `Lock.lost` is set."""
-        path = build_path("locks", name)
-        return self._request_grant(path, {"holder": holder}, ttl, wait, on_lost, lambda lock, _: lock)
+        """Raises `lock_held` after `wait`. `on_lost` runs on a background thread when `Lock.lost` is set.
+
+        The grant is exclusive unless it is `shared`, or takes `weight` (by default 1) of `permits`.
+        """
+        parameters = {"holder": holder} | LockMode(shared, permits, weight)._encode()
+        return self._request_grant(build_path("locks", name), parameters, ttl, wait, on_lost, lambda lock, _: lock)
+
+    def acquire_all(
+        self,
+        names: Iterable[str] | Mapping[str, LockMode],
+        *,
+        ttl: float = 10,
+        wait: float = 0,
+        holder: str | None = None,
+        on_lost: Callable[[], object] | None = None,
+    ) -> LockSet:
+        """Acquires all locks or none, without deadlock. They are exclusive unless `names` maps each to its mode."""
+        if isinstance(names, str):
+            raise TypeError(f"names must be a collection of lock names, but is the string {names!r}")
+        modes = names.items() if isinstance(names, Mapping) else [(name, LockMode()) for name in names]
+        locks = [{"lock": name} | mode._encode() for name, mode in modes]
+        lock_set = request_lock_set(
+            self._transport, locks, ttl=ttl, wait=wait, timeout=self._timeout, holder=holder, on_lost=on_lost
+        )
+        return self._start_hold(lock_set, lambda: lock_set)
 
     def claim_next(
         self,
@@ -328,16 +355,19 @@ class Client:
                         error = TenureError("lock_held", f"the lock was not granted in time: {error.message}")
                     raise (create_unknown_outcome(error) if possibly_granted else error) from None
             else:
-                try:
-                    self._locks.get().add_lock(lock)
-                    if self._transport.is_closed():
-                        raise create_unknown_outcome(TenureError("closed", "the client was closed before the grant"))
-                    lock._start_threads()
-                    return create_result(lock, grant)
-                except BaseException:
-                    # A signal handler can raise here. The caller gets no lock, so the grant must expire.
-                    lock._stop_renewal(lost=False)
-                    raise
+                return self._start_hold(lock, partial(create_result, lock, grant))
+
+    def _start_hold(self, hold: Hold, create_result: Callable[[], T]) -> T:
+        try:
+            self._locks.get().add_lock(hold)
+            if self._transport.is_closed():
+                raise create_unknown_outcome(TenureError("closed", "the client was closed before the grant"))
+            hold._start_threads()
+            return create_result()
+        except BaseException:
+            # A signal handler can raise here. The caller gets no lock, so the grant must expire.
+            hold._stop_renewal(lost=False)
+            raise
 
 
 def decode_job(lock: Lock, grant: Json) -> Job:

@@ -1,11 +1,13 @@
-"""A held lock: its renewal and the holder's deadline."""
+"""A held lock or lock set: its renewal and the holder's deadline."""
 
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Self
 
 from ._clock import MAX_WAIT_SECONDS, read_clock
-from ._model import Json, TenureError
+from ._model import Json, TenureError, omit_none
 from ._process import ProcessLocal
 from ._transport import ATTEMPT_TIMEOUT, Transport, add_query, build_path
 
@@ -32,8 +34,8 @@ class HoldState:
             self.lost.set()
 
 
-class Lock:
-    """A grant that is renewed in the background. Leaving its `with` block releases it.
+class Hold(ABC):
+    """A lock or a lock set that is renewed in the background. Leaving its `with` block releases it.
 
     It belongs to the process that acquired it. In a forked child it is lost, and `on_lost` does not run.
     """
@@ -45,10 +47,12 @@ class Lock:
         first_send_time: float,
         ttl: float,
         on_lost: Callable[[], object] | None,
+        *,
+        description: str,
+        renewal_path: str,
     ) -> None:
-        self.name: str = grant["lock"]
-        self.token: int = grant["token"]
-        self.lease: str = grant["lease"]
+        self._description = description
+        self._renewal_path = renewal_path
         self._transport = transport
         self._ttl = ttl
         self._on_lost = on_lost
@@ -56,7 +60,7 @@ class Lock:
         self._released = False
         self._deadline = compute_deadline(first_send_time, grant)
         if grant["valid_for_ms"] == 0:
-            raise TenureError("stale_token", f"the grant of lock {self.name!r} ended before its response")
+            raise TenureError("stale_token", f"the grant of {description} ended before its response")
         # A wait or a retry can consume the period before the holder has started.
         while self._deadline - read_clock() < ttl / 2:
             self._deadline = self._renew_lease(None)
@@ -105,16 +109,21 @@ class Lock:
         if self._released or self.lost.is_set():
             return
         try:
-            self._transport.call("DELETE", add_query(build_path("locks", self.name), {"token": self.token}))
+            self._send_release()
         except TenureError as error:
             if error.code != "stale_token":
                 raise
         self._released = True
 
-    def _build_fence(self) -> Json:
+    @abstractmethod
+    def _send_release(self) -> None: ...
+
+    @abstractmethod
+    def _build_fences(self) -> list[Json]: ...
+
+    def _check_held(self) -> None:
         if not self.is_held():
-            raise TenureError("stale_token", f"lock {self.name!r} with token {self.token} is no longer held")
-        return {"lock": self.name, "token": self.token}
+            raise TenureError("stale_token", f"{self._description} is no longer held")
 
     def _stop_renewal(self, *, lost: bool) -> None:
         state = self._state.get()
@@ -155,7 +164,7 @@ class Lock:
         first_send_time = read_clock()
         response = self._transport.call(
             "POST",
-            f"/v1/leases/{self.lease}/renew",
+            self._renewal_path,
             {},
             repeatable=True,
             timeout=timeout,
@@ -182,3 +191,75 @@ class Lock:
     def _enforce_deadline(self) -> None:
         while (time_left := self.get_time_left()) > 0:
             self._state.get().stopped.wait(min(time_left, MAX_WAIT_SECONDS))
+
+
+class Lock(Hold):
+    """One grant of a lock."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        grant: Json,
+        first_send_time: float,
+        ttl: float,
+        on_lost: Callable[[], object] | None,
+    ) -> None:
+        self.name: str = grant["lock"]
+        self.token: int = grant["token"]
+        self.lease: str = grant["lease"]
+        description = f"lock {self.name!r} with token {self.token}"
+        renewal_path = f"/v1/leases/{self.lease}/renew"
+        super().__init__(
+            transport, grant, first_send_time, ttl, on_lost, description=description, renewal_path=renewal_path
+        )
+
+    def _send_release(self) -> None:
+        self._transport.call("DELETE", add_query(build_path("locks", self.name), {"token": self.token}))
+
+    def _build_fence(self) -> Json:
+        self._check_held()
+        return {"lock": self.name, "token": self.token}
+
+    def _build_fences(self) -> list[Json]:
+        return [self._build_fence()]
+
+
+@dataclass(frozen=True)
+class LockMode:
+    """How much of a lock a grant takes: a shared hold, or `weight` of `permits`. The default is exclusive."""
+
+    shared: bool = False
+    permits: int | None = None
+    weight: int | None = None
+
+    def _encode(self) -> Json:
+        return omit_none({"shared": self.shared or None, "permits": self.permits, "weight": self.weight})
+
+
+class LockSet(Hold):
+    """The grants of several locks as one hold. `tokens` has the token of each, in the order of the request."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        grant: Json,
+        first_send_time: float,
+        ttl: float,
+        on_lost: Callable[[], object] | None,
+        release_secret: str,
+    ) -> None:
+        self.tokens: dict[str, int] = {lock["lock"]: lock["token"] for lock in grant["locks"]}
+        self._path = build_path("lock-sets", grant["set"])
+        self._release_secret = release_secret
+        description = f"the set of {len(self.tokens)} locks with {next(iter(self.tokens))!r}"
+        renewal_path = f"{self._path}/renew"
+        super().__init__(
+            transport, grant, first_send_time, ttl, on_lost, description=description, renewal_path=renewal_path
+        )
+
+    def _send_release(self) -> None:
+        self._transport.call("DELETE", self._path, repeatable=True, release_secret=self._release_secret)
+
+    def _build_fences(self) -> list[Json]:
+        self._check_held()
+        return [{"lock": name, "token": token} for name, token in self.tokens.items()]

@@ -68,6 +68,8 @@ class Change:
     principal: str | None = None
     expiry: bool = False
     snapshot: bool = False
+    permits: int | None = None
+    weight: int | None = None
 
 
 @dataclass(frozen=True)

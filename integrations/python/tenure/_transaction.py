@@ -3,7 +3,7 @@
 import base64
 from typing import Self
 
-from ._lock import Lock
+from ._lock import Hold, Lock
 from ._model import Commit, Json, decode_entry, encode_value, omit_none, to_milliseconds
 from ._transport import Transport
 
@@ -15,7 +15,7 @@ class Transaction:
         self._transport = transport
         self._conditions: list[Json] = []
         self._operations: list[Json] = []
-        self._fences: list[Lock] = []
+        self._fences: list[Hold] = []
         self._released_locks: list[Lock] = []
 
     def if_version(self, key: str, version: int) -> Self:
@@ -28,8 +28,8 @@ class Transaction:
         self._conditions.append({"key": key, "value_base64": encode_base64(value)})
         return self
 
-    def if_held(self, lock: Lock) -> Self:
-        """Requires the token of `lock` to be current."""
+    def if_held(self, lock: Hold) -> Self:
+        """Requires the grant of a lock, or every grant of a lock set, to be live."""
         self._fences.append(lock)
         return self
 
@@ -58,7 +58,7 @@ class Transaction:
         return self
 
     def commit(self) -> Commit:
-        conditions = self._conditions + [lock._build_fence() for lock in self._fences]
+        conditions = self._conditions + [fence for hold in self._fences for fence in hold._build_fences()]
         releases = [{"release": lock.name, "token": lock._build_fence()["token"]} for lock in self._released_locks]
         for lock in self._released_locks:
             lock._stop_renewal(lost=False)

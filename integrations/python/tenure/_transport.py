@@ -1,6 +1,7 @@
 """Connection pooling, idempotent retries, endpoint failover and event streams."""
 
 import json
+import math
 import os
 import random
 import secrets
@@ -180,6 +181,8 @@ class Transport:
         *,
         repeatable: bool = False,
         send_once: bool = False,
+        cancelable: bool = False,
+        release_secret: str | None = None,
         wait: float = 0,
         timeout: float | None = None,
         attempt_timeout: float = ATTEMPT_TIMEOUT,
@@ -187,12 +190,14 @@ class Transport:
         """Retries a request until `timeout` plus `wait`, under one idempotency key unless it is `repeatable`.
 
         With `send_once`, servers cannot deduplicate it, so an attempt that may still take effect is the last.
+        If it is also `cancelable`, the caller recovers from an unknown outcome, so that need not be avoided.
         """
-        headers = self._headers | {"Tenure-Release-Secret": self._session.get().release_secret}
+        headers = self._headers | {"Tenure-Release-Secret": release_secret or self._session.get().release_secret}
+        avoids_ambiguity = send_once and not cancelable
         if not repeatable and not send_once:
             headers["Idempotency-Key"] = secrets.token_hex(16)
             headers[FIRST_ATTEMPT_HEADER] = str(read_wall_milliseconds() + self._server_clock_offset_ms)
-        deadline = read_clock() + min((timeout or self._timeout) + wait, RETRY_WINDOW)
+        deadline = read_clock() + min((timeout or self._timeout) + wait, math.inf if cancelable else RETRY_WINDOW)
         content = encode_body(body)
         ambiguous = False
         failure_count = 0
@@ -200,7 +205,7 @@ class Transport:
         index = self._endpoint_index
         while (time_left := deadline - read_clock()) > 0:
             # A request on an idle connection that the server has closed would have an unknown outcome.
-            connection = self._take_connection(index, reuse=not send_once)
+            connection = self._take_connection(index, reuse=not avoids_ambiguity)
             connected = answered = False
             try:
                 self._connect(index, connection, min(time_left, attempt_timeout))
@@ -209,7 +214,7 @@ class Transport:
                     raise TimeoutError("the timeout expired while connecting")
                 connected = True
                 upload_time = len(content or b"") / MIN_UPLOAD_BYTES_PER_SECOND if failure_count else 0
-                response_timeout = time_left if send_once else attempt_timeout + wait + upload_time
+                response_timeout = time_left if avoids_ambiguity else attempt_timeout + wait + upload_time
                 connection.sock.settimeout(min(time_left, response_timeout))
                 with self._send_request(connection, method, target, content, headers) as response:
                     fields = read_json(response)

@@ -20,21 +20,30 @@ type command struct {
 	Operation, Key, Value, Cursor, Start, Consumer, Token string
 	CAFile                                                string `json:"ca_file"`
 	EndBefore                                             string `json:"end_before"`
-	Limit                                                 int
-	Endpoints                                             []string
+	Limit, Permits, Weight                                int
+	Endpoints, Keys                                       []string
 	Timeout, TTL, Wait                                    float64
 	Version                                               *int64
 	Min, Max                                              *int64
-	Keys                                                  []string
 	Expected                                              string
-	Fenced, Finite, Reverse                               bool
+	Fenced, Finite, Reverse, Shared                       bool
 }
 
 type object = map[string]any
 
+// hold is a lock or a lock set.
+type hold interface {
+	Context() context.Context
+	IsHeld() bool
+	TimeLeft() time.Duration
+	Release(context.Context) error
+}
+
 type adapter struct {
 	client    *tenure.Client
 	lock      *tenure.Lock
+	set       *tenure.LockSet
+	hold      hold
 	readBatch func() (tenure.Batch, error, bool)
 }
 
@@ -74,6 +83,7 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		options = append(options, tenure.AtMost(*c.Max))
 	}
 	lockOptions := tenure.LockOptions{TTL: toDuration(c.TTL), Wait: toDuration(c.Wait)}
+	lockOptions.Mode = tenure.LockMode{Shared: c.Shared, Permits: c.Permits, Weight: c.Weight}
 	feedOptions := tenure.FeedOptions{Start: c.Start, Cursor: c.Cursor, Prefix: c.Key, UntilCaughtUp: c.Finite}
 	switch c.Operation {
 	case "connect":
@@ -128,31 +138,40 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		return a.client.DeletePrefix(ctx, c.Key)
 	case "acquire":
 		if a.lock, err = a.client.AcquireLock(ctx, c.Key, lockOptions); err == nil {
+			a.hold = a.lock
 			return a.lock.Token, nil
 		}
+	case "acquire_all":
+		if a.set, err = a.client.AcquireAll(ctx, c.Keys, lockOptions); err == nil {
+			a.hold = a.set
+			return a.set.Tokens, nil
+		}
+	case "put_under_set":
+		commit, err := a.client.BeginTransaction().IfAllHeld(a.set).Put(c.Key, value).Commit(ctx)
+		return commit.Version, err
 	case "claim":
 		job, err := a.client.ClaimNext(ctx, c.Key, lockOptions)
 		if job == nil {
 			return nil, err
 		}
-		a.lock = job.Lock
+		a.lock, a.hold = job.Lock, job.Lock
 		return encodeEntry(job.Entry), nil
 	case "finish":
 		commit, err := a.client.BeginTransaction().IfVersion(a.lock.Name, *c.Version).IfHeld(a.lock).Delete(a.lock.Name).
 			Put(c.Key+"result", value).Increment(c.Key+"count", 1).Release(a.lock).Commit(a.lock.Context())
 		return commit.Counters, err
 	case "release":
-		err = a.lock.Release(a.lock.Context())
+		err = a.hold.Release(a.hold.Context())
 	case "is_held":
-		return a.lock.IsHeld(), nil
+		return a.hold.IsHeld(), nil
 	case "get_time_left":
-		return a.lock.TimeLeft().Seconds(), nil
+		return a.hold.TimeLeft().Seconds(), nil
 	case "wait_for_loss":
 		select {
-		case <-a.lock.Context().Done():
+		case <-a.hold.Context().Done():
 		case <-time.After(toDuration(c.Wait)):
 		}
-		cause := context.Cause(a.lock.Context())
+		cause := context.Cause(a.hold.Context())
 		return cause != nil && cause != tenure.ErrReleased, nil
 	case "watch":
 		a.readBatch, _ = iter.Pull2(a.client.Watch(ctx, tenure.WatchOptions{Key: c.Key, Cursor: c.Cursor}))

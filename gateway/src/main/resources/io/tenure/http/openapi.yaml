@@ -185,6 +185,9 @@ paths:
                 holder: {type: string, maxLength: 256, description: A label for operators.}
                 keep_queued: {type: boolean, default: false, description: 'After wait_ms, stay in the queue, and get lock_held with a wait_id.'}
                 wait_id: {type: string, description: Continues that wait. Needs an Idempotency-Key.}
+                shared: {$ref: '#/components/schemas/Shared'}
+                permits: {$ref: '#/components/schemas/Permits'}
+                weight: {$ref: '#/components/schemas/Weight'}
       responses:
         '200':
           description: The lock is granted. `valid_for_ms` is absent with an existing lease, whose deadline applies.
@@ -192,7 +195,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     get:
       operationId: getLock
-      summary: Show a lock's holder. A free lock gets not_found.
+      summary: Show a lock's holders. A free lock gets not_found.
       responses:
         '200':
           description: The lock is held.
@@ -209,11 +212,91 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Release'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/lock-sets:
+    post:
+      operationId: acquireLockSet
+      summary: Acquire all locks, of any partitions, or none. It takes no idempotency key; see unique_secret.
+      parameters: [{$ref: '#/components/parameters/ReleaseSecret'}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [locks]
+              properties:
+                locks: {$ref: '#/components/schemas/SetMembers'}
+                ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
+                wait_ms: {type: integer, minimum: 0, maximum: 3600000, default: 0}
+                holder: {type: string, maxLength: 256, description: A label for operators.}
+                unique_secret: {$ref: '#/components/schemas/UniqueSecret'}
+      responses:
+        '200':
+          description: All locks are granted.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [set, locks, valid_for_ms]
+                properties:
+                  set: {$ref: '#/components/schemas/LockSetId'}
+                  locks: {type: array, description: In the order of the request., items: {$ref: '#/components/schemas/Grant'}}
+                  valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+                  release_secret: {$ref: '#/components/schemas/GeneratedSecret'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/lock-sets/{set}:
+    parameters: [{$ref: '#/components/parameters/LockSet'}]
+    delete:
+      operationId: releaseLockSet
+      summary: Release a set whose holder has stopped using it. It is safe to repeat without an idempotency key.
+      parameters: [{$ref: '#/components/parameters/ReleaseSecret'}]
+      responses:
+        '200': {$ref: '#/components/responses/Release'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/lock-sets/{set}/renew:
+    parameters: [{$ref: '#/components/parameters/LockSet'}]
+    post:
+      operationId: renewLockSet
+      summary: Restart the periods of the set's leases. After lease_not_found the whole set is lost.
+      requestBody: {$ref: '#/components/requestBodies/Empty'}
+      responses:
+        '200':
+          description: Every lease's period has started.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [set, valid_for_ms]
+                properties:
+                  set: {$ref: '#/components/schemas/LockSetId'}
+                  valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/lock-set-cancellations:
+    post:
+      operationId: cancelLockSet
+      summary: Release the locks of an acquisition whose outcome is unknown. It is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [locks, unique_secret]
+              properties:
+                locks: {$ref: '#/components/schemas/SetMembers'}
+                unique_secret: {$ref: '#/components/schemas/UniqueSecret'}
+      responses:
+        '200': {$ref: '#/components/responses/Release'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/grants/{name}:
     parameters: [{$ref: '#/components/parameters/LockName'}]
     get:
       operationId: checkToken
-      summary: Check a fencing token. Any token but the current one gets stale_token.
+      summary: Check a fencing token. Any token but that of a live grant gets stale_token.
       parameters: [{$ref: '#/components/parameters/Token'}]
       responses:
         '200':
@@ -568,6 +651,7 @@ components:
     FenceToken: {name: token, in: query, description: The fencing token of lock., schema: {type: integer, format: int64}}
     Token: {name: token, in: query, required: true, schema: {type: integer, format: int64}}
     LockName: {name: name, in: path, required: true, schema: {type: string}}
+    LockSet: {name: set, in: path, required: true, schema: {$ref: '#/components/schemas/LockSetId'}}
     Lease: {name: lease, in: path, required: true, schema: {$ref: '#/components/schemas/LeaseId'}}
   requestBodies:
     Empty:
@@ -611,6 +695,24 @@ components:
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   schemas:
     LeaseId: {type: string, pattern: '^[0-9]+$'}
+    Shared: {type: boolean, description: 'Share the lock with other shared holders, as one of 10000 permits. Excludes permits.'}
+    Permits: {type: integer, minimum: 1, maximum: 10000, description: 'The capacity of the lock, which all its holders and waiters state alike. Absent for an exclusive grant.'}
+    Weight: {type: integer, minimum: 1, maximum: 10000, description: How many of the permits the grant takes. The default is 1.}
+    LockSetId: {type: string, pattern: '^[0-9]+(-[0-9]+)*$'}
+    UniqueSecret: {type: string, minLength: 16, maxLength: 256, description: 'The release secret of the set, instead of the header. No other acquisition may have it, since it identifies this one to a cancellation.'}
+    SetMembers:
+      type: array
+      minItems: 1
+      maxItems: 128
+      items:
+        type: object
+        additionalProperties: false
+        required: [lock]
+        properties:
+          lock: {type: string}
+          shared: {$ref: '#/components/schemas/Shared'}
+          permits: {$ref: '#/components/schemas/Permits'}
+          weight: {$ref: '#/components/schemas/Weight'}
     LeasePeriod: {type: integer, minimum: 1000, maximum: 3600000, description: The default is 10000.}
     ValidFor: {type: integer, minimum: 0, description: 'How long the caller may rely on the hold, from before its first attempt. It is 12% less than the time waited and left.'}
     GeneratedSecret: {type: string, description: 'The release secret of a new lease whose request had no Tenure-Release-Secret.'}
@@ -754,6 +856,9 @@ components:
                   ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
                   lease: {$ref: '#/components/schemas/LeaseId'}
                   holder: {type: string, maxLength: 256}
+                  shared: {$ref: '#/components/schemas/Shared'}
+                  permits: {$ref: '#/components/schemas/Permits'}
+                  weight: {$ref: '#/components/schemas/Weight'}
     Grant:
       type: object
       additionalProperties: false
@@ -777,6 +882,25 @@ components:
         address: {type: string, description: Where the lease was requested.}
         time_left_ms: {type: integer}
         waiters: {type: integer}
+        permits: {$ref: '#/components/schemas/Permits'}
+        weight: {$ref: '#/components/schemas/Weight'}
+        permits_in_use: {type: integer, description: The sum of the holders' weights.}
+        holders:
+          description: Every grant in order of token, unless the lock is held exclusively. The fields above are those of the first.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [token, lease, holder, principal, address, time_left_ms, permits, weight]
+            properties:
+              token: {type: integer, format: int64}
+              lease: {$ref: '#/components/schemas/LeaseId'}
+              holder: {type: string}
+              principal: {type: string}
+              address: {type: string}
+              time_left_ms: {type: integer}
+              permits: {$ref: '#/components/schemas/Permits'}
+              weight: {$ref: '#/components/schemas/Weight'}
         queue:
           description: The first 100 waiters in their order. Absent in a listing.
           type: array
@@ -789,6 +913,8 @@ components:
               holder: {type: string}
               principal: {type: string}
               address: {type: string}
+              permits: {$ref: '#/components/schemas/Permits'}
+              weight: {$ref: '#/components/schemas/Weight'}
     LockPage:
       type: object
       additionalProperties: false
@@ -857,12 +983,15 @@ components:
               kind:
                 type: string
                 enum: [put, delete, lock_grant, lock_release, lock_expire, waiter_add, waiter_remove,
-                       lease_grant, lease_renew, lease_revoke, lease_release, lease_expire, history_gap]
+                       lease_grant, lease_renew, lease_revoke, lease_release, lease_expire, history_gap,
+                       shared_lock_grant, shared_lock_release, shared_lock_expire, shared_waiter_add, shared_waiter_remove]
               key: {type: string}
               value: {type: string}
               value_base64: {type: string, contentEncoding: base64}
               token: {type: integer, format: int64}
               lease: {$ref: '#/components/schemas/LeaseId'}
+              permits: {$ref: '#/components/schemas/Permits'}
+              weight: {$ref: '#/components/schemas/Weight'}
               ttl_ms: {type: integer, description: 'The TTL of a put, or the time left of a snapshot row.'}
               time: {type: string, format: date-time, description: The primary's wall clock. Absent from snapshot rows.}
               principal: {type: string, description: Who made the change.}

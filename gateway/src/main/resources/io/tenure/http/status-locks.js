@@ -29,7 +29,8 @@ function renderLocks() {
   setContent('locks', createTable(locks, 'No matching lock is held.', {
     'Lock': lock => createName(lock.lock),
     '': lock => createCopyButton(lock.lock),
-    'Holder': lock => lock.holder ? createName(lock.holder) : `lease ${lock.lease}`,
+    'Holder': lock => lock.holders ? `holders: ${formatCount(lock.holders.length)}, permits: ${formatCount(lock.permits_in_use)} of ${formatCount(lock.permits)}` :
+      lock.holder ? createName(lock.holder) : `lease ${lock.lease}`,
     'Token': lock => String(lock.token),
     'Time left': lock => formatDuration(lock.time_left_ms),
     'Waiters': lock => lock.waiters,

@@ -60,6 +60,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.IntStream;
 
 /** Checks that a role limited to the prefix {@code shop/} reaches nothing under {@code bank/}. */
 @Timeout(120)
@@ -142,6 +143,25 @@ class AuthorizationTest {
 
   @Test
   void checksEveryPartOfATransaction() {
+  void checksEveryLockOfASetAndEachSharedGrant() {
+    LockOptions options = LockOptions.ttl(Duration.ofHours(1));
+    List<String> names = new ArrayList<>(IntStream.range(0, 20).mapToObj(i -> "shop/set/" + i).toList());
+    shop.acquireAll(names, options).close();
+    for (int i = 0; i < 4; i++) {
+      names.set(0, "bank/set/" + i);
+      assertNotAuthorized(() -> shop.acquireAll(names, options));
+      assertThat(shop.listLocks("shop/set/")).isEmpty();
+    }
+    assertNotAuthorized(() -> shop.acquireLock("bank/shared", options.shared()));
+    try (Lock own = shop.acquireLock("shop/shared", options.shared());
+        Lock foreign = admin.acquireLock("shop/shared", options.shared())) {
+      assertNotAuthorized(() -> shop.releaseLock("shop/shared", foreign.fencingToken()));
+      shop.releaseLock("shop/shared", own.fencingToken());
+      assertThat(admin.checkToken("shop/shared", foreign.fencingToken())).isTrue();
+    }
+  }
+
+  @Test void checksEveryPartOfATransaction() {
     List<UnaryOperator<Transaction>> parts =
         List.of(
             transaction -> transaction.ifVersion("bank/{t}/balance", 1),

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import io.tenure.protocol.Limits;
 
 /** The routes that list keys and locks in pages. */
 public final class ListingApi {
@@ -171,7 +172,7 @@ public final class ListingApi {
     ArrayNode rows = page.putArray("locks");
     int grantCount = 0;
     for (LockInfo lock : locks) {
-      if (grantCount >= request.limit) {
+      if (rows.size() == request.limit || grantCount >= Limits.MAX_LOCK_CAPACITY) {
         return page.put("next_start_after", locks.get(rows.size() - 1).name());
       }
       rows.add(LockJson.toJson(lock));

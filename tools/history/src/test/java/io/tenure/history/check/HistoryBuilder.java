@@ -229,6 +229,12 @@ final class HistoryBuilder {
     addLockCall(LockCall.Type.RELEASE, LOCK, start, start + 1, token, 0);
   }
 
+  void addSharedHold(long token, int permits, int weight, long start, long end) {
+    long deadlineNanos = toNanos(start + 10_000);
+    addEvent(new HistoryEvent.GrantHeld(1, LOCK, token, permits, weight, toNanos(start), deadlineNanos, false));
+    addEvent(new HistoryEvent.GrantHeld(1, LOCK, token, permits, weight, toNanos(end), deadlineNanos, true));
+  }
+
   void addReader(int readerId) {
     addEvent(new FeedOpened(readerId, 0, FeedOpened.Origin.EARLIEST, ""));
     addEvent(new FeedCaughtUp(readerId, toNanos(60_000)));
