@@ -12,9 +12,12 @@ import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.Hold;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
+import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
+import io.tenure.client.LockSet;
 import io.tenure.client.PutOptions;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
@@ -23,9 +26,6 @@ import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
-import io.tenure.client.Hold;
-import io.tenure.client.LockMode;
-import io.tenure.client.LockSet;
 
 // Runs the conformance suite's commands, one JSON object per line, on the Java client.
 
@@ -228,9 +228,11 @@ void trackHold(Hold newHold) {
 }
 
 LockOptions createLockOptions(JsonNode command) {
-  LockOptions options = LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
+  LockOptions options =
+      LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
   if (command.has("permits")) {
-    return options.mode(LockMode.ofPermits(command.path("permits").asInt(), command.path("weight").asInt(1)));
+    return options.mode(
+        LockMode.ofPermits(command.path("permits").asInt(), command.path("weight").asInt(1)));
   }
   return command.path("shared").asBoolean() ? options.shared() : options;
 }

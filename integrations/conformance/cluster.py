@@ -96,10 +96,10 @@ class Cluster:
 
 
 @contextmanager
-def run_cluster(directory):
-    command = [LAUNCHER, "dev", "--secure", "--managers=1", "--gateways=2", "--partitions=4"]
+def run_cluster(directory, partition_count=4, java_options="-XX:TieredStopAtLevel=1"):
+    command = [LAUNCHER, "dev", "--secure", "--managers=1", "--gateways=2", f"--partitions={partition_count}"]
     command += [f"--base-port={BASE_PORT}", f"--data-dir={directory}"]
-    environment = os.environ | {"TENURE_JAVA_OPTS": "-Xms256m -Xmx1g -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1"}
+    environment = os.environ | {"TENURE_JAVA_OPTS": f"-Xms256m -Xmx1g -XX:-AlwaysPreTouch {java_options}"}
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as process:
         try:
             ready_line = process.stdout.readline()

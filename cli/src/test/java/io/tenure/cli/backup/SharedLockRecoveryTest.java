@@ -1,9 +1,14 @@
 package io.tenure.cli.backup;
 
+import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.TenureCommand;
+import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.local.ClusterLayout;
+import io.tenure.cli.local.LocalCluster;
+import io.tenure.cli.local.LocalProcess;
 import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockMode;
@@ -11,19 +16,14 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.LockSet;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.history.GrantRecorder;
 import io.tenure.history.HistoryClock;
 import io.tenure.history.HistoryHeader;
 import io.tenure.history.HistoryRecorder;
 import io.tenure.history.HistoryWriter;
 import io.tenure.history.RecordingClient;
-import io.tenure.cli.common.ExitCodes;
-import io.tenure.cli.local.ClusterLayout;
-import io.tenure.cli.local.LocalCluster;
-import io.tenure.core.manager.ClusterSettings;
 import io.tenure.testing.CommandResult;
-import static io.tenure.testing.Polling.waitUntil;
-import io.tenure.cli.local.LocalProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,13 +41,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Permits and lock sets on real processes, through a failover, a restart of all nodes and a restore. */
+/**
+ * Permits and lock sets on real processes, through a failover, a restart of all nodes and a
+ * restore.
+ */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SharedLockRecoveryTest {
   private static final int WORKER_COUNT = 8;
   private static final int PARTITION_COUNT = 8;
   private static final LockOptions LONG_PERIOD = LockOptions.ttl(Duration.ofHours(1));
-  private static final LockOptions JOB = LockOptions.ttl(Duration.ofSeconds(5)).waitUpTo(Duration.ofSeconds(2));
+  private static final LockOptions JOB =
+      LockOptions.ttl(Duration.ofSeconds(5)).waitUpTo(Duration.ofSeconds(2));
 
   private final Semaphore finishedJobs = new Semaphore(0);
   private volatile boolean stopped;
@@ -69,11 +73,13 @@ class SharedLockRecoveryTest {
       runJobsThroughFaults(cluster, client);
 
       assertThat(listTokens(client, "kept/")).hasSize(6).isEqualTo(keptTokens);
-      assertThatThrownBy(() -> client.acquireLock("kept/permits", LONG_PERIOD.permits(2))).isInstanceOf(LockHeldException.class);
+      assertThatThrownBy(() -> client.acquireLock("kept/permits", LONG_PERIOD.permits(2)))
+          .isInstanceOf(LockHeldException.class);
       client.transaction().fencedBy(keptSet).put("result", "done").commit();
       runCommand("backup", backup.toString(), "--endpoints", cluster.getEndpoints());
     }
-    assertThat(runCommand("check", directory.resolve("history").toString())).containsPattern("capacity +held|held.*capacity");
+    assertThat(runCommand("check", directory.resolve("history").toString()))
+        .containsPattern("capacity +held|held.*capacity");
 
     RestoreOptions options = new RestoreOptions();
     options.backupDirectory = backup;
@@ -84,7 +90,8 @@ class SharedLockRecoveryTest {
       assertThat(client.get("result")).isPresent();
       assertThat(client.listLocks("")).isEmpty();
       assertThat(client.checkToken("kept/permits", lastToken)).isFalse();
-      assertThat(client.acquireLock("kept/permits", LONG_PERIOD.permits(5)).fencingToken()).isGreaterThan(lastToken);
+      assertThat(client.acquireLock("kept/permits", LONG_PERIOD.permits(5)).fencingToken())
+          .isGreaterThan(lastToken);
       assertThat(client.acquireAll(setNames, LONG_PERIOD).isHeld()).isTrue();
     }
   }
@@ -128,9 +135,12 @@ class SharedLockRecoveryTest {
     while (!stopped) {
       Map<String, LockMode> modesByName =
           Map.of(
-              "job/machine-" + random.nextInt(6), LockMode.EXCLUSIVE,
-              "job/recipe", random.nextInt(10) == 0 ? LockMode.EXCLUSIVE : LockMode.SHARED,
-              "job/furnace", LockMode.ofPermits(3, random.nextInt(1, 3)));
+              "job/machine-" + random.nextInt(6),
+              LockMode.EXCLUSIVE,
+              "job/recipe",
+              random.nextInt(10) == 0 ? LockMode.EXCLUSIVE : LockMode.SHARED,
+              "job/furnace",
+              LockMode.ofPermits(3, random.nextInt(1, 3)));
       try (LockSet locks = client.acquireAll(modesByName, JOB)) {
         GrantRecorder grants = new GrantRecorder(recording, locks, locks.grants(), modesByName);
         LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
@@ -143,13 +153,22 @@ class SharedLockRecoveryTest {
   }
 
   private static List<Long> listTokens(TenureClient client, String prefix) {
-    return client.listLocks(prefix).stream().flatMap(lock -> lock.grants().stream()).map(LockInfo.Grant::fencingToken).toList();
+    return client.listLocks(prefix).stream()
+        .flatMap(lock -> lock.grants().stream())
+        .map(LockInfo.Grant::fencingToken)
+        .toList();
   }
 
-  private LocalCluster startCluster(String name, RestoreOptions options) throws IOException {
+  private LocalCluster startCluster(String name, RestoreOptions options)
+      throws IOException, InterruptedException {
     LocalCluster cluster =
-        LocalCluster.open(directory.resolve(name), ClusterLayout.createOnFreePorts(3, 1, PARTITION_COUNT), Map.of(), List.of());
-    cluster.start(options.createSettings(PARTITION_COUNT, 3, ClusterSettings.DEFAULT_SCATTER_WIDTH));
+        LocalCluster.open(
+            directory.resolve(name),
+            ClusterLayout.createOnFreePorts(3, 1, PARTITION_COUNT),
+            Map.of(),
+            List.of());
+    cluster.start(
+        options.createSettings(PARTITION_COUNT, 3, ClusterSettings.DEFAULT_SCATTER_WIDTH));
     return cluster;
   }
 

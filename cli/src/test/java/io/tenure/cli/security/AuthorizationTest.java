@@ -55,12 +55,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.IntStream;
 
 /** Checks that a role limited to the prefix {@code shop/} reaches nothing under {@code bank/}. */
 @Timeout(120)
@@ -145,7 +145,8 @@ class AuthorizationTest {
   void checksEveryPartOfATransaction() {
   void checksEveryLockOfASetAndEachSharedGrant() {
     LockOptions options = LockOptions.ttl(Duration.ofHours(1));
-    List<String> names = new ArrayList<>(IntStream.range(0, 20).mapToObj(i -> "shop/set/" + i).toList());
+    List<String> names =
+        new ArrayList<>(IntStream.range(0, 20).mapToObj(i -> "shop/set/" + i).toList());
     shop.acquireAll(names, options).close();
     for (int i = 0; i < 4; i++) {
       names.set(0, "bank/set/" + i);
@@ -161,7 +162,8 @@ class AuthorizationTest {
     }
   }
 
-  @Test void checksEveryPartOfATransaction() {
+  @Test
+  void checksEveryPartOfATransaction() {
     List<UnaryOperator<Transaction>> parts =
         List.of(
             transaction -> transaction.ifVersion("bank/{t}/balance", 1),

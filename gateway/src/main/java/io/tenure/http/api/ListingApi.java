@@ -14,6 +14,7 @@ import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
+import io.tenure.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import io.tenure.protocol.Limits;
 
 /** The routes that list keys and locks in pages. */
 public final class ListingApi {

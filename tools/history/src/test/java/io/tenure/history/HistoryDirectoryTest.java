@@ -58,7 +58,8 @@ class HistoryDirectoryTest {
           new HistoryEvent.NodeFreeze(4, 5, List.of(0, 300)),
           new HistoryEvent.ClockLag(300, 4, 5, 7, 6),
           new HistoryEvent.PrimaryLag("key", 6, 7, 8),
-          new HistoryEvent.GrantHeld(1, "lock", 2, 8, 3, 4, 5, true), new WritesEnded(16));
+          new HistoryEvent.GrantHeld(1, "lock", 2, 8, 3, 4, 5, true),
+          new WritesEnded(16));
 
   @TempDir Path directory;
 

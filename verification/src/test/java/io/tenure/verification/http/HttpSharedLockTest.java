@@ -25,11 +25,15 @@ class HttpSharedLockTest {
   @Test
   void showsChecksAndReleasesEachGrant() throws IOException {
     String path = "/v1/locks/furnace";
-    JsonNode first = node.expectSuccess("POST", path, "{'permits': 3, 'weight': 2, 'holder': 'a', 'ttl_ms': 600000}");
-    JsonNode second = otherNode.expectSuccess("POST", path, "{'permits': 3, 'holder': 'b', 'ttl_ms': 600000}");
+    JsonNode first =
+        node.expectSuccess(
+            "POST", path, "{'permits': 3, 'weight': 2, 'holder': 'a', 'ttl_ms': 600000}");
+    JsonNode second =
+        otherNode.expectSuccess("POST", path, "{'permits': 3, 'holder': 'b', 'ttl_ms': 600000}");
     node.expectError(409, "lock_held", "POST", path, "{'permits': 3}");
     node.expectError(409, "condition_failed", "POST", path, "{'shared': true}");
-    node.expectError(409, "lock_held", "POST", path, "{'permits': 3, 'wait_ms': 1, 'keep_queued': true}");
+    node.expectError(
+        409, "lock_held", "POST", path, "{'permits': 3, 'wait_ms': 1, 'keep_queued': true}");
 
     JsonNode lock = node.getJson(path);
     assertThat(lock.get("holders").findValuesAsText("holder")).containsExactly("a", "b");
@@ -39,26 +43,41 @@ class HttpSharedLockTest {
 
     node.withHeader(SECRET_HEADER, first.get("release_secret").asText())
         .expectSuccess("DELETE", path + "?token=" + first.get("token"), "");
-    node.expectError(409, "stale_token", "GET", "/v1/grants/furnace?token=" + first.get("token"), "");
+    node.expectError(
+        409, "stale_token", "GET", "/v1/grants/furnace?token=" + first.get("token"), "");
     node.expectSuccess("PUT", "/v1/keys/batch?lock=furnace&token=" + second.get("token"), "hot");
   }
 
   @Test
   void renewsAndReleasesASetThroughAnotherServer() throws IOException {
     JsonNode set =
-        node.expectSuccess("POST", "/v1/lock-sets",
-            "{'locks': [{'lock': 'set/c'}, {'lock': 'set/a', 'shared': true}, {'lock': 'set/b'}], 'ttl_ms': 600000}");
-    assertThat(set.get("locks").findValuesAsText("lock")).containsExactly("set/c", "set/a", "set/b");
+        node.expectSuccess(
+            "POST",
+            "/v1/lock-sets",
+            "{'locks': [{'lock': 'set/c'}, {'lock': 'set/a', 'shared': true}, {'lock': 'set/b'}],"
+                + " 'ttl_ms': 600000}");
+    assertThat(set.get("locks").findValuesAsText("lock"))
+        .containsExactly("set/c", "set/a", "set/b");
     assertThat(set.get("valid_for_ms").asLong()).isBetween(400_000L, 600_000L * 88 / 100 + 1_000);
-    otherNode.expectError(409, "lock_held", "POST", "/v1/lock-sets", "{'locks': [{'lock': 'set/d'}, {'lock': 'set/b'}]}");
+    otherNode.expectError(
+        409,
+        "lock_held",
+        "POST",
+        "/v1/lock-sets",
+        "{'locks': [{'lock': 'set/d'}, {'lock': 'set/b'}]}");
 
     String path = "/v1/lock-sets/" + set.get("set").asText();
-    assertThat(otherNode.expectSuccess("POST", path + "/renew", "{}").get("valid_for_ms").asLong()).isPositive();
+    assertThat(otherNode.expectSuccess("POST", path + "/renew", "{}").get("valid_for_ms").asLong())
+        .isPositive();
     assertThat(otherNode.expectSuccess("DELETE", path, "").get("revoked").asBoolean()).isTrue();
     otherNode.expectError(404, "lease_not_found", "POST", path + "/renew", "{}");
     assertThat(node.getJson("/v1/locks?prefix=set/").get("locks")).hasSize(3);
     for (int i = 0; i < 2; i++) {
-      assertThat(otherNode.withHeader(SECRET_HEADER, set.get("release_secret").asText()).expectSuccess("DELETE", path, "")).isEmpty();
+      assertThat(
+              otherNode
+                  .withHeader(SECRET_HEADER, set.get("release_secret").asText())
+                  .expectSuccess("DELETE", path, ""))
+          .isEmpty();
     }
     assertThat(node.getJson("/v1/locks?prefix=set/").get("locks")).isEmpty();
   }
@@ -66,13 +85,18 @@ class HttpSharedLockTest {
   @Test
   void cancelsOnlyTheAcquisitionWithTheUniqueSecret() throws IOException {
     String body =
-        "{'locks': [{'lock': 'lost/a', 'permits': 2}, {'lock': 'lost/b', 'permits': 2}], 'unique_secret': '%s'}";
-    JsonNode kept = node.expectSuccess("POST", "/v1/lock-sets", body.formatted("kept-0123456789ab"));
+        "{'locks': [{'lock': 'lost/a', 'permits': 2}, {'lock': 'lost/b', 'permits': 2}],"
+            + " 'unique_secret': '%s'}";
+    JsonNode kept =
+        node.expectSuccess("POST", "/v1/lock-sets", body.formatted("kept-0123456789ab"));
     node.expectSuccess("POST", "/v1/lock-sets", body.formatted("lost-0123456789ab"));
-    otherNode.expectSuccess("POST", "/v1/lock-set-cancellations", body.formatted("lost-0123456789ab"));
+    otherNode.expectSuccess(
+        "POST", "/v1/lock-set-cancellations", body.formatted("lost-0123456789ab"));
     assertThat(node.getJson("/v1/locks?prefix=lost/").findValues("holders"))
         .map(holders -> holders.findValuesAsText("lease"))
-        .containsExactly(kept.at("/locks/0").findValuesAsText("lease"), kept.at("/locks/1").findValuesAsText("lease"));
+        .containsExactly(
+            kept.at("/locks/0").findValuesAsText("lease"),
+            kept.at("/locks/1").findValuesAsText("lease"));
   }
 
   @ParameterizedTest
@@ -94,6 +118,8 @@ class HttpSharedLockTest {
           /v1/lock-set-cancellations | {'locks': [{'lock': 'a'}]} | unique_secret
           """)
   void refusesInvalidRequests(String path, String body, String expectedText) throws IOException {
-    assertThat(node.expectError(400, "invalid_argument", "POST", path, body).get("message").asText()).contains(expectedText);
+    assertThat(
+            node.expectError(400, "invalid_argument", "POST", path, body).get("message").asText())
+        .contains(expectedText);
   }
 }

@@ -39,8 +39,7 @@ public final class Claim extends LeaseMember<Claim> {
   /** Whether a serving primary's last answer to this waiter went to an open connection. */
   public boolean pollExpected;
 
-  /** For a shared grant, a lower bound of its lease's deadline. See {@link SharedLock}. */
-  long checkMicros;
+  
 
   private final short holderBytes;
 
@@ -92,6 +91,6 @@ public final class Claim extends LeaseMember<Claim> {
 
   @Override
   int estimateBytes() {
-    return (share.isExclusive() ? 216 : 320) + name.length + holderBytes;
+    return (share.isExclusive() ? 200 : 400) + name.length + holderBytes;
   }
 }

@@ -350,7 +350,7 @@ public sealed class LeaseIndex permits LeaseTable {
     if (lowered) {
       for (Claim claim : lease.listClaims()) {
         if (claim.granted && !claim.share.isExclusive()) {
-          Objects.requireNonNull(findSharedLock(claim.name)).updateCheckTime(claim);
+          Objects.requireNonNull(findSharedLock(claim.name)).scheduleCheck(claim);
         }
       }
     }

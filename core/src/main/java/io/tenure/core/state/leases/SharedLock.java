@@ -8,21 +8,26 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.Objects;
 
 /**
  * The claims of one lock that are not exclusive. They all have the same capacity, which the weights
  * of the grants never exceed (P3). Each change takes logarithmic time.
  */
 final class SharedLock {
-  private static final Comparator<Claim> CHECK_ORDER =
-      Comparator.<Claim>comparingLong(grant -> grant.checkMicros)
-          .thenComparingLong(grant -> grant.index);
+  /** {@code checkMicros} is a lower bound of the deadline of the grant's lease. */
+  private record Check(long checkMicros, Claim grant) {}
+
+  private static final Comparator<Check> CHECK_ORDER =
+      Comparator.comparingLong(Check::checkMicros).thenComparingLong(check -> check.grant.index);
 
   final int capacity;
-  private final NavigableMap<Long, Claim> grantsByToken = new TreeMap<>();
+  private final NavigableMap<Long, Check> checksByToken = new TreeMap<>();
 
   /** A renewal does not reorder this set. {@link #findDueGrant} does, when it meets the grant. */
-  private final NavigableSet<Claim> grantsByCheckTime = new TreeSet<>(CHECK_ORDER);
+  private final NavigableSet<Check> checksByTime = new TreeSet<>(CHECK_ORDER);
 
   private int heldWeight;
   private int claimCount;
@@ -39,34 +44,50 @@ final class SharedLock {
     return claimCount > 0;
   }
 
+  /** Returns a view of the grants in order of token. */
   Collection<Claim> getGrants() {
-    return grantsByToken.values();
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<Claim> iterator() {
+        return checksByToken.values().stream().map(Check::grant).iterator();
+      }
+
+      @Override
+      public int size() {
+        return checksByToken.size();
+      }
+    };
   }
 
   @Nullable Claim findGrant(long token) {
-    return grantsByToken.get(token);
+    Check check = checksByToken.get(token);
+    return check == null ? null : check.grant;
   }
 
   @Nullable Claim findOldestGrant() {
-    return grantsByToken.isEmpty() ? null : grantsByToken.firstEntry().getValue();
+    return checksByToken.isEmpty() ? null : checksByToken.firstEntry().getValue().grant;
   }
 
   /** Returns a grant whose lease's deadline is at most {@code timeMicros}. */
   @Nullable Claim findDueGrant(long timeMicros) {
-    while (!grantsByCheckTime.isEmpty() && grantsByCheckTime.first().checkMicros <= timeMicros) {
-      Claim grant = grantsByCheckTime.first();
+    while (!checksByTime.isEmpty() && checksByTime.first().checkMicros <= timeMicros) {
+      Claim grant = checksByTime.first().grant;
       if (grant.lease.deadlineMicros <= timeMicros) {
         return grant;
       }
-      updateCheckTime(grant);
+      scheduleCheck(grant);
     }
     return null;
   }
 
-  void updateCheckTime(Claim grant) {
-    grantsByCheckTime.remove(grant);
-    grant.checkMicros = grant.lease.deadlineMicros;
-    grantsByCheckTime.add(grant);
+  /** Adds {@code grant}, or moves it to the present deadline of its lease. */
+  void scheduleCheck(Claim grant) {
+    Check check = new Check(grant.lease.deadlineMicros, grant);
+    Check previous = checksByToken.put(grant.index, check);
+    if (previous != null) {
+      checksByTime.remove(previous);
+    }
+    checksByTime.add(check);
   }
 
   void addClaim(Claim claim) {
@@ -79,9 +100,7 @@ final class SharedLock {
     claimCount++;
     heldWeight += weight;
     if (claim.granted) {
-      grantsByToken.put(claim.index, claim);
-      claim.checkMicros = claim.lease.deadlineMicros;
-      grantsByCheckTime.add(claim);
+      scheduleCheck(claim);
     }
   }
 
@@ -89,8 +108,7 @@ final class SharedLock {
     claimCount--;
     if (claim.granted) {
       heldWeight -= claim.share.weight();
-      grantsByToken.remove(claim.index);
-      grantsByCheckTime.remove(claim);
+      checksByTime.remove(Objects.requireNonNull(checksByToken.remove(claim.index)));
     }
   }
 }

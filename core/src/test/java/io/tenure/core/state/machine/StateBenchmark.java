@@ -34,6 +34,8 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.LockShare;
 
 /**
  * Prints the time and the allocation per call in the state of a primary and of a secondary, without
@@ -49,6 +51,8 @@ final class StateBenchmark {
   private static final int BATCHES_PER_ROUND = 2000;
   private static final int ROUND_COUNT = 9;
   private static final byte[] VALUE = new byte[512];
+  private static final LockShare SHARE = LockShare.of(Limits.MAX_LOCK_CAPACITY, 1);
+  private static final byte[] CROWDED_LOCK = createName("furnace", 0);
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final class Call implements ClientCall {
@@ -139,6 +143,9 @@ final class StateBenchmark {
   public static void main(String[] workloads) throws IOException {
     StateBenchmark benchmark = new StateBenchmark();
     for (String workload : workloads) {
+      if (workload.equals("crowded")) {
+        benchmark.fillCrowdedLock();
+      }
       List<long[]> rounds = new ArrayList<>();
       for (int round = 0; round < ROUND_COUNT; round++) {
         benchmark.totals = new long[5];
@@ -178,10 +185,16 @@ final class StateBenchmark {
         .toArray(PartitionState[]::new);
   }
 
+  private void fillCrowdedLock() {
+    for (int count = BATCH_CALLS; count < Limits.MAX_LOCK_CAPACITY; count++) {
+      runCalls(List.of(createAcquire(CROWDED_LOCK, SHARE)));
+    }
+  }
+
   private void runBatch(String workload) {
     List<Call> calls = Stream.generate(() -> createCall(workload)).limit(BATCH_CALLS).toList();
     runCalls(calls);
-    if (workload.equals("lock")) {
+    if (calls.getFirst().request.operation() instanceof Mutation.Acquire) {
       runCalls(calls.stream().map(this::createRelease).toList());
     }
     simulation.runFor(Duration.ofMillis(1));
@@ -197,6 +210,8 @@ final class StateBenchmark {
       case "get" -> new Call(key, new Operation.Get(key));
       case "put" -> new Call(key, new Mutation.Put(key, VALUE));
       case "lock" -> createAcquire(createName("job", lastSequence));
+      case "shared" -> createAcquire(createName("job", lastSequence), SHARE);
+      case "crowded" -> createAcquire(CROWDED_LOCK, SHARE);
       case "renew" -> new Call(lockName, new Operation.RenewLease(grant.leaseId()));
       case "fenced" ->
           new Call(
@@ -206,13 +221,17 @@ final class StateBenchmark {
                   List.of(new Mutation.Put(key, VALUE))));
       default ->
           throw new IllegalArgumentException(
-              "workload is %s; expected get, put, lock, renew or fenced".formatted(workload));
+              "workload is %s; expected get, put, lock, shared, crowded, renew or fenced".formatted(workload));
     };
   }
 
   private Call createAcquire(byte[] name) {
+    return createAcquire(name, LockShare.EXCLUSIVE);
+  }
+
+  private Call createAcquire(byte[] name, LockShare share) {
     return new Call(
-        name, new Mutation.Acquire(name, 0, 3_600_000, "worker", false, new ReleaseSecret(1)));
+        name, new Mutation.Acquire(name, 0, 3_600_000, "worker", false, new ReleaseSecret(1), share));
   }
 
   private Call createRelease(Call acquisition) {

@@ -231,8 +231,12 @@ final class HistoryBuilder {
 
   void addSharedHold(long token, int permits, int weight, long start, long end) {
     long deadlineNanos = toNanos(start + 10_000);
-    addEvent(new HistoryEvent.GrantHeld(1, LOCK, token, permits, weight, toNanos(start), deadlineNanos, false));
-    addEvent(new HistoryEvent.GrantHeld(1, LOCK, token, permits, weight, toNanos(end), deadlineNanos, true));
+    addEvent(
+        new HistoryEvent.GrantHeld(
+            1, LOCK, token, permits, weight, toNanos(start), deadlineNanos, false));
+    addEvent(
+        new HistoryEvent.GrantHeld(
+            1, LOCK, token, permits, weight, toNanos(end), deadlineNanos, true));
   }
 
   void addReader(int readerId) {

@@ -451,7 +451,9 @@ class HistoryChecksTest {
 
   @Test
   void detectsMoreWeightThanPermits() {
-    assertDetects("capacity", (history, faulty) -> {
+    assertDetects(
+        "capacity",
+        (history, faulty) -> {
           history.addSharedHold(5, 3, 2, 0, 900);
           history.addSharedHold(6, 3, 1, 100, faulty ? 300 : 150);
           history.addSharedHold(7, 3, 1, 200, 900);
@@ -460,12 +462,16 @@ class HistoryChecksTest {
 
   @Test
   void detectsSharedHoldBesideExclusiveOneOrAnotherCapacity() {
-    assertDetects("capacity", (history, faulty) -> {
+    assertDetects(
+        "capacity",
+        (history, faulty) -> {
           history.addAcquire(0, 5);
           history.addRelease(faulty ? 300 : 100, 5);
           history.addSharedHold(6, 3, 1, 200, 900);
         });
-    assertDetects("capacity", (history, faulty) -> {
+    assertDetects(
+        "capacity",
+        (history, faulty) -> {
           history.addSharedHold(5, 3, 1, 0, 900);
           history.addSharedHold(6, faulty ? 4 : 3, 1, 200, 900);
         });
@@ -473,13 +479,16 @@ class HistoryChecksTest {
 
   @Test
   void detectsTwoSetsWithOneLock() {
-    assertDetects("capacity", (history, faulty) -> {
+    assertDetects(
+        "capacity",
+        (history, faulty) -> {
           history.addSharedHold(5, 0, 0, 0, faulty ? 300 : 100);
           history.addSharedHold(6, 0, 0, 200, 900);
         });
   }
 
-  @Test void allowsEarlierHoldThatSeemsLaterOnlyWithinClockError() {
+  @Test
+  void allowsEarlierHoldThatSeemsLaterOnlyWithinClockError() {
     for (long releaseMillis : new long[] {60, 200}) {
       HistoryBuilder history = new HistoryBuilder(new HistoryHeader(toNanos(100), true, false, 2));
       history.addAcquire(0, 9);

@@ -219,7 +219,8 @@ class LockSetTest {
     }
   }
 
-  private FrameRules.Rule dropRepliesOfLastPartition() { cluster.getFrameRules().blockForwarding();
+  private FrameRules.Rule dropRepliesOfLastPartition() {
+    cluster.getFrameRules().blockForwarding();
     return cluster
         .getFrameRules()
         .dropFrames(FrameRules.selectFrames(cluster.getPrimary(2), host, FrameTypes.RESPONSE));

@@ -47,8 +47,8 @@ final class SharedLockVariants {
                 "SharedLockTest.fencesByTheGrantAndNotByTheHighestToken")
             .replaceSource(
                 "core.state.leases.SharedLock",
-                "grantsByToken.get(token)",
-                "grantsByToken.tailMap(token).values().stream().findFirst().orElse(null)"),
+                "checksByToken.get(token)",
+                "checksByToken.tailMap(token).values().stream().findFirst().orElse(null)"),
         new BrokenVariant(
                 "A cursor passes all grants of a lock at once",
                 "SharedLockTest.resumesASnapshotBetweenTheGrantsOfOneLock")
