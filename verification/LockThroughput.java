@@ -17,7 +17,9 @@ void main(String[] arguments) {
               .formatted(measureRate(client, exclusive), measureRate(client, exclusive.shared())));
     }
     for (int waiterCount : List.of(100, 1_000, 10_000)) {
-      IO.println("%d waiters granted in %d ms".formatted(waiterCount, measureQueueMillis(client, waiterCount)));
+      IO.println(
+          "%d waiters granted in %d ms"
+              .formatted(waiterCount, measureQueueMillis(client, waiterCount)));
     }
   }
 }
@@ -52,6 +54,9 @@ long measureQueueMillis(TenureClient client, int waiterCount) {
   writer.release();
   readers.forEach(CompletableFuture::join);
   long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-  readers.stream().map(reader -> reader.join().releaseAsync()).toList().forEach(CompletableFuture::join);
+  readers.stream()
+      .map(reader -> reader.join().releaseAsync())
+      .toList()
+      .forEach(CompletableFuture::join);
   return elapsedMillis;
 }

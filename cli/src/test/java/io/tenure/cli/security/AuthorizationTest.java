@@ -142,7 +142,6 @@ class AuthorizationTest {
   }
 
   @Test
-  void checksEveryPartOfATransaction() {
   void checksEveryLockOfASetAndEachSharedGrant() {
     LockOptions options = LockOptions.ttl(Duration.ofHours(1));
     List<String> names =

@@ -31,8 +31,7 @@ public final class LockSets {
         new LockSetAcquisition(engine, client.getPartitionCount(), modesByName, options);
     CompletableFuture<LockSet> result =
         Clients.getInvoker(client).submitTask(0, acquisition.getFuture(), acquisition::start);
-    var unused =
-        interruption.thenAcceptAsync(acquisition::interruptAcquisition, engine.getLoop()::execute);
+    var unused = interruption.thenAcceptAsync(acquisition::interruptAcquisition, engine.getLoop());
     return Futures.await(result);
   }
 

@@ -23,8 +23,10 @@ public final class Dispatcher {
   static final String FURNACE = "furnace";
   static final int FURNACE_SLOT_COUNT = 3;
 
-  private static final LockOptions CLAIM = LockOptions.ttl(Duration.ofSeconds(10)).waitUpTo(Duration.ofMillis(500));
-  private static final LockOptions RESOURCES = LockOptions.ttl(Duration.ofSeconds(10)).waitUpTo(Duration.ofMinutes(1));
+  private static final LockOptions CLAIM =
+      LockOptions.ttl(Duration.ofSeconds(10)).waitUpTo(Duration.ofMillis(500));
+  private static final LockOptions RESOURCES =
+      LockOptions.ttl(Duration.ofSeconds(10)).waitUpTo(Duration.ofMinutes(1));
 
   private final TenureClient client;
   private final BiConsumer<KeyValue, LockSet> jobRunner;
@@ -41,7 +43,10 @@ public final class Dispatcher {
       System.exit(2);
     }
     try (TenureClient client = TenureClient.connect(arguments[0])) {
-      new Dispatcher(client, (job, locks) -> System.out.println(job.key() + " runs with " + locks.grants())).drainQueue();
+      new Dispatcher(
+              client,
+              (job, locks) -> System.out.println(job.key() + " runs with " + locks.grants()))
+          .drainQueue();
     }
   }
 

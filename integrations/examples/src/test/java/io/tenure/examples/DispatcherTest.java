@@ -38,9 +38,15 @@ final class DispatcherTest {
   @Test
   void sharesNoResourceAndOverfillsNoFurnace() throws Exception {
     IntStream.range(0, JOB_COUNT)
-        .forEach(i -> client.put(Dispatcher.QUEUE_PREFIX + i, "r%d,r%d".formatted(i % 13, (i + 1 + i % 5) % 13)));
+        .forEach(
+            i ->
+                client.put(
+                    Dispatcher.QUEUE_PREFIX + i,
+                    "r%d,r%d".formatted(i % 13, (i + 1 + i % 5) % 13)));
     for (Future<?> dispatcher :
-        Stream.generate(() -> executor.submit(new Dispatcher(client, this::runJob)::drainQueue)).limit(8).toList()) {
+        Stream.generate(() -> executor.submit(new Dispatcher(client, this::runJob)::drainQueue))
+            .limit(8)
+            .toList()) {
       dispatcher.get();
     }
     assertThat(client.scan(Dispatcher.DONE_PREFIX).stream()).hasSize(JOB_COUNT);

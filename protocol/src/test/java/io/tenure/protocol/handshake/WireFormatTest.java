@@ -201,8 +201,8 @@ class WireFormatTest {
             new Operation.AwaitGrant(KEY, 1, 300, 2),
             new Operation.CancelWait(KEY, 2, true, 3, SECRET),
             new Operation.CheckToken(KEY, 1),
-            new Operation.ShowLock(KEY),
-            new Operation.ListLocks(KEY, VALUE, 300),
+            new Operation.ShowLock(KEY, /* includesShared= */ false),
+            new Operation.ListLocks(KEY, VALUE, 300, /* includesShared= */ false),
             new Operation.ShowTraffic())) {
       addFrame(
           "Request." + operation.getClass().getSimpleName(),

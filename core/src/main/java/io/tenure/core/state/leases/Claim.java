@@ -39,8 +39,6 @@ public final class Claim extends LeaseMember<Claim> {
   /** Whether a serving primary's last answer to this waiter went to an open connection. */
   public boolean pollExpected;
 
-  
-
   private final short holderBytes;
 
   Claim(

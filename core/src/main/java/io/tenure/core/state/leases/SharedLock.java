@@ -1,16 +1,16 @@
 package io.tenure.core.state.leases;
 
 import io.tenure.core.state.format.Key;
+import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import java.util.AbstractCollection;
-import java.util.Iterator;
-import java.util.Objects;
 
 /**
  * The claims of one lock that are not exclusive. They all have the same capacity, which the weights

@@ -7,6 +7,8 @@ import io.tenure.core.NodeSettings;
 import io.tenure.core.admission.Caller;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.request.CallOrigin;
@@ -34,8 +36,6 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.tenure.protocol.Limits;
-import io.tenure.protocol.LockShare;
 
 /**
  * Prints the time and the allocation per call in the state of a primary and of a secondary, without
@@ -221,7 +221,8 @@ final class StateBenchmark {
                   List.of(new Mutation.Put(key, VALUE))));
       default ->
           throw new IllegalArgumentException(
-              "workload is %s; expected get, put, lock, shared, crowded, renew or fenced".formatted(workload));
+              "workload is %s; expected get, put, lock, shared, crowded, renew or fenced"
+                  .formatted(workload));
     };
   }
 
@@ -231,7 +232,8 @@ final class StateBenchmark {
 
   private Call createAcquire(byte[] name, LockShare share) {
     return new Call(
-        name, new Mutation.Acquire(name, 0, 3_600_000, "worker", false, new ReleaseSecret(1), share));
+        name,
+        new Mutation.Acquire(name, 0, 3_600_000, "worker", false, new ReleaseSecret(1), share));
   }
 
   private Call createRelease(Call acquisition) {
