@@ -405,8 +405,10 @@ class LatentDamageTest {
     cluster.awaitResult(client.putAsync("cause of a checkpoint", "value"));
     cluster.runFor(cluster.getSpec().nodeSettings.checkpointInterval.multipliedBy(2));
     List<SimulatedNode> secondaries = cluster.getSecondaries(0);
-    secondaries.forEach(SimulatedNode::kill);
+    secondaries.getLast().kill();
+    cluster.runUntil(() -> cluster.getConfig(0).inSync().size() == 2);
     // This stays listed and intact, because the primary cannot shrink its in-sync set alone.
+    secondaries.getFirst().kill();
     secondaries.getLast().wipeDisk();
     secondaries.getLast().start();
     cluster.runFor(SETTLE_TIME);
