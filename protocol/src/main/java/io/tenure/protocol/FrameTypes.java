@@ -49,6 +49,9 @@ public final class FrameTypes {
   public static final int TRANSFER_REQUEST = 55;
   public static final int TRANSFER_CHUNK = 56;
 
+  // A node's heartbeat thread, and a node or a manager.
+  public static final int THREAD_HEARTBEAT = 57;
+
   // Node and manager, besides MAP_UPDATE and ADMIN.
   public static final int MANAGER_LINK = 70;
 

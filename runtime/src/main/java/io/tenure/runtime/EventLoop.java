@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
  * The single thread that owns a component's state, with its clock and random source.
  *
  * <p>One iteration handles ready I/O, tasks and timers, then runs the deferred tasks, then writes
- * every connection's queued frames. Only {@link #execute} and {@link #getNanos} may be called from
- * another thread.
+ * every connection's queued frames. Only {@link #execute}, {@link #getNanos} and {@link
+ * #getCpuNanos} may be called from another thread.
  */
 public interface EventLoop extends Executor {
   /**
@@ -42,6 +42,11 @@ public interface EventLoop extends Executor {
   ScheduledTask schedule(long delayNanos, Runnable task);
 
   RandomGenerator getRandom();
+
+  /** Returns the CPU time that the loop's thread has used, or 0 if that is not measured. */
+  default long getCpuNanos() {
+    return 0;
+  }
 
   /** Returns for how long output has waited for the thread of {@link Connection#offloadSocket}. */
   default long getOffloadDelayNanos() {

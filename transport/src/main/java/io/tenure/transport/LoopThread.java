@@ -2,6 +2,7 @@ package io.tenure.transport;
 
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -22,6 +23,12 @@ final class LoopThread extends FastThreadLocalThread {
             return canBlock.getAsBoolean();
           }
         };
+  }
+
+  /** Returns the CPU time of this thread, or 0 once it has ended. Thread-safe. */
+  @SuppressWarnings("deprecation") // threadId() needs Java 19, and the client runs on 17.
+  long getCpuNanos() {
+    return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(getId()));
   }
 
   /** Closes the poller and its sockets. Call it on this thread. */

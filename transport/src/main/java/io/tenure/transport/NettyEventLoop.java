@@ -241,6 +241,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getCpuNanos() {
+    LoopThread current = thread;
+    return current == null ? 0 : current.getCpuNanos();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -82,8 +82,9 @@ final class LagDetector {
   private void judgeDelay(
       FollowerStream stream, long delayNanos, long timeoutNanos, String reason) {
     PeerHealth peer = health.getPeerHealth(stream);
-    if (peer.getLink().getProgressAgeNanos() >= timeoutNanos
-        || delayNanos >= SilenceTimeout.MAX_REPLICA_TIMEOUT_NANOS) {
+    if (!peer.getLink().isBusy()
+        && (peer.getLink().getProgressAgeNanos() >= timeoutNanos
+            || delayNanos >= SilenceTimeout.MAX_REPLICA_TIMEOUT_NANOS)) {
       peer.markOverdue(reason);
     }
   }

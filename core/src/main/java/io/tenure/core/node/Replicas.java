@@ -151,6 +151,7 @@ public final class Replicas implements CommittedLogs {
 
   public void handleTick(long nowNanos) {
     runningClock.handleTick(nowNanos);
+    node.heartbeats().recordTick(nowNanos);
     if (manager.isAttached()) {
       lastAttachedNanos = nowNanos;
     }

@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.admission.MemoryPool;
+import io.tenure.core.heartbeat.Heartbeats;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.message.Acknowledgement;
@@ -42,6 +43,9 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   /** The partitions' times are compared at once when the peer's clock has gained this much. */
   private static final long MAX_CLOCK_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A peer is busy for this long after each heartbeat of its heartbeat thread. */
+  private static final long BUSY_NANOS = 4 * Heartbeats.INTERVAL_NANOS;
+
   private static final int RECONNECT_FAILURE_TIMEOUTS = 4;
   private static final long NO_LEASE = Long.MIN_VALUE;
 
@@ -52,6 +56,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private final Member member;
   private final PeerDelay delay = new PeerDelay();
   private final CatchUpQueue catchUpQueue;
+  private final Heartbeats.Target heartbeatTarget;
 
   private final Set<FollowerStream> streams = new LinkedHashSet<>();
 
@@ -69,6 +74,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private long lastInboundRunningNanos;
   private long lastUnsuspectedRunningNanos;
   private long lastProgressRunningNanos;
+  private long busyUntilRunningNanos;
   private boolean refused;
   private long lastPingSequence;
   private long lastPingNanos;
@@ -104,6 +110,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     this.runningClock = runningClock;
     this.timeouts = peers.getTimeouts();
     this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
+    this.heartbeatTarget = peers.addHeartbeatTarget(member.nodeId());
     this.lastHeardRunningNanos = runningClock.getNanos();
     this.lastInboundRunningNanos = runningClock.getNanos();
     this.lastAnswerRunningNanos = runningClock.getNanos();
@@ -188,6 +195,16 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   void recordInboundActivity() {
     lastInboundRunningNanos = runningClock.getNanos();
     recordActivity();
+  }
+
+  void recordBusyHeartbeat() {
+    busyUntilRunningNanos = runningClock.getNanos() + BUSY_NANOS;
+    recordInboundActivity();
+  }
+
+  /** Returns whether the peer's event loop is late, and is known to make progress. */
+  public boolean isBusy() {
+    return runningClock.getNanos() < busyUntilRunningNanos;
   }
 
   private void recordActivity() {
@@ -286,7 +303,12 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     lastActivityRunningNanos = runningClock.getNanos();
   }
 
-  void disconnect() {
+  void close() {
+    disconnect();
+    heartbeatTarget.remove();
+  }
+
+  private void disconnect() {
     if (connection != null) {
       connection.close();
       connection = null;

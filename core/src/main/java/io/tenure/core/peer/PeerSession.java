@@ -2,6 +2,7 @@ package io.tenure.core.peer;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
+import io.tenure.core.heartbeat.ThreadHeartbeat;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.replication.PrimaryLink;
 import io.tenure.core.replication.message.Append;
@@ -92,6 +93,10 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
 
   @Override
   public void onFrame(int type, ByteReader body) {
+    if (type == FrameTypes.THREAD_HEARTBEAT) {
+      handleThreadHeartbeat(ThreadHeartbeat.decode(body));
+      return;
+    }
     recordActivity();
     switch (type) {
       case FrameTypes.APPEND -> {
@@ -118,6 +123,16 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
   public void close() {
     open = false;
     connection.close();
+  }
+
+  private void handleThreadHeartbeat(ThreadHeartbeat heartbeat) {
+    lastFrameRunningNanos = runningClock.getNanos();
+    PeerLink link = peers.findLink(member);
+    if (!heartbeat.busy()) {
+      connection.send(heartbeat);
+    } else if (link != null) {
+      link.recordBusyHeartbeat();
+    }
   }
 
   private void grantLease(Ping ping) {

@@ -3,6 +3,7 @@ package io.tenure.core.peer;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.admission.DiskBucket;
+import io.tenure.core.heartbeat.Heartbeats;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.Replica;
@@ -103,6 +104,12 @@ public final class Peers implements FollowerLink.Pool {
     return node.connectToNode(map.getNode(nodeId), Role.REPLICATION, self, link);
   }
 
+  Heartbeats.Target addHeartbeatTarget(int nodeId) {
+    return node.heartbeats()
+        .addTarget(
+            map.getNode(nodeId).address(), Role.REPLICATION, self, Heartbeats.INTERVAL_NANOS);
+  }
+
   void awaitDisk(Runnable task) {
     throttledTasks.add(task);
   }
@@ -119,7 +126,7 @@ public final class Peers implements FollowerLink.Pool {
       link = new PeerLink(node, this, peer.toMember(), runningClock, rebuildLimiter);
       PeerLink replaced = linksByNodeId.put(nodeId, link);
       if (replaced != null) {
-        replaced.disconnect();
+        replaced.close();
       }
       link.connect();
     }
@@ -142,7 +149,7 @@ public final class Peers implements FollowerLink.Pool {
     for (PeerLink link : List.copyOf(linksByNodeId.values())) {
       if (!nodeIds.get(link.getMember().nodeId())) {
         linksByNodeId.remove(link.getMember().nodeId());
-        link.disconnect();
+        link.close();
       }
     }
     nodeIds.stream().forEach(this::getLink);

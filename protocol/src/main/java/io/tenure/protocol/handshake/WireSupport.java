@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
  * @param features one bit for each group of optional frames; both ends need it
  */
 public record WireSupport(int minVersion, int maxVersion, long features) {
-  public static final WireSupport CURRENT = new WireSupport(2, 2, 0);
+  /** The feature of a server that accepts the heartbeats of a node's heartbeat thread. */
+  public static final long THREAD_HEARTBEATS = 1L << 0;
+
+  public static final WireSupport CURRENT = new WireSupport(2, 2, THREAD_HEARTBEATS);
 
   /** Returns the highest version and the features that both ends support, or null. */
   public @Nullable WireSupport negotiateWith(WireSupport peer) {

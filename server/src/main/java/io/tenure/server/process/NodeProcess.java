@@ -131,8 +131,8 @@ public final class NodeProcess extends ServerProcess {
     }
 
     NodeContext context =
-        new NodeContext(
-            clusterId.join(), config.settings(), loop, network, runtime, new Counters());
+        new NodeContext(clusterId.join(), config.settings(), loop, network, runtime, new Counters())
+            .withHeartbeatThread(runtime.startHeartbeatThread(findSecurity()));
     if (readRecovery != null) {
       resolveReadFailure(readRecovery, runtime, context, startConfig.managers());
       if (stopRequest.isDone()) {

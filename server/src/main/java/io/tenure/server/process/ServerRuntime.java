@@ -1,5 +1,6 @@
 package io.tenure.server.process;
 
+import io.tenure.runtime.HeartbeatThread;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.Worker;
 import io.tenure.server.security.ServerSecurity;
@@ -29,6 +30,7 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
 
   private final String serverName;
   private final NettyEventLoop loop;
+  private volatile @Nullable NettyEventLoop heartbeatLoop;
   private volatile boolean stopped;
 
   ServerRuntime(String serverName) {
@@ -47,8 +49,26 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     return security == null ? loop.getNetwork() : security.createNetwork(loop, this);
   }
 
+  /** Starts the second event loop, which ends with the first. */
+  HeartbeatThread startHeartbeatThread(@Nullable ServerSecurity security) {
+    NettyEventLoop started =
+        NettyEventLoop.start("heartbeat@" + serverName, BootClock::getNanos, this::stopWithFailure);
+    heartbeatLoop = started;
+    started.execute(SchedulingAttributes::requestShortSlice);
+    started.execute(loop::getCpuNanos); // Loads its classes before the first overload.
+    return new HeartbeatThread(
+        started,
+        security == null
+            ? started.getNetwork()
+            : security.createNetwork(started, name -> createWorker(name, started)));
+  }
+
   @Override
   public Worker createWorker(String name) {
+    return createWorker(name, loop);
+  }
+
+  private Worker createWorker(String name, NettyEventLoop callbackLoop) {
     // Linux keeps 15 characters of a thread's name, from which ThreadPriority selects.
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
@@ -63,7 +83,7 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     return new Worker() {
       @Override
       public <T> void submit(Callable<T> task, Consumer<T> callback) {
-        executor.execute(() -> runWorkerTask(task, callback));
+        executor.execute(() -> runWorkerTask(task, callback, callbackLoop));
       }
     };
   }
@@ -91,15 +111,19 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
   void stopLoop() {
     stopped = true;
     loop.close();
+    if (heartbeatLoop != null) {
+      heartbeatLoop.close();
+    }
   }
 
-  private <T> void runWorkerTask(Callable<T> task, Consumer<T> callback) {
+  private <T> void runWorkerTask(
+      Callable<T> task, Consumer<T> callback, NettyEventLoop callbackLoop) {
     if (stopped) {
       return;
     }
     try {
       T result = task.call();
-      loop.execute(() -> callback.accept(result));
+      callbackLoop.execute(() -> callback.accept(result));
     } catch (Throwable exception) {
       stopWithFailure(exception);
     }
@@ -109,6 +133,9 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
   private synchronized void stopWithFailure(Throwable exception) {
     stopped = true;
     loop.abort();
+    if (heartbeatLoop != null) {
+      heartbeatLoop.abort();
+    }
     failure.completeExceptionally(exception);
   }
 }

@@ -15,16 +15,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
-/** The listeners and connections of one process. */
+/** The listeners and connections of one event loop. */
 final class ProcessNetwork implements Network {
   private final Simulation simulation;
   private final SimulatedProcess process;
+  private final SimulatedEventLoop loop;
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final Map<Address, SimulatedNetwork.Listener> listenersByAddress = new LinkedHashMap<>();
 
-  ProcessNetwork(Simulation simulation, SimulatedProcess process) {
+  ProcessNetwork(Simulation simulation, SimulatedProcess process, SimulatedEventLoop loop) {
     this.simulation = simulation;
     this.process = process;
+    this.loop = loop;
+  }
+
+  SimulatedEventLoop getLoop() {
+    return loop;
   }
 
   @Override
@@ -58,7 +64,7 @@ final class ProcessNetwork implements Network {
   }
 
   SimulatedConnection addConnection(Socket socket) {
-    SimulatedConnection connection = new SimulatedConnection(process, socket);
+    SimulatedConnection connection = new SimulatedConnection(process, this, socket);
     socket.attach(connection);
     connections.add(connection);
     return connection;

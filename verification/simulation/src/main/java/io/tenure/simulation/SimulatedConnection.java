@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A process's end of a connection: framing, back-pressure and handler calls. */
 final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
+  private final ProcessNetwork network;
   private final SimulatedEventLoop eventLoop;
   private final Socket socket;
   private final ByteWriter outboundFrames = new ByteWriter();
@@ -31,9 +32,10 @@ final class SimulatedConnection implements Connection {
   private boolean held;
   private boolean closed;
 
-  SimulatedConnection(SimulatedProcess process, Socket socket) {
+  SimulatedConnection(SimulatedProcess process, ProcessNetwork network, Socket socket) {
     this.process = process;
-    this.eventLoop = process.getSimulatedLoop();
+    this.network = network;
+    this.eventLoop = network.getLoop();
     this.socket = socket;
   }
 
@@ -185,6 +187,7 @@ final class SimulatedConnection implements Connection {
       int type = reader.readByte();
       ByteReader body = new ByteReader(frames, reader.getOffset(), frameBytes - 1);
       reader.skip(frameBytes - 1);
+      eventLoop.countEvent();
       switch (filterFrame(type, body)) {
         case DELIVER -> getHandler().onFrame(type, body);
         case DROP -> reportClose(CloseReason.RESET, "connection reset");
@@ -223,7 +226,7 @@ final class SimulatedConnection implements Connection {
 
   private void markClosed() {
     closed = true;
-    process.getProcessNetwork().removeConnection(this);
+    network.removeConnection(this);
   }
 
   private ConnectionHandler getHandler() {

@@ -31,6 +31,14 @@ final class SimulatedEventLoop implements EventLoop {
   private long busyUntilNanos;
   private long syncNanos;
 
+  /** The frames, tasks and timers of the present iteration. */
+  private int eventCount;
+
+  private long cpuNanos;
+  private LoopStall stall = LoopStall.NONE;
+  private long stallStartNanos;
+  private boolean iterationStalled;
+
   SimulatedEventLoop(Simulation simulation, SimulatedProcess process, SplittableRandom random) {
     this.simulation = simulation;
     this.process = process;
@@ -70,6 +78,26 @@ final class SimulatedEventLoop implements EventLoop {
     return processRandom;
   }
 
+  @Override
+  public long getCpuNanos() {
+    return cpuNanos + (stall == LoopStall.COMPUTING ? simulation.getNanos() - stallStartNanos : 0);
+  }
+
+  void setStall(LoopStall newStall) {
+    cpuNanos = getCpuNanos();
+    stall = newStall;
+    stallStartNanos = simulation.getNanos();
+    if (stall == LoopStall.NONE && iterationStalled) {
+      iterationStalled = false;
+      process.scheduleAt(simulation.getNanos(), this::runIteration);
+    }
+  }
+
+  /** Charges the present iteration the CPU time of one event. */
+  void countEvent() {
+    eventCount++;
+  }
+
   void addIoEvent(Runnable ioEvent) {
     ioEvents.add(ioEvent);
     scheduleIteration();
@@ -105,6 +133,11 @@ final class SimulatedEventLoop implements EventLoop {
   }
 
   private void runIteration() {
+    if (stall != LoopStall.NONE) {
+      iterationStalled = true;
+      return;
+    }
+    eventCount = tasks.size() + dueTimers.size();
     simulation.runInProcess(
         process,
         null,
@@ -117,6 +150,18 @@ final class SimulatedEventLoop implements EventLoop {
           }
           return true;
         });
+    SimulatedCpu cpu = process.getMachine().findCpu();
+    if (cpu == null) {
+      awaitSyncs();
+    } else {
+      cpu.spendEvents(
+          eventCount,
+          usedNanos -> cpuNanos += usedNanos,
+          () -> process.scheduleAt(simulation.getNanos(), this::awaitSyncs));
+    }
+  }
+
+  private void awaitSyncs() {
     if (syncNanos > 0) {
       process.getMachine().getDisk().awaitSync(process, syncNanos, this::finishIteration);
       syncNanos = 0;

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A host with a boot clock, one disk and any number of processes. */
 public final class SimulatedMachine {
@@ -25,6 +26,7 @@ public final class SimulatedMachine {
   /** The rates of this boot's clock, by the clock value at which each began. */
   private final NavigableMap<Long, ClockSegment> clockSegments = new TreeMap<>();
 
+  private @Nullable SimulatedCpu cpu;
   private boolean powered;
   private boolean frozen;
   private long lastFreezeNanos = Long.MIN_VALUE;
@@ -181,7 +183,16 @@ public final class SimulatedMachine {
     this.clockDrift = clockDrift;
     this.frozen = frozen;
     startClockSegment();
-    processes.forEach(process -> process.getSimulatedLoop().rescheduleTimers());
+    processes.forEach(SimulatedProcess::rescheduleTimers);
+  }
+
+  /** Makes this machine's threads run on {@code cpu}. Without one, code takes almost no time. */
+  public void setCpu(@Nullable SimulatedCpu cpu) {
+    this.cpu = cpu;
+  }
+
+  @Nullable SimulatedCpu findCpu() {
+    return cpu;
   }
 
   public SimulatedDisk getDisk() {

@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.HeartbeatThread;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.Worker;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a program: an event loop, connections and workers. A restart is a new process on the
@@ -24,6 +26,7 @@ public final class SimulatedProcess implements Worker.Factory {
   private final Map<String, SimulatedWorker> workersByName = new TreeMap<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<Runnable> resumeActions = new ArrayList<>();
+  private @Nullable ProcessNetwork heartbeatNetwork;
   private boolean alive = true;
   private boolean paused;
 
@@ -34,7 +37,7 @@ public final class SimulatedProcess implements Worker.Factory {
     this.name = name;
     this.random = random;
     this.eventLoop = new SimulatedEventLoop(simulation, this, random.split());
-    this.network = new ProcessNetwork(simulation, this);
+    this.network = new ProcessNetwork(simulation, this, eventLoop);
   }
 
   public EventLoop getEventLoop() {
@@ -43,6 +46,21 @@ public final class SimulatedProcess implements Worker.Factory {
 
   public Network getNetwork() {
     return network;
+  }
+
+  /** Starts the process's second event loop. */
+  public HeartbeatThread startHeartbeatThread() {
+    SimulatedEventLoop loop = new SimulatedEventLoop(simulation, this, random.split());
+    heartbeatNetwork = new ProcessNetwork(simulation, this, loop);
+    return new HeartbeatThread(loop, heartbeatNetwork);
+  }
+
+  /**
+   * Stalls the main event loop alone, or with {@link LoopStall#NONE} lets it continue. The workers
+   * and the heartbeat thread keep running.
+   */
+  public void setLoopStall(LoopStall stall) {
+    eventLoop.setStall(stall);
   }
 
   @Override
@@ -80,6 +98,9 @@ public final class SimulatedProcess implements Worker.Factory {
       alive = false;
       machine.removeProcess(this);
       network.closeAll();
+      if (heartbeatNetwork != null) {
+        heartbeatNetwork.closeAll();
+      }
       machine.getDisk().abortWorkers(workers);
     }
   }
@@ -117,6 +138,13 @@ public final class SimulatedProcess implements Worker.Factory {
 
   SimulatedEventLoop getSimulatedLoop() {
     return eventLoop;
+  }
+
+  void rescheduleTimers() {
+    eventLoop.rescheduleTimers();
+    if (heartbeatNetwork != null) {
+      heartbeatNetwork.getLoop().rescheduleTimers();
+    }
   }
 
   ProcessNetwork getProcessNetwork() {

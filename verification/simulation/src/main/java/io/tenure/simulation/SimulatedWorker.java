@@ -95,6 +95,11 @@ final class SimulatedWorker implements Worker {
   }
 
   private void scheduleStep(Runnable step) {
-    process.scheduleAt(simulation.getNanos() + random.nextLong(1, MAX_STEP_NANOS), step);
+    SimulatedCpu cpu = process.getMachine().findCpu();
+    if (cpu == null) {
+      process.scheduleAt(simulation.getNanos() + random.nextLong(1, MAX_STEP_NANOS), step);
+    } else {
+      cpu.spendEvents(1, unusedNanos -> {}, () -> process.scheduleAt(simulation.getNanos(), step));
+    }
   }
 }

@@ -84,12 +84,13 @@ public final class SimulatedNode extends SimulatedServer {
                     () -> {
                       NodeContext context =
                           new NodeContext(
-                              clusterId.join(),
-                              config.settings(),
-                              process.getEventLoop(),
-                              process.getNetwork(),
-                              process,
-                              counters);
+                                  clusterId.join(),
+                                  config.settings(),
+                                  process.getEventLoop(),
+                                  process.getNetwork(),
+                                  process,
+                                  counters)
+                              .withHeartbeatThread(process.startHeartbeatThread());
                       admission = context.admission();
                       assembly =
                           NodeAssembly.startNode(context, config, storage, new ArrayList<>());

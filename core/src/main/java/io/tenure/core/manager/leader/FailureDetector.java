@@ -178,7 +178,8 @@ final class FailureDetector {
   /** Returns how long the evidence against the node must last. */
   long getToleranceNanos(int nodeId, long nowNanos) {
     NodeSession session = links.findSession(nodeId);
-    if (links.isStarting(nodeId)
+    if (links.isBusy(nodeId)
+        || links.isStarting(nodeId)
         || (session != null
             && !session.isClosed()
             && history.isRecoveringFromOutage(nodeId, nowNanos))) {

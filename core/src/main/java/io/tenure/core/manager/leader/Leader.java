@@ -1,5 +1,6 @@
 package io.tenure.core.manager.leader;
 
+import io.tenure.core.heartbeat.ThreadHeartbeat;
 import io.tenure.core.manager.Consensus;
 import io.tenure.core.manager.ManagerSettings;
 import io.tenure.core.manager.cluster.ClusterState;
@@ -119,6 +120,8 @@ public final class Leader {
       session.close();
     } else if (type == FrameTypes.MANAGER_LINK) {
       handleMessage(session, LinkFrame.decodeMessage(body));
+    } else if (type == FrameTypes.THREAD_HEARTBEAT) {
+      links.handleThreadHeartbeat(session, ThreadHeartbeat.decode(body));
     } else if (type == FrameTypes.ADMIN && session.member != null) {
       AdminMessage request = AdminMessage.decode(body);
       adminHandler.handleRequest(

@@ -1,5 +1,6 @@
 package io.tenure.core.manager.leader;
 
+import io.tenure.core.heartbeat.ThreadHeartbeat;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.link.LinkTiming;
@@ -27,12 +28,17 @@ final class NodeLinks {
 
   private static final long RECONNECT_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long BUSY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final ClusterState state;
   private final @Nullable NodeSession[] sessionsByNodeId =
       new NodeSession[ClusterSettings.MAX_NODES];
 
   /** For each node, for how long the running leader had not heard it when its last pause began. */
   private final long[] earlierSilenceNanos = new long[ClusterSettings.MAX_NODES];
+
+  /** For each node, until when its heartbeat thread's last heartbeat shows that it is busy. */
+  private final long[] busyUntilNanos = new long[ClusterSettings.MAX_NODES];
 
   private final long startNanos;
   private long nowNanos;
@@ -88,6 +94,26 @@ final class NodeLinks {
       session.counter = previous.counter;
       previous.close();
     }
+  }
+
+  /** A busy node's heartbeat thread keeps the session of its event loop from falling silent. */
+  void handleThreadHeartbeat(NodeSession threadSession, ThreadHeartbeat heartbeat) {
+    if (!heartbeat.busy()) {
+      threadSession.getConnection().send(heartbeat);
+    } else if (threadSession.clusterVerified && state.isCurrent(heartbeat.sender())) {
+      int nodeId = heartbeat.sender().nodeId();
+      busyUntilNanos[nodeId] =
+          nowNanos + 2 * LinkTiming.getBusyIntervalNanos(state.getNodeCount()) + BUSY_MARGIN_NANOS;
+      NodeSession session = findSession(nodeId);
+      if (session != null) {
+        session.lastFrameNanos = nowNanos;
+      }
+    }
+  }
+
+  /** Returns whether the node's event loop is late, and is known to make progress. */
+  boolean isBusy(int nodeId) {
+    return nowNanos < busyUntilNanos[nodeId];
   }
 
   /** Returns the last session of the node's current incarnation, even if it is closed. */

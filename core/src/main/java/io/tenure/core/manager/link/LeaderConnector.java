@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,11 @@ final class LeaderConnector {
   /** Returns the members that a leader last announced, or none. Thread-safe. */
   List<Address> getConfirmedAddresses() {
     return confirmedAddresses;
+  }
+
+  /** Returns the address of the connected leader, or of the follower that relays to it. */
+  Address getLeaderAddress() {
+    return Objects.requireNonNull(leader, "no leader is connected").address;
   }
 
   /** Sends {@code message} if a leader is connected. */

@@ -1,5 +1,6 @@
 package io.tenure.core.manager.link;
 
+import io.tenure.core.heartbeat.Heartbeats;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,6 +15,11 @@ public final class LinkTiming {
 
   public static long getHeartbeatIntervalNanos(int nodeCount) {
     return TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_HEARTBEAT_INTERVAL_MILLIS, nodeCount));
+  }
+
+  /** Returns the interval at which a busy node's heartbeat thread writes to the leader. */
+  public static long getBusyIntervalNanos(int nodeCount) {
+    return Math.max(Heartbeats.INTERVAL_NANOS, getHeartbeatIntervalNanos(nodeCount) / 4);
   }
 
   /** Returns how long a node may be silent before the leader considers it unlinked. */

@@ -1,6 +1,7 @@
 package io.tenure.core.manager.link;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.heartbeat.Heartbeats;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.NodeDescriptor;
 import io.tenure.core.manager.Proposal;
@@ -22,6 +23,7 @@ import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Role;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.ClusterMode;
@@ -65,6 +67,7 @@ public final class NetworkManagerLink implements ManagerLink {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EventLoop loop;
+  private final Heartbeats heartbeats;
   private final LogStore logStore;
   private final NodeProcess process;
   private final LeaderConnector connector;
@@ -84,6 +87,8 @@ public final class NetworkManagerLink implements ManagerLink {
   private List<Member> suspects = List.of();
   private List<Member> laggingPeers = List.of();
   private List<Member> slowPeers = List.of();
+  private Heartbeats.Target heartbeatTarget = () -> {};
+  private @Nullable Address heartbeatAddress;
   private boolean stopping;
   private boolean attached;
 
@@ -123,6 +128,7 @@ public final class NetworkManagerLink implements ManagerLink {
           "managers is empty; a node needs at least one manager address");
     }
     this.loop = context.loop();
+    this.heartbeats = context.heartbeats();
     this.logStore = logStore;
     UUID processId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
     this.process =
@@ -396,6 +402,16 @@ public final class NetworkManagerLink implements ManagerLink {
       }
       logStore.startIncarnation(member.incarnation());
       logStore.requestSync(() -> completeRegistration(member));
+    }
+    if (!connector.getLeaderAddress().equals(heartbeatAddress)) {
+      heartbeatAddress = connector.getLeaderAddress();
+      heartbeatTarget.remove();
+      heartbeatTarget =
+          heartbeats.addTarget(
+              heartbeatAddress,
+              Role.NODE,
+              member,
+              LinkTiming.getBusyIntervalNanos(map.getNodes().size()));
     }
     sentProposals.clear();
     deferHeartbeat();

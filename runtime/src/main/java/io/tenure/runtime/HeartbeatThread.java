@@ -1,0 +1,8 @@
+package io.tenure.runtime;
+
+/**
+ * A second event loop of a node, which runs while the main one is busy. It has the same clock.
+ *
+ * @param network opens connections on {@code loop}, with the node's credential
+ */
+public record HeartbeatThread(EventLoop loop, Network network) {}
