@@ -34,8 +34,8 @@ public final class NodeSettings {
   public Duration replicaTimeout = Duration.ofMillis(250);
 
   /**
-   * The acknowledgement delay below which a peer is never slow. Raise it above the round trip to a
-   * distant node, which would otherwise stay evicted.
+   * The acknowledgement delay, above a link's shortest round trip, below which this node is never
+   * slow.
    */
   public Duration slowPeerDelay = Duration.ofMillis(20);
 
@@ -43,7 +43,7 @@ public final class NodeSettings {
   public Duration joinProbation = Duration.ofSeconds(1);
 
   /**
-   * Whether both timeouts grow while most peers are delayed. Fixed ones detect a failure sooner
+   * Whether both timeouts grow while most nodes are delayed. Fixed ones detect a failure sooner
    * then, but evict healthy nodes. See journal/health.md.
    */
   public boolean adaptiveTimeouts = true;

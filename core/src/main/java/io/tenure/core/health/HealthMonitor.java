@@ -1,45 +1,78 @@
 package io.tenure.core.health;
 
 import io.tenure.core.NodeContext;
+import io.tenure.core.NodeSettings;
 import io.tenure.core.RunningClock;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.manager.ManagerLink;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.HealthMeasurements;
+import io.tenure.core.manager.proto.HealthVerdict;
+import io.tenure.core.manager.proto.LinkMeasurement;
+import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.peer.PeerLink;
 import io.tenure.core.peer.Peers;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.MembershipAdvisor;
 import io.tenure.core.replication.Primary;
 import io.tenure.protocol.map.Member;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps a node's judgements of itself and of its peers, and decides when primaries review them. */
+/**
+ * Reports a node's measurements of itself and of its peers to the manager leader, keeps that
+ * leader's verdict, and decides when primaries review their membership.
+ */
 public final class HealthMonitor {
   private static final long REVIEW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STALL_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final NodeContext node;
+  private final Member self;
   private final RunningClock clock;
   private final DiskLoad diskLoad;
   private final Peers peers;
   private final ManagerLink manager;
+  private final Runnable reviewer;
   private final LocalHealth localHealth;
+  private final LoopMeter loopMeter;
   private final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
+  private HealthVerdict verdict = HealthVerdict.getDefaultInstance();
+  private BitSet reportedStalledIds = new BitSet();
+  private BitSet reportedConnectedIds = new BitSet();
+  private long lastReportNanos;
   private long nextReviewNanos;
 
-  /** When no failover was last expected, or a review last ran. */
-  private long undeferredNanos;
-
+  /**
+   * Creates the monitor.
+   *
+   * @param reviewer makes every primary review its membership
+   */
   public HealthMonitor(
-      NodeContext node, RunningClock clock, DiskLoad diskLoad, Peers peers, ManagerLink manager) {
+      NodeContext node,
+      Member self,
+      RunningClock clock,
+      DiskLoad diskLoad,
+      Peers peers,
+      ManagerLink manager,
+      Runnable reviewer) {
     this.node = node;
+    this.self = self;
     this.clock = clock;
     this.diskLoad = diskLoad;
     this.peers = peers;
     this.manager = manager;
+    this.reviewer = reviewer;
     this.localHealth = new LocalHealth(clock);
+    this.loopMeter = new LoopMeter(node.loop());
+    manager.setVerdictListener(
+        newVerdict -> {
+          applyVerdict(newVerdict);
+          reviewIfDue(node.loop().getNanos());
+        });
   }
 
   public LocalHealth getLocalHealth() {
@@ -52,59 +85,100 @@ public final class HealthMonitor {
   }
 
   /**
-   * Compares the peers, and reports the lagging ones to the manager.
+   * Runs after the primaries' ticks, which record the stalls.
    *
    * @param suppressed whether the manager has suppressed this node
    */
   public void handleTick(long nowNanos, boolean suppressed) {
+    loopMeter.handleTick(nowNanos);
     localHealth.updateConditions(suppressed, diskLoad.isNearlyFull());
-    long thresholdNanos = computeOutlierThresholdNanos(nowNanos);
-    List<Member> laggingPeers = new ArrayList<>(0);
-    List<Member> slowPeers = new ArrayList<>(0);
+    long ordinaryDelayNanos =
+        Math.max(node.settings().slowPeerDelay.toNanos(), verdict.getOrdinaryDelayNanos());
+    BitSet stalledIds = new BitSet();
+    BitSet connectedIds = new BitSet();
+    stalledIds.set(self.nodeId(), localHealth.getJournalTimer().getStallNanos() > 0);
     for (PeerLink link : peers.listLinks()) {
-      PeerHealth peer = getPeerHealth(link);
-      peer.recordComparison(link.getDelay().getAverageNanos() > thresholdNanos);
-      if (peer.isLagging()) {
-        laggingPeers.add(link.getMember());
-      }
-      if (peer.isSlow()) {
-        slowPeers.add(link.getMember());
+      getPeerHealth(link).updateProbation(ordinaryDelayNanos);
+      stalledIds.set(link.getMember().nodeId(), getStallNanos(link) > 0);
+      connectedIds.set(link.getMember().nodeId(), isConnected(link));
+    }
+    boolean urgent =
+        !stalledIds.equals(reportedStalledIds)
+            || !connectedIds.equals(reportedConnectedIds)
+            || (!stalledIds.isEmpty() && nowNanos - lastReportNanos >= STALL_REPORT_INTERVAL_NANOS);
+    if (!stalledIds.equals(reportedStalledIds)) {
+      localHealth.requestReview(); // An earlier verdict may still hold.
+    }
+    if (urgent || nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
+      lastReportNanos = nowNanos;
+      reportedStalledIds = stalledIds;
+      reportedConnectedIds = connectedIds;
+      HealthMeasurements measurements = collectMeasurements(nowNanos);
+      if (manager.isLeaderClassifying()) {
+        manager.reportMeasurements(measurements, urgent);
+      } else {
+        applyVerdict(LocalVerdict.createVerdict(self, measurements, peers));
       }
     }
-    manager.reportLaggingPeers(laggingPeers, slowPeers);
+    reviewIfDue(nowNanos);
   }
 
-  private long computeOutlierThresholdNanos(long nowNanos) {
-    long minDelayNanos = node.settings().slowPeerDelay.toNanos();
+  private HealthMeasurements collectMeasurements(long nowNanos) {
+    NodeSettings settings = node.settings();
+    HealthMeasurements.Builder measurements =
+        HealthMeasurements.newBuilder()
+            .setLoopDelayNanos(loopMeter.getDelayNanos())
+            .setLoopUtilization(loopMeter.getUtilization())
+            .setJournalStallNanos(localHealth.getJournalTimer().getStallNanos())
+            .setSyncing(diskLoad.getSyncLatencyNanos(nowNanos) > 0)
+            .setMinSlowDelayNanos(settings.slowPeerDelay.toNanos());
     for (PeerLink link : peers.listLinks()) {
-      if (link.getDelay().getAverageNanos() > minDelayNanos) {
-        return OutlierDetector.computeThresholdNanos(
-            peers.listLinks().stream()
-                .filter(other -> !other.isSuspected())
-                .map(PeerLink::getDelay)
-                .toList(),
-            diskLoad.getSyncLatencyNanos(nowNanos),
-            minDelayNanos);
-      }
+      measurements.addLinks(
+          LinkMeasurement.newBuilder()
+              .setPeer(ManagerMessages.toMemberId(link.getMember()))
+              .setDelayNanos(link.getDelay().getAverageNanos())
+              .setPeakDelayNanos(
+                  settings.adaptiveTimeouts ? link.getDelay().getPeakNanos(nowNanos) : 0)
+              .setRoundTripNanos(link.getExcessRoundTripNanos(nowNanos))
+              .setStallNanos(getStallNanos(link))
+              .setSilent(
+                  link.isSuspected()
+                      || link.getSilenceNanos() >= 2 * settings.heartbeatInterval.toNanos())
+              .setBusy(link.isBusy())
+              .setConnected(isConnected(link)));
     }
-    return minDelayNanos;
+    return measurements.build();
   }
 
-  /**
-   * Returns whether every primary should review its membership now. An expected failover defers
-   * that by at most {@code replica_timeout}, however many peers fail in turn.
-   */
-  public boolean startReviewIfDue(long nowNanos) {
-    if (peers.isFailoverExpected()
-        && clock.getNanos() - undeferredNanos < node.settings().replicaTimeout.toNanos()) {
-      return false;
+  private long getStallNanos(PeerLink link) {
+    return getPeerHealth(link).getStallNanos(peers.getTimeouts().getReplicaTimeoutNanos());
+  }
+
+  private static boolean isConnected(PeerLink link) {
+    return link.isEstablished() && !link.isSuspected();
+  }
+
+  private void applyVerdict(HealthVerdict newVerdict) {
+    verdict = newVerdict;
+    peers.getTimeouts().setToleratedNanos(verdict.getToleratedDelayNanos());
+    localHealth.setFailed(
+        verdict.getFailedMembersList().contains(ManagerMessages.toMemberId(self)));
+    for (PeerLink link : peers.listLinks()) {
+      MemberId peer = ManagerMessages.toMemberId(link.getMember());
+      if (getPeerHealth(link)
+          .applyVerdict(
+              verdict.getFailedMembersList().contains(peer),
+              verdict.getSlowPeersList().contains(peer))) {
+        localHealth.requestReview();
+      }
     }
-    undeferredNanos = clock.getNanos();
-    if (!localHealth.takeReviewRequest() && nowNanos < nextReviewNanos) {
-      return false;
+  }
+
+  private void reviewIfDue(long nowNanos) {
+    if (localHealth.takeReviewRequest() || nowNanos >= nextReviewNanos) {
+      nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+      reviewer.run();
     }
-    nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
-    return true;
   }
 
   PeerHealth getPeerHealth(FollowerStream stream) {
@@ -114,7 +188,7 @@ public final class HealthMonitor {
   private PeerHealth getPeerHealth(PeerLink link) {
     PeerHealth health = peerHealthByNodeId.get(link.getMember().nodeId());
     if (health == null || !health.getLink().equals(link)) {
-      health = new PeerHealth(link, clock, localHealth, node.settings().joinProbation.toNanos());
+      health = new PeerHealth(link, clock, node.settings().joinProbation.toNanos());
       peerHealthByNodeId.put(link.getMember().nodeId(), health);
     }
     return health;

@@ -2,6 +2,7 @@ package io.tenure.core.health;
 
 import io.tenure.core.RunningClock;
 import io.tenure.core.log.ReplicaLog;
+import io.tenure.core.peer.PeerLink;
 import io.tenure.core.peer.SilenceTimeout;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.LagTimer;
@@ -12,9 +13,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
-/** Marks the replica of one partition, the primary included, that alone causes a long delay. */
+/** Measures the stall of a partition's replica, the primary included, that alone causes a delay. */
 final class LagDetector {
+  /** How far a peer that still acknowledges other records may be behind, unless it is busy. */
+  private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
+
   private final HealthMonitor health;
   private final RunningClock clock;
   private final SilenceTimeout timeouts;
@@ -42,8 +47,7 @@ final class LagDetector {
       List<FollowerStream> silentStreams = replies.listSilentStreams();
       if (silentStreams.size() < membership.getRequiredStreams().length) {
         for (FollowerStream stream : silentStreams) {
-          judgeDelay(
-              stream, readDelayNanos, timeoutNanos, "a read is unconfirmed after replica_timeout");
+          recordDelay(stream, readDelayNanos, timeoutNanos);
         }
       }
     }
@@ -65,27 +69,26 @@ final class LagDetector {
                   othersIndex,
                   clock.getNanos());
       if (lagNanos >= timeoutNanos) {
-        judgeDelay(
-            stream, lagNanos, timeoutNanos, "a record is unacknowledged after replica_timeout");
+        recordDelay(stream, lagNanos, timeoutNanos);
       }
     }
-    if (ownTimer.measureLagNanos(log.getSyncedIndex(), fastestIndex, clock.getNanos())
-        >= 2 * timeoutNanos) {
-      health.getLocalHealth().markOverdue();
+    long ownLagNanos =
+        ownTimer.measureLagNanos(log.getSyncedIndex(), fastestIndex, clock.getNanos());
+    if (ownLagNanos >= 2 * timeoutNanos) {
+      health.getLocalHealth().getJournalTimer().recordStall(ownLagNanos);
     }
   }
 
-  /**
-   * A peer that still acknowledges other records is working through a backlog. It gets the longest
-   * timeout, and {@link OutlierDetector} finds it if the backlog lasts.
-   */
-  private void judgeDelay(
-      FollowerStream stream, long delayNanos, long timeoutNanos, String reason) {
+  /** A peer that still acknowledges other records is working through a backlog. */
+  private void recordDelay(FollowerStream stream, long delayNanos, long timeoutNanos) {
     PeerHealth peer = health.getPeerHealth(stream);
-    if (!peer.getLink().isBusy()
-        && (peer.getLink().getProgressAgeNanos() >= timeoutNanos
-            || delayNanos >= SilenceTimeout.MAX_REPLICA_TIMEOUT_NANOS)) {
-      peer.markOverdue(reason);
+    PeerLink link = peer.getLink();
+    long excessNanos = delayNanos - link.getDelay().getMinRoundTripNanos();
+    long stallNanos = Math.min(excessNanos, link.getProgressAgeNanos());
+    if (stallNanos >= timeoutNanos) {
+      peer.getStallTimer().recordStall(stallNanos);
+    } else if (excessNanos >= MAX_BACKLOG_NANOS && !link.isBusy()) {
+      peer.getStallTimer().recordStall(MAX_BACKLOG_NANOS);
     }
   }
 }

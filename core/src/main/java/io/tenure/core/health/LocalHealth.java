@@ -2,17 +2,17 @@ package io.tenure.core.health;
 
 import io.tenure.core.RunningClock;
 
-/** A node's judgement of whether it should be a primary. */
+/** The conditions under which a node should be no primary. */
 public final class LocalHealth {
-  private final RunningClock clock;
-  private long overdueUntilNanos;
+  private final StallTimer journalTimer;
+  private boolean failed;
   private boolean stopping;
   private boolean suppressed;
   private boolean diskNearlyFull;
   private boolean reviewRequested;
 
   LocalHealth(RunningClock clock) {
-    this.clock = clock;
+    journalTimer = new StallTimer(clock);
   }
 
   void updateConditions(boolean newSuppressed, boolean newDiskNearlyFull) {
@@ -21,10 +21,15 @@ public final class LocalHealth {
     diskNearlyFull = newDiskNearlyFull;
   }
 
-  /** Reports that this node's journal alone delays a commit. */
-  void markOverdue() {
-    reviewRequested |= !isOverdue();
-    overdueUntilNanos = clock.getNanos() + PeerHealth.OVERDUE_NANOS;
+  /** Returns the timer of the commits that this node's journal alone holds up. */
+  StallTimer getJournalTimer() {
+    return journalTimer;
+  }
+
+  /** Sets whether the manager leader takes that stall for a failure. */
+  void setFailed(boolean newFailed) {
+    reviewRequested |= newFailed != failed;
+    failed = newFailed;
   }
 
   public void markStopping() {
@@ -45,7 +50,7 @@ public final class LocalHealth {
   }
 
   boolean isOverdue() {
-    return clock.getNanos() < overdueUntilNanos;
+    return failed && journalTimer.hasRecentStall();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.RunningClock;
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.core.peer.PeerDelay;
 import io.tenure.core.peer.PeerLink;
 import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.Membership;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class MembershipPolicy implements MembershipAdvisor {
   /**
    * How long commits wait for a learner that is nearly caught up, so that it can reach the commit
-   * index of a busy partition. The learner's delay is added, up to the maximum.
+   * index of a busy partition. Two of the learner's round trips are added, up to the maximum: one
+   * to reach that index, and one for a replacement of its time that may start meanwhile (R11).
    */
   private static final long JOIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
@@ -246,7 +248,8 @@ final class MembershipPolicy implements MembershipAdvisor {
   }
 
   private boolean canTakeOver(FollowerStream stream) {
-    return health.getPeerHealth(stream).getLink().isUp() && membership.canTakeOver(stream);
+    PeerHealth peer = health.getPeerHealth(stream);
+    return peer.isAnswering() && peer.getLink().isUp() && membership.canTakeOver(stream);
   }
 
   /**
@@ -270,7 +273,7 @@ final class MembershipPolicy implements MembershipAdvisor {
     }
     PeerHealth peer = health.getPeerHealth(learner);
     boolean complete =
-        (need == Need.NONE ? peer.hasPassedProbation() : peer.isResponsive())
+        (need == Need.NONE ? peer.hasPassedProbation() : peer.isAnswering())
             && peer.getLink().isUp()
             && membership.isComplete(learner);
     if (peer.getLink().isSuspected() || !(complete || need == Need.BLOCKED)) {
@@ -280,10 +283,12 @@ final class MembershipPolicy implements MembershipAdvisor {
     if ((obstacle == Membership.JoinObstacle.COMMIT_INDEX
             || obstacle == Membership.JoinObstacle.OLD_ANSWER)
         && clock.getNanos() - holdStartRunningNanos >= JOIN_HOLD_INTERVAL_NANOS) {
+      PeerDelay delay = peer.getLink().getDelay();
       holdStartRunningNanos = clock.getNanos();
       holdNanos =
           Math.min(
-              MAX_JOIN_HOLD_NANOS, JOIN_HOLD_NANOS + peer.getLink().getDelay().getAverageNanos());
+              MAX_JOIN_HOLD_NANOS,
+              JOIN_HOLD_NANOS + 2 * (delay.getMinRoundTripNanos() + delay.getAverageNanos()));
       awaitedLearner = learner;
       learner.requestAcknowledgement(); // A write that sets a TTL may have left no record.
     } else if (obstacle == Membership.JoinObstacle.TIME

@@ -2,132 +2,105 @@ package io.tenure.core.health;
 
 import io.tenure.core.RunningClock;
 import io.tenure.core.peer.PeerLink;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's judgement of one incarnation of a peer. It has no backoff: the manager counts the
- * incidents, and suppresses a node that has many. Times are readings of the {@link RunningClock}.
+ * This node's symptoms of one incarnation of a peer, with the manager leader's verdict on them.
+ * Times are readings of the {@link RunningClock}.
  */
 final class PeerHealth {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerHealth.class);
 
-  /** How long a replica that has delayed a commit is presumed to be stuck. */
-  static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** The {@link #outlierNanos} at which a peer is slow, so that the manager moves its primaries. */
-  private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   /**
-   * The {@link #outlierNanos} at which it is evicted. An eviction removes no load, because a
-   * learner gets every record. So it is only for a peer that stays slow without its primaries.
+   * A peer that is neither prompt nor slow enough to be evicted joins after this many probations.
    */
-  private static final long EVICTION_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-  /** A peer that is suppressed for this long has not been cured by losing its primaries. */
-  private static final long MAX_SUPPRESSED_NANOS = TimeUnit.SECONDS.toNanos(6);
+  private static final int MAX_PROBATION_COUNT = 10;
 
   private final PeerLink link;
   private final RunningClock clock;
-  private final LocalHealth localHealth;
-
   private final long probationNanos;
-
-  private long overdueUntilNanos;
-  private long probationEndNanos;
-  private long comparisonNanos;
-  private long suppressedNanos;
-
-  /** Rises with the time for which the peer is an outlier, and falls with the other time. */
-  private long outlierNanos;
-
-  private boolean lagging;
+  private final StallTimer stallTimer;
+  private long promptSinceNanos;
+  private long acceptableSinceNanos;
+  private boolean failed;
   private boolean slow;
 
-  PeerHealth(PeerLink link, RunningClock clock, LocalHealth localHealth, long probationNanos) {
+  PeerHealth(PeerLink link, RunningClock clock, long probationNanos) {
     this.link = link;
     this.clock = clock;
-    this.localHealth = localHealth;
     this.probationNanos = probationNanos;
-    comparisonNanos = clock.getNanos();
-    probationEndNanos = comparisonNanos + probationNanos;
+    stallTimer = new StallTimer(clock);
+    promptSinceNanos = clock.getNanos();
+    acceptableSinceNanos = promptSinceNanos;
   }
 
   PeerLink getLink() {
     return link;
   }
 
+  StallTimer getStallTimer() {
+    return stallTimer;
+  }
+
+  /** Returns for how long an up peer has held up a primary or has been suspected, or 0. */
+  long getStallNanos(long replicaTimeoutNanos) {
+    long suspectedNanos =
+        link.isSuspected() ? Math.max(link.getSilenceNanos(), link.getSuspectedNanos()) : 0;
+    return link.isUp()
+        ? Math.max(
+            stallTimer.getStallNanos(), suspectedNanos >= replicaTimeoutNanos ? suspectedNanos : 0)
+        : 0;
+  }
+
+  /** Returns whether this node itself has no reason to doubt the peer. */
+  boolean isAnswering() {
+    return !link.isSuspected() && !stallTimer.hasRecentStall();
+  }
+
   /** Returns whether a commit that waits for the peer can be expected to complete. */
   boolean isResponsive() {
-    return !link.isSuspected() && clock.getNanos() >= overdueUntilNanos;
+    return isAnswering() || (link.isUp() && !failed);
   }
 
   /** Returns whether the peer stays in sync although another could replace it. */
   boolean canStayInSync() {
-    return isResponsive() && !lagging && suppressedNanos < MAX_SUPPRESSED_NANOS;
+    return isResponsive() && !slow;
   }
 
   /**
    * A restarted peer first compiles its code and catches up, as a learner that delays no commit.
    */
   boolean hasPassedProbation() {
-    return canStayInSync()
-        && !link.getNodeInfo().suppressed()
-        && clock.getNanos() >= probationEndNanos;
+    return isAnswering()
+        && !slow
+        && (clock.getNanos() - promptSinceNanos >= probationNanos
+            || clock.getNanos() - acceptableSinceNanos >= MAX_PROBATION_COUNT * probationNanos);
   }
 
-  /** Returns whether the peer was overdue or stayed slow, and has not been prompt since. */
-  boolean isLagging() {
-    return lagging;
-  }
-
-  boolean isSlow() {
-    return slow;
-  }
-
-  /** Reports that the peer alone has delayed a commit or a read beyond the timeout. */
-  void markOverdue(String reason) {
-    if (clock.getNanos() >= overdueUntilNanos) {
-      localHealth.requestReview();
+  /** Returns whether the verdict has changed. */
+  boolean applyVerdict(boolean newFailed, boolean newSlow) {
+    if ((newFailed && !failed) || (newSlow && !slow)) {
+      LOGGER.warn(
+          "Peer {} is lagging: {}; its mean delay is {} ms",
+          link.getNodeInfo().name(),
+          newFailed ? "it holds up commits or is silent" : "it is slow or unstable",
+          link.getDelay().getAverageNanos() / 1_000_000);
     }
-    overdueUntilNanos = clock.getNanos() + OVERDUE_NANOS;
-    markLagging(reason);
+    boolean changed = newFailed != failed || newSlow != slow;
+    failed = newFailed;
+    slow = newSlow;
+    return changed;
   }
 
-  /** Reports, on every tick, whether the peer's delay far exceeds that of the others. */
-  void recordComparison(boolean outlier) {
-    long runningNanos = clock.getNanos();
-    long elapsedNanos = runningNanos - comparisonNanos;
-    comparisonNanos = runningNanos;
-    suppressedNanos = link.getNodeInfo().suppressed() ? suppressedNanos + elapsedNanos : 0;
-    outlierNanos = Math.max(0, outlierNanos + (outlier ? elapsedNanos : -elapsedNanos));
-    if (link.isSuspected()) {
-      outlierNanos = 0;
-      probationEndNanos = runningNanos + probationNanos;
-    } else if (outlier) {
-      probationEndNanos = runningNanos + probationNanos;
-      slow |= outlierNanos >= SLOW_NANOS;
-      if (!lagging && outlierNanos >= EVICTION_NANOS) {
-        markLagging(
-            "its acknowledgements take %d ms"
-                .formatted(link.getDelay().getAverageNanos() / 1_000_000));
-      }
-    } else if (runningNanos >= probationEndNanos) {
-      outlierNanos = 0;
-      slow = false;
-      if (lagging && runningNanos >= overdueUntilNanos) {
-        lagging = false;
-        localHealth.requestReview();
-      }
+  /** Restarts the probation on a symptom. Runs on every tick. */
+  void updateProbation(long ordinaryDelayNanos) {
+    boolean unacceptable = link.isSuspected() || stallTimer.getStallNanos() > 0;
+    if (unacceptable || slow) {
+      acceptableSinceNanos = clock.getNanos();
     }
-  }
-
-  private void markLagging(String reason) {
-    if (!lagging) {
-      lagging = true;
-      LOGGER.warn("Peer {} is lagging: {}", link.getNodeInfo().name(), reason);
-      localHealth.requestReview();
+    if (unacceptable || link.getDelay().getAverageNanos() > ordinaryDelayNanos) {
+      promptSinceNanos = clock.getNanos();
     }
   }
 }

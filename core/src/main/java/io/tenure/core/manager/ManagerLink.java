@@ -1,5 +1,7 @@
 package io.tenure.core.manager;
 
+import io.tenure.core.manager.proto.HealthMeasurements;
+import io.tenure.core.manager.proto.HealthVerdict;
 import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
@@ -28,8 +30,18 @@ public interface ManagerLink {
   /** Replaces the list of peers that this node reports as failed. */
   void reportSuspects(List<Member> suspects);
 
-  /** Replaces the lists of the peers that this node evicts, and of those that it finds slow. */
-  void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers);
+  /**
+   * Sends {@code measurements} with the next heartbeat.
+   *
+   * @param urgent whether to send that heartbeat now
+   */
+  void reportMeasurements(HealthMeasurements measurements, boolean urgent);
+
+  /** Sets the receiver of the leader's verdicts. */
+  void setVerdictListener(Consumer<HealthVerdict> listener);
+
+  /** Returns whether the last leader sends verdicts, which one of release 0.2.0 does not. */
+  boolean isLeaderClassifying();
 
   /** Replaces the report on this node's replicas. */
   void reportReplicas(ReplicaReport report);

@@ -107,7 +107,8 @@ public final class Replicas implements CommittedLogs {
     this.peers = new Peers(node, self, map, runningClock, diskLoad, rebuildLimiter, events);
     this.transfers =
         new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica, peers::isReachable);
-    this.health = new HealthMonitor(node, runningClock, diskLoad, peers, manager);
+    this.health =
+        new HealthMonitor(node, self, runningClock, diskLoad, peers, manager, this::runMaintenance);
     this.stalls = new StallDetector(runningClock, logs, peers);
     this.primaries =
         new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);
@@ -167,12 +168,14 @@ public final class Replicas implements CommittedLogs {
     }
     peers.resumeThrottledSecondaries();
     health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
-    if (health.startReviewIfDue(nowNanos)) {
-      for (Replica replica : replicas) {
-        Primary primary = replica.getPrimary();
-        if (primary != null) {
-          primary.runMaintenance(nowNanos);
-        }
+  }
+
+  private void runMaintenance() {
+    long nowNanos = node.loop().getNanos();
+    for (Replica replica : replicas) {
+      Primary primary = replica.getPrimary();
+      if (primary != null) {
+        primary.runMaintenance(nowNanos);
       }
     }
   }

@@ -48,6 +48,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   private static final int RECONNECT_FAILURE_TIMEOUTS = 4;
   private static final long NO_LEASE = Long.MIN_VALUE;
+  private static final long NOT_AWAITING = Long.MAX_VALUE;
 
   private final NodeContext node;
   private final RunningClock runningClock;
@@ -79,6 +80,10 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private long lastPingSequence;
   private long lastPingNanos;
   private long answeredPingSequence;
+
+  /** Since when a ping has been unanswered without any pong. */
+  private long awaitingSinceNanos = NOT_AWAITING;
+
   private long leaseNanos;
 
   /** When the last answered ping was sent. */
@@ -131,7 +136,16 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     return runningClock.getNanos() - lastAnswerRunningNanos;
   }
 
-  long getSuspectedNanos() {
+  /**
+   * Returns by how much the last ping's round trip, or the wait for the next pong, exceeds the
+   * link's shortest round trip.
+   */
+  public long getExcessRoundTripNanos(long nowNanos) {
+    long roundTripNanos = Math.max(delay.getLastRoundTripNanos(), nowNanos - awaitingSinceNanos);
+    return Math.max(0, roundTripNanos - delay.getMinRoundTripNanos());
+  }
+
+  public long getSuspectedNanos() {
     return isSuspected() ? runningClock.getNanos() - lastUnsuspectedRunningNanos : 0;
   }
 
@@ -429,6 +443,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     retainedReserveBytes = pong.retainedReserveBytes();
     long nowNanos = node.loop().getNanos();
     long roundTripNanos = nowNanos - pong.ping().sentNanos();
+    delay.addRoundTrip(roundTripNanos, nowNanos);
+    awaitingSinceNanos = answeredPingSequence < lastPingSequence ? nowNanos : NOT_AWAITING;
     sampleDelay(pong, nowNanos);
     long offsetNanos = pong.clockNanos() - nowNanos;
     if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS
@@ -450,7 +466,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     }
     sampledPingSequence = lastPingSequence;
     if (pong.ping().sentNanos() >= nextSampleNanos) {
-      delay.addSample(nowNanos - pong.ping().sentNanos(), pong.syncLatencyNanos(), nowNanos);
+      delay.addSample(pong.syncLatencyNanos(), nowNanos);
       long heartbeatNanos = node.settings().heartbeatInterval.toNanos();
       nextSampleNanos =
           pong.ping().sentNanos()
@@ -470,6 +486,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     if (established && connection != null) {
       lastPingSequence = peers.takePingSequence();
       lastPingNanos = node.loop().getNanos();
+      awaitingSinceNanos = Math.min(awaitingSinceNanos, lastPingNanos);
       connection.send(new Ping(lastPingSequence, lastPingNanos));
     }
   }

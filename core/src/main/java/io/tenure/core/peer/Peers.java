@@ -156,10 +156,6 @@ public final class Peers implements FollowerLink.Pool {
   }
 
   public void handleTick(long nowNanos) {
-    timeouts.updateTimeouts(
-        linksByNodeId.values().stream()
-            .mapToLong(link -> link.getDelay().getPeakNanos())
-            .toArray());
     for (PeerLink link : linksByNodeId.values()) {
       link.handleTick(nowNanos);
     }
@@ -173,22 +169,6 @@ public final class Peers implements FollowerLink.Pool {
       throttledTasks.clear();
       tasks.forEach(Runnable::run);
     }
-  }
-
-  /**
-   * Returns whether a peer's process has just ended. The manager then evicts it in one entry, which
-   * a proposal per partition would only delay.
-   */
-  public boolean isFailoverExpected() {
-    for (PeerLink link : linksByNodeId.values()) {
-      if (link.isSuspected()
-          && link.isUp()
-          && Math.max(link.getSilenceNanos(), link.getSuspectedNanos())
-              < node.settings().replicaTimeout.toNanos()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether {@code member} has been suspected for longer than a failover takes. */

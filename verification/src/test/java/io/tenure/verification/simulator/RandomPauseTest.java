@@ -39,14 +39,13 @@ class RandomPauseTest {
   }
 
   @Test
-  void managerAwaitsConfirmationAfterFalseAlarmsOfTwoNodes() {
-    SimulatedCluster cluster =
-        SimulatedCluster.startCluster(1, spec -> spec.nodeSettings.adaptiveTimeouts = false);
+  void delaysFailoverAfterPausesOfMostNodes() {
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
     assertThat(isMarkedDownByPause(cluster, 0, 900)).isTrue();
     assertThat(isMarkedDownByPause(cluster, 1, 900)).isTrue();
     assertThat(isMarkedDownByPause(cluster, 2, 900)).isFalse();
-    assertThat(isMarkedDownByPause(cluster, 2, 2500)).isTrue();
-    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(isMarkedDownByPause(cluster, 2, 3300)).isTrue();
+    cluster.runFor(Duration.ofSeconds(25));
     assertThat(isMarkedDownByPause(cluster, 0, 900)).isTrue();
   }
 

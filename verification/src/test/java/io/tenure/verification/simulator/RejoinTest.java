@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restarted node rejoins although its disk is nearly full, or it is far away. */
 class RejoinTest {
@@ -72,9 +74,11 @@ class RejoinTest {
     assertThat(restarted.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
   }
 
-  @Test
-  void admitsDistantReplicaUnderSteadyWrites() {
-    startCluster(spec -> spec.nodeSettings.slowPeerDelay = Duration.ofSeconds(1));
+  /** The probation shifts the first attempt against the replacements of the learner's time. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1125, 1250, 1375})
+  void admitsDistantReplicaUnderSteadyWrites(int probationMillis) {
+    startCluster(spec -> spec.nodeSettings.joinProbation = Duration.ofMillis(probationMillis));
     restarted.kill();
     for (SimulatedNode node : cluster.getNodes()) {
       Duration delay = Duration.ofMillis(75);
@@ -83,7 +87,7 @@ class RejoinTest {
     }
 
     restarted.start();
-    for (int count = 0; count < 2000; count++) {
+    for (int count = 0; count < 1000; count++) {
       var _ = client.putAsync("key", "value");
       cluster.runFor(Duration.ofMillis(5));
     }

@@ -1,5 +1,6 @@
 package io.tenure.core.manager.leader;
 
+import io.tenure.core.manager.classifier.NodeClassifier;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.placement.NodeHistory;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FailureDetector {
   private static final Logger logger = LoggerFactory.getLogger(FailureDetector.class);
-  static final int MIN_WITNESS_COUNT = 2;
+  private static final int MIN_WITNESS_COUNT = 2;
 
   /** How long a down node must be linked and unsuspected before it is up. */
   private static final long READMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -35,19 +36,6 @@ final class FailureDetector {
 
   /** How long a node that is in no in-sync set, and so may have no peer, may be silent. */
   private static final long UNWITNESSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /**
-   * How long the evidence must last against a connected node that is recovering from an outage, or
-   * opening its replicas of the first placement. Its peers are as overloaded as it is, so a
-   * failover would not help.
-   */
-  private static final long RECOVERY_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-  /**
-   * Evidence against a node that ends within this time was a false alarm. An unstable cluster waits
-   * that long before a failover.
-   */
-  private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final ClusterState state;
   private final NodeLinks links;
@@ -175,35 +163,14 @@ final class FailureDetector {
     return nodeIds.map(nodeId -> state.getNode(nodeId).getProcess().getHost()).distinct().count();
   }
 
-  /** Returns how long the evidence against the node must last. */
-  long getToleranceNanos(int nodeId, long nowNanos) {
-    NodeSession session = links.findSession(nodeId);
-    if (links.isBusy(nodeId)
-        || links.isStarting(nodeId)
-        || (session != null
-            && !session.isClosed()
-            && history.isRecoveringFromOutage(nodeId, nowNanos))) {
-      return RECOVERY_TOLERANCE_NANOS;
-    }
-    return history.isUnstable(nowNanos) ? CONFIRMATION_NANOS : 0;
-  }
-
   /** Tracks how long the evidence lasts, and returns whether it justifies a failover. */
   private boolean confirmFailure(int nodeId, boolean failed, long nowNanos) {
-    if (failed) {
-      long failedNanos = nowNanos - failedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos);
-      return failedNanos >= getToleranceNanos(nodeId, nowNanos);
+    if (!failed) {
+      failedSinceNanos.remove(nodeId);
+      return false;
     }
-    Long sinceNanos = failedSinceNanos.remove(nodeId);
-    // A node that is up and has changed since then was restarted, so its failure was real.
-    if (sinceNanos != null
-        && nowNanos - sinceNanos < CONFIRMATION_NANOS
-        && links.isLinked(nodeId)
-        && (!state.isUp(nodeId)
-            || history.getUnchangedNanos(nodeId, nowNanos) > nowNanos - sinceNanos)) {
-      history.recordFalseAlarm(nodeId, nowNanos);
-    }
-    return false;
+    long failedNanos = nowNanos - failedSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos);
+    return !links.isBusy(nodeId) || failedNanos >= NodeClassifier.BUSY_TOLERANCE_NANOS;
   }
 
   /**

@@ -36,8 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One term of leadership: dispatches nodes' messages to the policy classes and sends map deltas.
  *
- * <p>Suspect reports and closed links are evaluated at the end of their event loop iteration.
- * Timeouts, R7 and placement wait for a tick.
+ * <p>Reports of suspects and stalls, and closed links, are evaluated at the end of their event loop
+ * iteration. Timeouts, R7 and placement wait for a tick.
  */
 public final class Leader {
   private static final Logger logger = LoggerFactory.getLogger(Leader.class);
@@ -56,7 +56,7 @@ public final class Leader {
   private final Registrar registrar;
   private final RevocationRelay revocations;
   private final FailureDetector detector;
-  private final Suppressor suppressor;
+  private final HealthController health;
   private final PartitionRecovery recovery;
   private final StallRecovery stalls;
   private final PlacementPlanner planner;
@@ -88,10 +88,10 @@ public final class Leader {
     revocations = new RevocationRelay(state, links, queue);
     registrar = new Registrar(state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
-    suppressor = new Suppressor(state, links, history, queue);
+    health = new HealthController(state, links, history, queue);
     recovery =
-        new PartitionRecovery(state, settings, links, detector, publisher, queue, loop.getNanos());
-    stalls = new StallRecovery(state, links, history, detector, queue);
+        new PartitionRecovery(state, settings, links, health, publisher, queue, loop.getNanos());
+    stalls = new StallRecovery(state, links, history, health, queue);
     planner =
         new PlacementPlanner(
             state,
@@ -224,8 +224,11 @@ public final class Leader {
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.hasHeartbeat = true;
     session.diskNearlyFull = heartbeat.getDiskNearlyFull();
-    session.laggingPeers = heartbeat.getLaggingPeersList();
-    session.slowPeers = heartbeat.getSlowPeersList();
+    if (heartbeat.hasMeasurements()
+        && health.recordMeasurements(
+            member.nodeId(), session, heartbeat.getMeasurements(), loop.getNanos())) {
+      deferEvaluation();
+    }
     if (heartbeat.getCounterSequence() > 0) {
       StoreCounter counter = new StoreCounter(member.incarnation(), heartbeat.getCounterSequence());
       session.counter =
@@ -277,7 +280,6 @@ public final class Leader {
       return;
     }
     evaluateFailures();
-    suppressor.evaluateNodes(loop.getNanos());
     recovery.evaluatePartitions(loop.getNanos());
     stalls.evaluatePartitions(loop.getNanos());
     submitPlan();
@@ -293,7 +295,7 @@ public final class Leader {
     if (planPending || (state.isPlaced() && links.isInGracePeriod() && hasUnlinkedUpNode())) {
       return;
     }
-    List<Change> changes = planner.planChanges(loop.getNanos());
+    List<Change> changes = planner.planChanges(health.getCondition(), loop.getNanos());
     if (!changes.isEmpty()) {
       planPending = true;
       queue.submitChanges(changes, _ -> planPending = false);
@@ -320,6 +322,7 @@ public final class Leader {
       long nowNanos = loop.getNanos();
       links.advanceClock(nowNanos);
       detector.evaluateNodes(nowNanos);
+      health.evaluateNodesIfDue(nowNanos);
     }
   }
 

@@ -142,7 +142,8 @@ final class MapPublisher {
               .setMember(ManagerMessages.toMemberId(session.member))
               .setMinJournalIncarnation(StoreRules.getMinJournalIncarnation(node))
               .addAllIntactIncarnations(node.getStoresList().getLast().getIncarnationsList())
-              .setAcceptsRevocationsHash(true);
+              .setAcceptsRevocationsHash(true)
+              .setClassifiesNodes(true);
       session.offerRevocations(state.getRevocations(), reply::setRevocations);
       session.sendMessage(LinkMessage.newBuilder().setAttachReply(reply));
     }

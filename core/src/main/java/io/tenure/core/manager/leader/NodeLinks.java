@@ -3,6 +3,7 @@ package io.tenure.core.manager.leader;
 import io.tenure.core.heartbeat.ThreadHeartbeat;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
+import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.link.LinkTiming;
 import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.replication.HistoryState;
@@ -11,6 +12,7 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,10 @@ final class NodeLinks {
 
   /** For each node, until when its heartbeat thread's last heartbeat shows that it is busy. */
   private final long[] busyUntilNanos = new long[ClusterSettings.MAX_NODES];
+
+  /** For each node, the session on which that heartbeat arrived. */
+  private final @Nullable NodeSession[] threadSessionsByNodeId =
+      new NodeSession[ClusterSettings.MAX_NODES];
 
   private final long startNanos;
   private long nowNanos;
@@ -104,6 +110,7 @@ final class NodeLinks {
       int nodeId = heartbeat.sender().nodeId();
       busyUntilNanos[nodeId] =
           nowNanos + 2 * LinkTiming.getBusyIntervalNanos(state.getNodeCount()) + BUSY_MARGIN_NANOS;
+      threadSessionsByNodeId[nodeId] = threadSession;
       NodeSession session = findSession(nodeId);
       if (session != null) {
         session.lastFrameNanos = nowNanos;
@@ -111,9 +118,14 @@ final class NodeLinks {
     }
   }
 
-  /** Returns whether the node's event loop is late, and is known to make progress. */
+  /**
+   * Returns whether the node's event loop is late and known to make progress, or the node is
+   * starting. A process that has ended is neither, because its sessions close.
+   */
   boolean isBusy(int nodeId) {
-    return nowNanos < busyUntilNanos[nodeId];
+    NodeSession threadSession = threadSessionsByNodeId[nodeId];
+    return (nowNanos < busyUntilNanos[nodeId] && threadSession != null && !threadSession.isClosed())
+        || isStarting(nodeId);
   }
 
   /** Returns the last session of the node's current incarnation, even if it is closed. */
@@ -136,6 +148,16 @@ final class NodeLinks {
 
   boolean isLinked(int nodeId) {
     return findLinkedSession(nodeId) != null;
+  }
+
+  /** Returns false if the node reports no working connection to any of {@code peerIds}. */
+  boolean mayReachAny(int nodeId, Set<Integer> peerIds) {
+    NodeSession session = findSession(nodeId);
+    return session == null
+        || session.measurements == null
+        || session.measurements.getLinksList().stream()
+            .filter(link -> link.getConnected() && peerIds.contains(link.getPeer().getNodeId()))
+            .anyMatch(link -> state.isCurrent(ManagerMessages.toMember(link.getPeer())));
   }
 
   /** Returns whether a heartbeat of the node has reported free disk space. */
@@ -192,16 +214,17 @@ final class NodeLinks {
    * Returns whether the node is opening its replicas of the first placement. Until this leader has
    * a heartbeat from the node, the others' reports stand for it.
    */
-  boolean isStarting(int nodeId) {
+  private boolean isStarting(int nodeId) {
     NodeSession session = findSession(nodeId);
     if (!state.isPlaced() || (session != null && session.isClosed())) {
       return false;
     }
     return (session != null && session.hasHeartbeat)
         ? session.replicas.getStarting()
-        : IntStream.range(0, state.getNodeCount())
-            .mapToObj(this::findLinkedSession)
-            .anyMatch(other -> other != null && other.replicas.getStarting());
+        : state.isUp(nodeId)
+            && IntStream.range(0, state.getNodeCount())
+                .mapToObj(this::findLinkedSession)
+                .anyMatch(other -> other != null && other.replicas.getStarting());
   }
 
   boolean isLinkLost(int nodeId) {

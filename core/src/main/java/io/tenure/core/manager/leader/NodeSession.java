@@ -2,6 +2,8 @@ package io.tenure.core.manager.leader;
 
 import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.CounterReport;
+import io.tenure.core.manager.proto.HealthMeasurements;
+import io.tenure.core.manager.proto.HealthVerdict;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.ReplicaReport;
@@ -37,8 +39,12 @@ public final class NodeSession {
   @Nullable Integer revocationsHash;
 
   List<MemberId> suspects = List.of();
-  List<MemberId> laggingPeers = List.of();
-  List<MemberId> slowPeers = List.of();
+
+  /** Null until the node has sent any, which one of release 0.2.0 never does. */
+  @Nullable HealthMeasurements measurements;
+
+  long measurementNanos;
+  @Nullable HealthVerdict sentVerdict;
   boolean stopping;
   boolean hasHeartbeat;
   boolean diskNearlyFull;

@@ -15,17 +15,20 @@ import io.tenure.core.manager.proto.PositionReports;
 import io.tenure.core.manager.proto.PositionRequest;
 import io.tenure.core.manager.proto.Promotion;
 import io.tenure.core.manager.proto.RestartPromotion;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +36,21 @@ import org.jspecify.annotations.Nullable;
  * member (R7), and those whose primary has lost its manager link.
  */
 final class PartitionRecovery {
+  /** Exceeds the time in which a node that reaches no peer is marked down. */
+  private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final ClusterState state;
   private final long unlinkedTimeoutNanos;
   private final NodeLinks links;
-  private final FailureDetector detector;
+  private final HealthController health;
   private final MapPublisher publisher;
   private final ChangeQueue queue;
   private final Map<Integer, Map<Integer, PositionReport>> reportsByPartitionAndNode =
       new HashMap<>();
   private final BitSet pendingPartitions = new BitSet();
+
+  /** Since when the reports of a partition's present epoch have allowed a promotion. */
+  private final Map<Integer, Long> quorumNanosByPartition = new HashMap<>();
 
   /**
    * The time of each partition's last change. An earlier leader's changes count from this one's
@@ -56,13 +65,13 @@ final class PartitionRecovery {
       ClusterState state,
       ManagerSettings settings,
       NodeLinks links,
-      FailureDetector detector,
+      HealthController health,
       MapPublisher publisher,
       ChangeQueue queue,
       long nowNanos) {
     this.state = state;
     this.links = links;
-    this.detector = detector;
+    this.health = health;
     this.unlinkedTimeoutNanos = settings.unlinkedPrimaryTimeout.toNanos();
     this.publisher = publisher;
     this.queue = queue;
@@ -75,6 +84,7 @@ final class PartitionRecovery {
     for (PartitionConfig previous : change.previousConfigs()) {
       PartitionConfig config = state.getConfig(previous.partition());
       reportsByPartitionAndNode.remove(config.partition());
+      quorumNanosByPartition.remove(config.partition());
       if (config.primaryEpoch() != previous.primaryEpoch()
           || !config.inSync().containsAll(previous.inSync())) {
         changeNanos[config.partition()] = nowNanos;
@@ -105,7 +115,7 @@ final class PartitionRecovery {
       if (hasReachableMember(config)) {
         replaceUnlinkedPrimary(config, nowNanos);
       } else {
-        promoteFromReports(config, requestsByNodeId);
+        promoteFromReports(config, requestsByNodeId, nowNanos);
       }
     }
     requestsByNodeId.forEach(
@@ -194,10 +204,16 @@ final class PartitionRecovery {
   }
 
   private void promoteFromReports(
-      PartitionConfig config, Map<Integer, List<Integer>> requestsByNodeId) {
+      PartitionConfig config, Map<Integer, List<Integer>> requestsByNodeId, long nowNanos) {
     int partition = config.partition();
     Map<Integer, PositionReport> reportsByNodeId = new TreeMap<>();
-    for (int nodeId : getReporterIds(config)) {
+    for (int nodeId : config.assigned()) {
+      // A node that is down, because only the managers reach it, still reports its log.
+      if (!links.isLinked(nodeId)
+          || state.isLostForGood(nodeId)
+          || !ReportQuorum.canReport(state, config, nodeId)) {
+        continue;
+      }
       PositionReport report = findReport(config, nodeId);
       if (report != null) {
         reportsByNodeId.put(nodeId, report);
@@ -206,7 +222,9 @@ final class PartitionRecovery {
         requestsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition);
       }
     }
-    if (ReportQuorum.allowsPromotion(state, config, reportsByNodeId.keySet())) {
+    if (!ReportQuorum.allowsPromotion(state, config, reportsByNodeId.keySet())) {
+      quorumNanosByPartition.remove(partition);
+    } else if (canCandidatesServe(partition, reportsByNodeId, nowNanos)) {
       submitChange(
           partition,
           Change.newBuilder()
@@ -221,6 +239,31 @@ final class PartitionRecovery {
   }
 
   /**
+   * Returns whether an up reporter has the newest record, and each such candidate reaches another
+   * reporter. A promoted one that reaches none could neither serve nor be replaced, so the
+   * promotion waits until that one is marked down.
+   */
+  private boolean canCandidatesServe(
+      int partition, Map<Integer, PositionReport> reportsByNodeId, long nowNanos) {
+    LogPosition highest =
+        reportsByNodeId.values().stream()
+            .map(ManagerMessages::toPosition)
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    List<Integer> candidateIds =
+        reportsByNodeId.keySet().stream()
+            .filter(state::isUp)
+            .filter(id -> highest.equals(ManagerMessages.toPosition(reportsByNodeId.get(id))))
+            .toList();
+    long waitNanos = nowNanos - quorumNanosByPartition.computeIfAbsent(partition, _ -> nowNanos);
+    return !candidateIds.isEmpty()
+        && (reportsByNodeId.size() == 1
+            || waitNanos >= CONNECTION_TIMEOUT_NANOS
+            || candidateIds.stream()
+                .allMatch(id -> links.mayReachAny(id, reportsByNodeId.keySet())));
+  }
+
+  /**
    * A primary without a manager link can neither evict nor hand over, so it is replaced. If many
    * nodes have no link, the leader is more likely at fault. It then replaces only a primary that
    * has a failed member, or may have missed its promotion or an eviction.
@@ -232,7 +275,7 @@ final class PartitionRecovery {
     if (!links.isLinkLost(primaryId)
         || silenceNanos
             < Math.max(
-                detector.getToleranceNanos(primaryId, nowNanos),
+                health.getToleranceNanos(primaryId),
                 2 * LinkTiming.getSilenceTimeoutNanos(state.getNodeCount()))) {
       return;
     }

@@ -11,12 +11,9 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -42,9 +39,6 @@ final class StallRecovery {
   /** How long a stall lasts before its partition gets a spare. */
   private static final long REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Within this time, only the outlier limit of nodes lose their primaries. */
-  private static final long RATE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final class Stall {
     final long startNanos;
     final List<Member> deposedMembers = new ArrayList<>();
@@ -64,46 +58,37 @@ final class StallRecovery {
   private final ClusterState state;
   private final NodeLinks links;
   private final NodeHistory history;
-  private final FailureDetector detector;
+  private final HealthController health;
   private final ChangeQueue queue;
   private final Map<Integer, Stall> stallsByPartition = new TreeMap<>();
-  private final Map<Integer, Long> deposedNanosByNodeId = new HashMap<>();
   private long evaluationNanos;
 
   StallRecovery(
       ClusterState state,
       NodeLinks links,
       NodeHistory history,
-      FailureDetector detector,
+      HealthController health,
       ChangeQueue queue) {
     this.state = state;
     this.links = links;
     this.history = history;
-    this.detector = detector;
+    this.health = health;
     this.queue = queue;
   }
 
   void evaluatePartitions(long nowNanos) {
-    Set<Integer> stalledNodeIds = new HashSet<>();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       for (PartitionConfig config : links.listStalledConfigs(nodeId)) {
         recordReport(config, nowNanos);
-        if (config.inSync().stream().allMatch(state::isHealthy)) {
-          stalledNodeIds.add(nodeId);
-        }
-      }
-      if (links.isImpaired(nodeId)) {
-        history.delayPrimaries(nodeId, nowNanos);
       }
     }
     evaluationNanos = nowNanos;
     stallsByPartition.values().removeIf(stall -> nowNanos - stall.lastReportNanos > EXPIRY_NANOS);
-    deposedNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > RATE_LIMIT_NANOS);
     stallsByPartition.forEach(
         (partition, stall) -> {
           PartitionConfig config = state.getConfig(partition);
           if (isPromotionDue(config, stall)) {
-            findSuccessor(config, stall, stalledNodeIds)
+            findSuccessor(config, stall)
                 .ifPresent(successor -> submitPromotion(config, stall, successor));
           }
         });
@@ -134,26 +119,24 @@ final class StallRecovery {
     }
     int primaryId = config.primary().nodeId();
     int exponent = stall.deposedMembers.size() - IMMEDIATE_PROMOTION_COUNT;
+    // Another member would probably stall too, unless the primary's node knows its own fault.
+    if (health.getCondition().stallIsCommon() && !links.isImpaired(primaryId)) {
+      exponent = Math.max(exponent, 0);
+    }
     long delayNanos =
         exponent < 0
-            ? Math.max(CONFIRMATION_NANOS, detector.getToleranceNanos(primaryId, evaluationNanos))
+            ? Math.max(CONFIRMATION_NANOS, health.getToleranceNanos(primaryId))
             : BACKOFF_NANOS << Math.min(exponent, MAX_BACKOFF_EXPONENT);
-    return evaluationNanos - stall.reportedSinceNanos >= delayNanos
-        && (deposedNanosByNodeId.containsKey(primaryId)
-            || deposedNanosByNodeId.size() < ClusterSettings.getOutlierLimit(state.getNodeCount()));
+    return evaluationNanos - stall.reportedSinceNanos >= delayNanos;
   }
 
-  /** If a candidate's own primaries are stalled too, the cause is probably a common one. */
-  private Optional<Member> findSuccessor(
-      PartitionConfig config, Stall stall, Set<Integer> stalledNodeIds) {
-    boolean acceptsStalledNode = evaluationNanos - stall.reportedSinceNanos >= BACKOFF_NANOS;
+  private Optional<Member> findSuccessor(PartitionConfig config, Stall stall) {
     List<Member> candidates = new ArrayList<>(config.inSync());
     candidates.remove(config.primary());
     Collections.rotate(candidates, config.partition());
     return candidates.stream()
         .filter(member -> state.isHealthy(member) && links.isLinked(member.nodeId()))
         .filter(member -> !links.isImpaired(member.nodeId()))
-        .filter(member -> acceptsStalledNode || !stalledNodeIds.contains(member.nodeId()))
         .min(
             Comparator.<Member>comparingInt(stall.deposedMembers::lastIndexOf)
                 .thenComparing(member -> state.isSuppressed(member.nodeId()))
@@ -162,7 +145,6 @@ final class StallRecovery {
 
   private void submitPromotion(PartitionConfig config, Stall stall, Member successor) {
     stall.promotionPending = true;
-    deposedNanosByNodeId.put(config.primary().nodeId(), evaluationNanos);
     history.delayPrimaries(config.primary().nodeId(), evaluationNanos);
     queue.submitChange(
         Change.newBuilder()

@@ -10,6 +10,8 @@ import io.tenure.core.manager.cluster.RevocationSets;
 import io.tenure.core.manager.proto.AttachReply;
 import io.tenure.core.manager.proto.AttachRequest;
 import io.tenure.core.manager.proto.CounterReport;
+import io.tenure.core.manager.proto.HealthMeasurements;
+import io.tenure.core.manager.proto.HealthVerdict;
 import io.tenure.core.manager.proto.Heartbeat;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.NodeProcess;
@@ -58,7 +60,10 @@ import org.jspecify.annotations.Nullable;
 public final class NetworkManagerLink implements ManagerLink {
   private static final long ATTACH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** How long a heartbeat may be unanswered, besides twice the last round-trip time. */
+  /**
+   * How long a heartbeat may be unanswered, besides twice the last round-trip time and the delay
+   * that the cluster tolerates.
+   */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -85,8 +90,10 @@ public final class NetworkManagerLink implements ManagerLink {
   private @Nullable ClusterMap map;
   private @Nullable Member self;
   private List<Member> suspects = List.of();
-  private List<Member> laggingPeers = List.of();
-  private List<Member> slowPeers = List.of();
+  private @Nullable HealthMeasurements unsentMeasurements;
+  private Consumer<HealthVerdict> verdictListener = _ -> {};
+  private boolean leaderClassifying;
+  private long toleratedDelayNanos;
   private Heartbeats.Target heartbeatTarget = () -> {};
   private @Nullable Address heartbeatAddress;
   private boolean stopping;
@@ -99,6 +106,7 @@ public final class NetworkManagerLink implements ManagerLink {
 
   private boolean heartbeatDeferred;
   private long roundTripNanos;
+  private long lastTimerNanos;
   private long nextHeartbeatNanos;
   private long nextResendNanos;
   private long nextSaveNanos;
@@ -200,9 +208,21 @@ public final class NetworkManagerLink implements ManagerLink {
   }
 
   @Override
-  public void reportLaggingPeers(List<Member> laggingPeers, List<Member> slowPeers) {
-    this.laggingPeers = laggingPeers;
-    this.slowPeers = slowPeers;
+  public void reportMeasurements(HealthMeasurements measurements, boolean urgent) {
+    unsentMeasurements = measurements;
+    if (urgent) {
+      deferHeartbeat();
+    }
+  }
+
+  @Override
+  public void setVerdictListener(Consumer<HealthVerdict> listener) {
+    verdictListener = listener;
+  }
+
+  @Override
+  public boolean isLeaderClassifying() {
+    return leaderClassifying;
   }
 
   @Override
@@ -250,10 +270,16 @@ public final class NetworkManagerLink implements ManagerLink {
   private void runTimers() {
     long nowNanos = loop.getNanos();
     long timerIntervalNanos = LinkTiming.getHeartbeatIntervalNanos(0);
+    // A late loop may have sent its request late, which is no delay of the leader.
+    long lateNanos = nowNanos - lastTimerNanos - timerIntervalNanos;
+    lastTimerNanos = nowNanos;
     Long oldestSendNanos = unansweredSendNanos.peekFirst();
     if (oldestSendNanos != null
         && (attached
-            ? nowNanos - oldestSendNanos > REPLY_TIMEOUT_NANOS + 2 * roundTripNanos
+            ? nowNanos - oldestSendNanos
+                > REPLY_TIMEOUT_NANOS
+                    + 2 * roundTripNanos
+                    + Math.max(lateNanos, toleratedDelayNanos)
             : attachTimeout.checkExpiry(nowNanos - oldestSendNanos, ATTACH_TIMEOUT_NANOS))) {
       connector.reconnect();
     }
@@ -288,8 +314,10 @@ public final class NetworkManagerLink implements ManagerLink {
       heartbeat.setCounterSequence(logStore.getSyncedCounter().sequence());
     }
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
-    laggingPeers.forEach(peer -> heartbeat.addLaggingPeers(ManagerMessages.toMemberId(peer)));
-    slowPeers.forEach(peer -> heartbeat.addSlowPeers(ManagerMessages.toMemberId(peer)));
+    if (unsentMeasurements != null) {
+      heartbeat.setMeasurements(unsentMeasurements);
+      unsentMeasurements = null;
+    }
     if (revocationsRequested || !reportSupplier.get().equals(sentReport)) {
       sentReport = reportSupplier.get();
       if (leaderAcceptsHash && !revocationsRequested) {
@@ -362,6 +390,7 @@ public final class NetworkManagerLink implements ManagerLink {
           acceptRevocations(reply.getRevocations());
         }
         leaderAcceptsHash = reply.getAcceptsRevocationsHash();
+        leaderClassifying = reply.getClassifiesNodes();
         completeAttach(reply);
       }
       case BASE_INCARNATION -> sendAttachRequest(reply.getBaseIncarnation());
@@ -508,6 +537,10 @@ public final class NetworkManagerLink implements ManagerLink {
             acceptRevocations(message.getHeartbeatReply().getRevocations());
           }
           revocationsRequested |= message.getHeartbeatReply().getRequestsRevocations();
+        }
+        case HEALTH_VERDICT -> {
+          toleratedDelayNanos = message.getHealthVerdict().getToleratedDelayNanos();
+          verdictListener.accept(message.getHealthVerdict());
         }
         case POSITION_REQUEST -> reportPositions(message.getPositionRequest());
         default ->

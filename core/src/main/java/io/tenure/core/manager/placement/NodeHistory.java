@@ -2,17 +2,20 @@ package io.tenure.core.manager.placement;
 
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.core.manager.classifier.NodeObservation;
+import io.tenure.core.manager.classifier.NodeObservation.Fact;
+import io.tenure.core.manager.classifier.Penalty;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.MapChange;
+import io.tenure.core.manager.proto.HealthMeasurements;
+import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** When each node last changed and how often it has failed, as one leader observed it. */
 public final class NodeHistory {
@@ -26,13 +29,13 @@ public final class NodeHistory {
   /** Primaries return to a node over this multiple of {@code primary_balance_delay}. */
   private static final int RAMP_FACTOR = 4;
 
-  private static final int MIN_OUTAGE_HOST_COUNT = 5;
-  private static final double MIN_OUTAGE_FRACTION = 0.1;
-
-  private static final long UNSTABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
-
   /** A machine's speed changes slowly, and each test of it costs the handover of its primaries. */
   private static final long SLOWNESS_HALF_LIFE_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+  /** A node is loaded once its event loop has used this fraction of a CPU for the time below. */
+  private static final double LOADED_UTILIZATION = 0.6;
+
+  private static final long MIN_LOADED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ClusterState state;
   private final ManagerSettings settings;
@@ -42,27 +45,20 @@ public final class NodeHistory {
   /** The incidents of all of a node's incarnations, which delay its primaries. */
   private final Penalty[] nodePenalties = new Penalty[ClusterSettings.MAX_NODES];
 
-  /** Those of the current one, which keep it out of sync. A restart may be the cure. */
-  private final Penalty[] processPenalties = new Penalty[ClusterSettings.MAX_NODES];
-
   /** The periods in which the current one was slow, which reduce its share of the primaries. */
   private final Penalty[] slownessPenalties = new Penalty[ClusterSettings.MAX_NODES];
 
-  private int lastFalseAlarmNodeId;
-  private long lastFalseAlarmNanos = -UNSTABLE_NANOS;
-  private long unstableUntilNanos;
+  /** For each node, from when it is loaded unless it reports a lower utilization. */
+  private final long[] loadedFromNanos = new long[ClusterSettings.MAX_NODES];
+
+  /** For each node, until when it is as cold as the peers with which it has restarted (R7). */
+  private final long[] coldUntilNanos = new long[ClusterSettings.MAX_NODES];
 
   public NodeHistory(ClusterState state, ManagerSettings settings, long nowNanos) {
     this.state = state;
     this.settings = settings;
     Arrays.fill(changeNanos, nowNanos);
-    IntFunction<Penalty> penaltyFactory =
-        nodeId ->
-            nodeId < state.getNodeCount() && state.isSuppressed(nodeId)
-                ? Penalty.createDamped(nowNanos)
-                : new Penalty();
-    Arrays.setAll(nodePenalties, penaltyFactory);
-    Arrays.setAll(processPenalties, penaltyFactory);
+    Arrays.setAll(nodePenalties, _ -> new Penalty());
     Arrays.setAll(slownessPenalties, _ -> new Penalty(SLOWNESS_HALF_LIFE_NANOS));
   }
 
@@ -71,20 +67,22 @@ public final class NodeHistory {
       if (previous.up() != state.isUp(previous.id()) || !state.isCurrent(previous.toMember())) {
         changeNanos[previous.id()] = nowNanos;
         if (previous.up()) {
-          recordSymptom(previous.id(), nowNanos);
+          delayPrimaries(previous.id(), nowNanos);
           failedNodeIds.set(previous.id());
         }
         if (!state.isCurrent(previous.toMember())) {
-          processPenalties[previous.id()] = new Penalty();
           slownessPenalties[previous.id()] = new Penalty(SLOWNESS_HALF_LIFE_NANOS);
         }
       }
     }
     for (PartitionConfig previous : change.previousConfigs()) {
       PartitionConfig config = state.getConfig(previous.partition());
+      if (!previous.inSync().contains(config.primary())) {
+        coldUntilNanos[config.primary().nodeId()] =
+            nowNanos + (1 + RAMP_FACTOR) * settings.primaryBalanceDelay.toNanos();
+      }
       // A primary that hands over unasked has a slow or full disk, and must not get the partition
-      // back at
-      // once.
+      // back at once.
       if (config.handedOver()
           && config.primaryEpoch() != previous.primaryEpoch()
           && previous.handoverTarget() == PartitionConfig.NO_NODE) {
@@ -93,32 +91,9 @@ public final class NodeHistory {
     }
   }
 
-  /** Reports that a node which seemed to have failed was only delayed. */
-  public void recordFalseAlarm(int nodeId, long nowNanos) {
-    if (nodeId != lastFalseAlarmNodeId && nowNanos - lastFalseAlarmNanos < UNSTABLE_NANOS) {
-      unstableUntilNanos = nowNanos + UNSTABLE_NANOS;
-    }
-    lastFalseAlarmNodeId = nodeId;
-    lastFalseAlarmNanos = nowNanos;
-  }
-
-  /**
-   * Returns whether several nodes had false alarms recently. Failovers, handovers and rebuilds
-   * would then add to the load that causes them.
-   */
-  public boolean isUnstable(long nowNanos) {
-    return nowNanos < unstableUntilNanos;
-  }
-
   /** Returns for how long the node has been up, or down, under its current incarnation. */
   public long getUnchangedNanos(int nodeId, long nowNanos) {
     return nowNanos - changeNanos[nodeId];
-  }
-
-  /** Reports that the node is down, or delays commits. */
-  public void recordSymptom(int nodeId, long nowNanos) {
-    nodePenalties[nodeId].recordSymptom(nowNanos);
-    processPenalties[nodeId].recordSymptom(nowNanos);
   }
 
   /** Reports that the node's peers find it slow. */
@@ -126,38 +101,50 @@ public final class NodeHistory {
     slownessPenalties[nodeId].recordSymptom(nowNanos);
   }
 
+  /** Returns what the map and its history show of the node. The caller may add facts. */
+  public NodeObservation observeNode(int nodeId, long nowNanos) {
+    Set<Fact> facts = EnumSet.noneOf(Fact.class);
+    if (state.getNode(nodeId).getLifecycle() == NodeLifecycle.REMOVED) {
+      facts.add(Fact.REMOVED);
+    } else if (state.isUp(nodeId)) {
+      facts.add(Fact.UP);
+    } else if (!state.getConfigsOfNode(nodeId).isEmpty()) {
+      facts.add(Fact.MISSED);
+    }
+    if (state.isSuppressed(nodeId)) {
+      facts.add(Fact.SUPPRESSED);
+    }
+    if (failedNodeIds.get(nodeId) && getUnchangedNanos(nodeId, nowNanos) < RECOVERY_PERIOD_NANOS) {
+      facts.add(Fact.RECENTLY_FAILED);
+    }
+    return new NodeObservation(
+        state.getMember(nodeId),
+        state.getHost(nodeId),
+        facts,
+        HealthMeasurements.getDefaultInstance());
+  }
+
+  /** Reports the fraction of a CPU that the node's event loop uses. */
+  public void recordUtilization(int nodeId, double utilization, long nowNanos) {
+    if (utilization < LOADED_UTILIZATION) {
+      loadedFromNanos[nodeId] = nowNanos + MIN_LOADED_NANOS;
+    }
+  }
+
+  /** Returns whether the node would gain from less load. One that reports none may. */
+  boolean isLoaded(int nodeId, long nowNanos) {
+    return nowNanos >= loadedFromNanos[nodeId];
+  }
+
   /**
-   * Returns the penalty of the node's current incarnation while that is damped, and otherwise 0.
+   * Returns whether the donor has just become a primary after an outage. It is then as cold as the
+   * receiver, so a gradual return of the primaries would only overload it.
    */
-  public double getFlapPenalty(int nodeId, long nowNanos) {
-    Penalty penalty = processPenalties[nodeId];
-    return penalty.isDamped(nowNanos) ? penalty.getValue(nowNanos) : 0;
-  }
-
-  /** Returns whether the node has failed, and has gone down or returned recently. */
-  private boolean isUnstable(int nodeId, long nowNanos) {
-    return failedNodeIds.get(nodeId) && getUnchangedNanos(nodeId, nowNanos) < RECOVERY_PERIOD_NANOS;
-  }
-
-  /** Returns whether the node has recently returned together with many others. */
-  public boolean isRecoveringFromOutage(int nodeId, long nowNanos) {
-    return isUnstable(nodeId, nowNanos)
-        && isWidespread(otherId -> state.isUp(otherId) && isUnstable(otherId, nowNanos));
-  }
-
-  /** Returns whether many nodes have recently gone down or returned. */
-  boolean isOutage(long nowNanos) {
-    return isWidespread(nodeId -> isUnstable(nodeId, nowNanos));
-  }
-
-  private boolean isWidespread(IntPredicate condition) {
-    List<String> hosts =
-        IntStream.range(0, state.getNodeCount())
-            .filter(condition)
-            .mapToObj(nodeId -> state.getNode(nodeId).getProcess().getHost())
-            .toList();
-    return hosts.size() > MIN_OUTAGE_FRACTION * state.getNodeCount()
-        && hosts.stream().distinct().count() >= MIN_OUTAGE_HOST_COUNT;
+  boolean acceptsAfterOutage(int donorId, int receiverId, long nowNanos) {
+    return nowNanos < coldUntilNanos[donorId]
+        && state.isUp(receiverId)
+        && !state.isSuppressed(receiverId)
+        && !nodePenalties[receiverId].isDamped(nowNanos);
   }
 
   /** Returns whether the node has been up for long enough to be given primaries. */
@@ -193,7 +180,7 @@ public final class NodeHistory {
         - settings.primaryBalanceDelay.toNanos();
   }
 
-  /** Reports that the node has given up, refused or stalled a primary. */
+  /** Reports that the node is down, delays commits, or has given up or refused a primary. */
   public void delayPrimaries(int nodeId, long nowNanos) {
     nodePenalties[nodeId].recordSymptom(nowNanos);
   }

@@ -2,6 +2,7 @@ package io.tenure.core.manager.placement;
 
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.core.manager.classifier.ClusterCondition;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.core.manager.proto.Assignment;
@@ -34,12 +35,6 @@ public final class PlacementPlanner {
   private static final long MIN_INTERVAL_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(10);
 
   /**
-   * The fraction of the nodes, on more than one host, whose failure is more likely an outage than a
-   * loss of disks.
-   */
-  private static final double MASS_FAILURE_FRACTION = 0.1;
-
-  /**
    * The factor by which a mass failure lengthens the rebuild delay and lowers the rebuild
    * concurrency.
    */
@@ -51,7 +46,7 @@ public final class PlacementPlanner {
    */
   private static final long OUTAGE_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private static final long UNSTABLE_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long CONGESTED_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ClusterState state;
   private final ManagerSettings settings;
@@ -123,7 +118,7 @@ public final class PlacementPlanner {
    * Runs a round if one is due, and returns its changes. The caller applies them before it calls
    * again.
    */
-  public List<Change> planChanges(long nowNanos) {
+  public List<Change> planChanges(ClusterCondition condition, long nowNanos) {
     boolean mapChanged = state.getVersion() != lastRoundVersion;
     if (nowNanos - lastRoundNanos
         < (mapChanged
@@ -146,7 +141,7 @@ public final class PlacementPlanner {
     }
     List<Assignment> assignments =
         state.isPlaced()
-            ? planMaintenance(availableNodeIds, nowNanos)
+            ? planMaintenance(availableNodeIds, condition, nowNanos)
             : planFirstPlacement(availableNodeIds, mapChanged);
     return assignments.stream()
         .map(assignment -> Change.newBuilder().setAssignment(assignment).build())
@@ -167,13 +162,14 @@ public final class PlacementPlanner {
     return List.of();
   }
 
-  private List<Assignment> planMaintenance(int[] availableNodeIds, long nowNanos) {
+  private List<Assignment> planMaintenance(
+      int[] availableNodeIds, ClusterCondition condition, long nowNanos) {
     Plan plan = new Plan(state, availableNodeIds, isLinked);
-    int slowdown = isMassFailure(plan) ? MASS_FAILURE_SLOWDOWN : 1;
+    int slowdown = condition.massFailure() ? MASS_FAILURE_SLOWDOWN : 1;
     long repairDelayNanos =
-        history.isOutage(nowNanos)
+        condition.outage()
             ? OUTAGE_REPAIR_DELAY_NANOS
-            : history.isUnstable(nowNanos) ? UNSTABLE_REPAIR_DELAY_NANOS : 0;
+            : condition.isCongested() ? CONGESTED_REPAIR_DELAY_NANOS : 0;
     BitSet leavingNodeIds = new BitSet();
     BitSet awaitedNodeIds = new BitSet();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
@@ -217,22 +213,11 @@ public final class PlacementPlanner {
             joinProgress)
         .planRepairs(random.nextInt(state.getPartitionCount()));
     weights.updateWeights(nowNanos);
-    if (!history.isOutage(nowNanos)) {
+    if (!condition.outage()) {
       replicaBalancer.planMoves(plan, moves, nowNanos);
     }
-    primaryBalancer.planHandovers(plan, moves, nowNanos);
+    primaryBalancer.planHandovers(plan, moves, condition.isCongested(), nowNanos);
     return plan.getAssignments();
-  }
-
-  private boolean isMassFailure(Plan plan) {
-    List<String> failedHosts =
-        IntStream.range(0, state.getNodeCount())
-            .filter(nodeId -> !state.isUp(nodeId) && plan.getReplicaCount(nodeId) > 0)
-            .mapToObj(nodeId -> state.getNode(nodeId).getProcess().getHost())
-            .toList();
-    return failedHosts.size()
-            > MASS_FAILURE_FRACTION * (failedHosts.size() + plan.getAvailableNodeIds().length)
-        && failedHosts.stream().distinct().count() > 1;
   }
 
   /** Returns the partition's smoothed requests per second. */

@@ -30,6 +30,11 @@ final class PrimaryBalancer {
   /** A node has up to this fraction of the mean primary count in handover at a time. */
   private static final double MAX_PENDING_FRACTION = 0.02;
 
+  /** In a congested cluster, only a receiver below this fraction of the mean is worth a move. */
+  private static final double CONGESTED_WEIGHT_FRACTION = 0.7;
+
+  private static final double OUTAGE_PENDING_FRACTION = 0.25;
+
   private static final int MIN_PENDING_LIMIT = 2;
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -46,9 +51,9 @@ final class PrimaryBalancer {
     this.weights = weights;
   }
 
-  void planHandovers(Plan plan, ReplicaMoves moves, long nowNanos) {
+  void planHandovers(Plan plan, ReplicaMoves moves, boolean congested, long nowNanos) {
     cancelStalledHandovers(plan, nowNanos);
-    Round round = new Round(plan, moves, nowNanos);
+    Round round = new Round(plan, moves, congested, nowNanos);
     // Donors above the mean go first, which saves handovers that would have to be passed on.
     if (!round.addHandovers(round.meanWeight) && startNanosByHandover.isEmpty()) {
       round.addHandovers(0);
@@ -79,22 +84,26 @@ final class PrimaryBalancer {
   private final class Round {
     private final Plan plan;
     private final ReplicaMoves moves;
+    private final boolean congested;
     private final long nowNanos;
 
     /** Each node's weight once the pending handovers are complete. */
     private final double[] nodeWeights = new double[state.getNodeCount()];
 
     private final int[] pendingCounts = new int[state.getNodeCount()];
-    private final int pendingLimit;
+    private final int[] primaryCounts = new int[state.getNodeCount()];
+    private final double meanCount;
     final double meanWeight;
 
-    Round(Plan plan, ReplicaMoves moves, long nowNanos) {
+    Round(Plan plan, ReplicaMoves moves, boolean congested, long nowNanos) {
+      this.congested = congested;
       this.plan = plan;
       this.moves = moves;
       this.nowNanos = nowNanos;
       for (int partition = 0; partition < state.getPartitionCount(); partition++) {
         PartitionConfig config = state.getConfig(partition);
         nodeWeights[config.primary().nodeId()] += weights.getWeight(partition);
+        primaryCounts[config.primary().nodeId()]++;
         if (config.handoverTarget() != PartitionConfig.NO_NODE
             && state.isHealthy(config.primary())) {
           countHandover(config, config.handoverTarget());
@@ -106,13 +115,7 @@ final class PrimaryBalancer {
               .average()
               .orElse(0);
       addHotWeightsOfHosts();
-      pendingLimit =
-          Math.max(
-              MIN_PENDING_LIMIT,
-              (int)
-                  (MAX_PENDING_FRACTION
-                      * state.getPartitionCount()
-                      / plan.getAvailableNodeIds().length));
+      meanCount = (double) state.getPartitionCount() / plan.getAvailableNodeIds().length;
     }
 
     /**
@@ -144,19 +147,24 @@ final class PrimaryBalancer {
         boolean leaving =
             !plan.isAvailable(primaryId)
                 || (Plan.hasSurplus(config) && !Plan.getTargets(config).contains(primaryId));
-        if ((!leaving && (nodeWeights[primaryId] <= minDonorWeight || history.isUnstable(nowNanos)))
+        if ((!leaving && nodeWeights[primaryId] <= minDonorWeight)
             || config.handoverTarget() != PartitionConfig.NO_NODE
-            || pendingCounts[primaryId] >= pendingLimit
+            || pendingCounts[primaryId] >= getPendingLimit(OUTAGE_PENDING_FRACTION)
             || !plan.canChange(config)) {
           continue;
         }
-        int targetId = selectTarget(config, nodeId -> history.acceptsPrimaries(nodeId, nowNanos));
+        int targetId =
+            selectTarget(
+                config,
+                nodeId ->
+                    history.acceptsPrimaries(nodeId, nowNanos)
+                        || history.acceptsAfterOutage(primaryId, nodeId, nowNanos));
         if (leaving && targetId == PartitionConfig.NO_NODE) {
           targetId =
               selectTarget(config, nodeId -> history.acceptsRequiredHandover(nodeId, nowNanos));
         }
         if (targetId != PartitionConfig.NO_NODE
-            && pendingCounts[targetId] < pendingLimit
+            && hasPendingCapacity(primaryId, targetId)
             && (leaving ? isReadyToLeave(config) : improvesBalance(config, targetId))) {
           plan.addAssignment(config, config.assigned(), targetId);
           countHandover(config, targetId);
@@ -164,6 +172,16 @@ final class PrimaryBalancer {
         }
       }
       return added;
+    }
+
+    private boolean hasPendingCapacity(int donorId, int targetId) {
+      boolean afterOutage = history.acceptsAfterOutage(donorId, targetId, nowNanos);
+      return Math.max(pendingCounts[donorId], pendingCounts[targetId])
+          < getPendingLimit(afterOutage ? OUTAGE_PENDING_FRACTION : MAX_PENDING_FRACTION);
+    }
+
+    private int getPendingLimit(double fraction) {
+      return Math.max(MIN_PENDING_LIMIT, (int) (fraction * meanCount));
     }
 
     /**
@@ -199,15 +217,26 @@ final class PrimaryBalancer {
           : moves.isReceiving(otherId);
     }
 
+    /** A hot partition moves other primaries only from a node that it loads. */
     private boolean improvesBalance(PartitionConfig config, int targetId) {
-      double donorWeight = nodeWeights[config.primary().nodeId()];
+      int donorId = config.primary().nodeId();
       double receiverWeight = nodeWeights[targetId];
       return !moves.isReceiving(targetId)
-          && receiverWeight <= history.getWeightLimit(targetId, nowNanos) * meanWeight
-          && donorWeight - receiverWeight
-              >= MIN_DIFFERENCE_RATIO * weights.getWeight(config.partition())
-          && (donorWeight > MAX_WEIGHT_FRACTION * meanWeight
-              || receiverWeight < MIN_WEIGHT_FRACTION * meanWeight);
+          && (!congested || receiverWeight < CONGESTED_WEIGHT_FRACTION * meanWeight)
+          && (receiverWeight <= history.getWeightLimit(targetId, nowNanos) * meanWeight
+              || history.acceptsAfterOutage(donorId, targetId, nowNanos))
+          && isImbalance(
+              nodeWeights[donorId],
+              receiverWeight,
+              weights.getWeight(config.partition()),
+              meanWeight)
+          && (history.isLoaded(donorId, nowNanos)
+              || isImbalance(primaryCounts[donorId], primaryCounts[targetId], 1, meanCount));
+    }
+
+    private static boolean isImbalance(double donor, double receiver, double moved, double mean) {
+      return donor - receiver >= MIN_DIFFERENCE_RATIO * moved
+          && (donor > MAX_WEIGHT_FRACTION * mean || receiver < MIN_WEIGHT_FRACTION * mean);
     }
 
     private void countHandover(PartitionConfig config, int targetId) {
@@ -216,6 +245,8 @@ final class PrimaryBalancer {
       nodeWeights[targetId] += weight;
       pendingCounts[config.primary().nodeId()]++;
       pendingCounts[targetId]++;
+      primaryCounts[config.primary().nodeId()]--;
+      primaryCounts[targetId]++;
     }
   }
 }

@@ -455,6 +455,16 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void movesNoPrimaryForHotPartitionsOfNodesThatAreNotLoaded() {
+    PlannerFixture fixture = createFixture(4096, 40);
+    fixture.reportIdleLoops();
+    fixture.handoverCount = 0;
+    Arrays.setAll(fixture.requestRates, partition -> 15 + 5000.0 / (partition + 1));
+    fixture.runFor(Duration.ofSeconds(60));
+    assertThat(fixture.handoverCount).isZero();
+  }
+
+  @Test
   void movesOtherPrimariesAwayFromHotPartitionAndThenStops() {
     PlannerFixture fixture = createFixture(64, 3);
     Arrays.fill(fixture.requestRates, 500);

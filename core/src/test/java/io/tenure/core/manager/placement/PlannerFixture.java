@@ -3,6 +3,8 @@ package io.tenure.core.manager.placement;
 import io.tenure.core.manager.ClusterFixture;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.core.manager.classifier.ClusterCondition;
+import io.tenure.core.manager.classifier.NodeClassifier;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.core.manager.proto.Change;
@@ -56,6 +58,7 @@ final class PlannerFixture {
   private NodeHistory history;
   private PlacementPlanner planner;
   private long nowNanos;
+  private boolean loopsAreIdle;
 
   PlannerFixture(ClusterSettings clusterSettings, int nodesPerHost, int zoneCount) {
     this.nodesPerHost = nodesPerHost;
@@ -90,6 +93,11 @@ final class PlannerFixture {
 
   void setLiveness(int nodeId, Liveness liveness) {
     observeChange(cluster.setLiveness(nodeId, liveness));
+  }
+
+  /** Lets the nodes report an idle event loop in every round. Otherwise they count as loaded. */
+  void reportIdleLoops() {
+    loopsAreIdle = true;
   }
 
   void reportSlowness(int nodeId) {
@@ -165,9 +173,22 @@ final class PlannerFixture {
         .filter(nodeId -> nodeId != 0 || !refusesFirstNode.test(config.partition()));
   }
 
+  private ClusterCondition assessCondition() {
+    return new NodeClassifier()
+        .classifyNodes(
+            IntStream.range(0, state.getNodeCount())
+                .mapToObj(nodeId -> history.observeNode(nodeId, nowNanos))
+                .toList(),
+            nowNanos)
+        .condition();
+  }
+
   private void runRound() {
     nowNanos += ROUND_INTERVAL.toNanos();
-    observeChange(cluster.applyChanges(planner.planChanges(nowNanos)));
+    for (int nodeId = 0; loopsAreIdle && nodeId < state.getNodeCount(); nodeId++) {
+      history.recordUtilization(nodeId, 0.3, nowNanos);
+    }
+    observeChange(cluster.applyChanges(planner.planChanges(assessCondition(), nowNanos)));
     List<Change> proposals = new ArrayList<>();
     for (int partition = 0;
         state.isPlaced() && partition < state.getPartitionCount();

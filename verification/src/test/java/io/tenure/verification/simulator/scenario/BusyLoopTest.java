@@ -43,12 +43,14 @@ class BusyLoopTest {
     assertThat(cluster.getConfig(0)).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @CsvSource({"BLOCKED,1400", "COMPUTING,3700"})
-  void replacesPrimaryWhoseLoopMakesNoProgress(LoopStall stall, int maxMillis) {
-    primary.getProcess().setLoopStall(stall);
-    cluster.runUntil(() -> !cluster.getPrimary(0).equals(primary), ofMillis(maxMillis));
-    cluster.awaitResult(client.putAsync("key", "value"));
+  @Test
+  void replacesPrimaryWhoseLoopIsBlocked() {
+    assertFailoverWithin(LoopStall.BLOCKED, ofMillis(1400));
+  }
+
+  @Test
+  void replacesPrimaryWhoseLoopNeverEndsItsIteration() {
+    assertFailoverWithin(LoopStall.COMPUTING, ofMillis(3700));
   }
 
   @ParameterizedTest
@@ -75,6 +77,13 @@ class BusyLoopTest {
     secondary.getProcess().setLoopStall(LoopStall.NONE);
     cluster.runFor(ofMillis(20));
     assertThat(read).isCompleted();
+  }
+
+  private void assertFailoverWithin(LoopStall stall, Duration limit) {
+    primary.getProcess().setLoopStall(stall);
+    cluster.runFor(limit);
+    assertThat(cluster.getPrimary(0)).isNotEqualTo(primary);
+    cluster.awaitResult(client.putAsync("key", "value"));
   }
 
   private Duration measureWrite() {

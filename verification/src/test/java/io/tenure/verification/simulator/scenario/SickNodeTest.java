@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A node that runs but is slow, unstable, full or cut off loses its roles, and regains them later.
@@ -85,6 +87,24 @@ class SickNodeTest {
 
     cluster.getNodes().forEach(peer -> setDelay(sickNode, peer, Duration.ZERO));
     cluster.runUntil(cluster::isHealthy, ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300, 700})
+  void keepsHealthySecondariesOfNodeWhoseLinksAreAllDelayed(int delayMillis) {
+    measureLongestWrite(ofSeconds(2));
+    List<SimulatedNode> others = new ArrayList<>(cluster.getNodes());
+    others.remove(sickNode);
+    for (int index = 0; index < others.size(); index++) {
+      Duration delay = ofMillis(delayMillis + 150L * index);
+      setDelay(sickNode, others.get(index), delay);
+      setDelay(others.get(index), sickNode, delay);
+    }
+
+    measureLongestWrite(ofSeconds(8));
+
+    assertThat(sickNode.getCounters().getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
+    assertThat(countPrimaries(sickNode)).isZero();
   }
 
   @Test

@@ -28,7 +28,7 @@ class StarvedHostsTest {
     cluster.runFor(ofSeconds(60));
 
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
-    assertThat(cluster.getCount(Counters.Event.HANDOVERS_PROPOSED)).isPositive();
+    assertThat(cluster.getCount(Counters.Event.HANDOVERS_PROPOSED)).isZero();
 
     SimulatedNode slowDiskNode = cluster.getNode(10);
     slowDiskNode.getDisk().setSyncLatency(ofMillis(100), ofMillis(100));

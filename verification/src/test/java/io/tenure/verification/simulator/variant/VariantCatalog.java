@@ -23,6 +23,7 @@ final class VariantCatalog {
             ServerClockVariants.listVariants(),
             RecordAgesVariants.listVariants(),
             BaseIndexVariants.listVariants(),
+            HealthVariants.listVariants(),
             LivenessVariants.listVariants(),
             ManagerVariants.listVariants(),
             OrderVariants.listVariants(),
