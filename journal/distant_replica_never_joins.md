@@ -16,3 +16,8 @@ The script failed in 2 of 5 runs at 41fb9cff on a busy machine, and in none of 3
 
 I guessed that a replacement of the learner's time falls into each periodic hold. With a replacement at the start of the hold, 8 of 8 runs passed. But so did 6 of 6 without it, at lower write rates,
 and a simulated test of ten phases passed without it too. The cause is therefore unconfirmed, and that change was dropped.
+
+## The second fix
+
+The guess was right. The primary replaces a learner's time every 500 ms, and admits it only once that is acknowledged. Holds start every 2 s, so if one began in the last 150 ms before a replacement, the next ones did too,
+until the two periods drifted apart. At a high write rate they hardly drift. The hold now lasts up to two round trips, and the test starts it in four phases.

@@ -3,7 +3,7 @@
 A commit waits for every in-sync replica, so a short timeout bounds the stall. But an eviction or failover of a healthy node
 costs catch-up reads, joins and handovers, and on a starved machine that work caused the next one.
 
-Both designs exist: `adaptive_timeouts` is on by default, and [the rules](../docs/replication.md#eviction-handover-and-scrub)
+Both designs exist: `adaptive_timeouts` is on by default, and [the rules](../docs/health.md)
 say when the timeouts grow. Every rule needs evidence about two nodes, so one slow node cannot extend its own timeout.
 
 ## Simulated pauses

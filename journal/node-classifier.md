@@ -1,0 +1,39 @@
+# One health decision, with a budget
+
+## Problem
+
+Each primary judged each peer alone, and the manager accepted every safe eviction. Seven tests guessed whether a cause was cluster-wide: two on nodes, and five in the manager.
+
+| Evidence at 81454e76 | Cause |
+| --- | --- |
+| 665 evictions and 1,452 handovers in four calm minutes on 21 virtual machines | 52 of 53 warnings came from the 4 s rule, at a median delay of 38 ms, on machines that lost 28 to 58% of their CPU. 16 of 23 suppressions ended within 6 s |
+| A node whose links were all delayed evicted its healthy secondaries | One acknowledgement arrived before the other |
+| A distant node needed a higher `slow_peer_delay` | Distance counted as slowness |
+| A restart of all nodes left the primaries on two of three | The node that stops first is evicted, so R7 cannot promote it. It then waited like a cold node beside warm ones |
+| 40 calm nodes had about 850 handovers | A hot partition's node shed its other primaries, whether or not it was loaded |
+
+## Who evicts
+
+| Design | For | Against |
+| --- | --- | --- |
+| The manager evicts in one log entry | No round trip more | A new command, so level 2 would keep all the old detectors. A second way to change an in-sync set |
+| The manager refuses proposals over the budget | Small | Each refusal raises the epoch (R2) |
+| **The manager sends a verdict, and the primary proposes** | The log and the safety rules are unchanged, so it works at level 2 | One round trip to the leader, without a commit |
+
+Under a leader of 0.2.0, a node derives the verdict from its own stalls (`LocalVerdict`). A node of 0.2.0 still evicts by itself, outside the budget.
+
+## Rules
+
+| Rule | Reason |
+| --- | --- |
+| A node's delay is the lower median of its peers' measurements | A delayed reporter then makes nobody else look slow |
+| A stall counts if half of the reporter's other links are prompt, or the leader misses the peer too | The second case keeps two paused peers of one node as fast as before |
+| 16 times the loop's lateness is excused, up to four times the limit | A starved machine's delay passes within seconds, and an eviction removes none of its load. A slow disk or link leaves the loop prompt, so it is evicted as before. The factor is an estimate: an acknowledgement waits for a CPU about five times |
+| A stall takes the budget from a slow node | The slow one still acknowledges |
+| The timeouts still follow the median node | A lower quantile would let one returning zone delay every failover for 20 s |
+
+Deleted: `OutlierDetector`, `Suppressor`, the nodes' median, the false-alarm and outage tolerances, the rate limit of stall promotions, and the deferral of reviews during a failover.
+`FailureDetector` still marks nodes down, since its two witnesses need no budget. Placement keeps two penalties of its own, which only delay the return of primaries.
+
+**Cost.** A second stuck disk in a cluster of up to ten nodes stalls its partitions for up to 3 s, if the first was evicted less than 2 s before.
+A node that restarts behind a slow link takes that delay for distance. A starved node stays in sync with up to five times the ordinary delay.
