@@ -248,8 +248,8 @@ public final class NodeClassifier {
               .sorted(
                   Comparator.<Subject, Reason>comparing(reasons::get)
                       .thenComparing(subject -> !outOfSyncSubjects.contains(subject))
-                      .thenComparing(Subject::lowerId)
-                      .thenComparing(Subject::higherId))
+                      .thenComparingInt(Subject::lowerId)
+                      .thenComparingInt(Subject::higherId))
               .limit(budget)
               .toList());
     }

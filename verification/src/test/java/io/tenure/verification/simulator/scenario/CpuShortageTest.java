@@ -34,7 +34,7 @@ class CpuShortageTest {
       long seed = Long.parseLong(argument);
       System.out.printf(
           "seed %d: shared CPU %s, stolen time %s%n",
-          seed, runOnSharedCpu(seed), runWithStolenTime(seed, ofSeconds(240)));
+          seed, runOnSharedCpu(seed), runWithStolenTime(seed, Duration.ofMinutes(4)));
     }
   }
 
