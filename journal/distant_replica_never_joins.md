@@ -20,4 +20,6 @@ and a simulated test of ten phases passed without it too. The cause is therefore
 ## The second fix
 
 The guess was right. The primary replaces a learner's time every 500 ms, and admits it only once that is acknowledged. Holds start every 2 s, so if one began in the last 150 ms before a replacement, the next ones did too,
-until the two periods drifted apart. At a high write rate they hardly drift. The hold now lasts up to two round trips, and the test starts it in four phases.
+until the two periods drifted apart. At a high write rate they hardly drift. The hold now lasts up to two round trips, and the test starts it in four phases. With one round trip, one of them fails.
+
+The longer hold does not replace the rule that an awaited learner gets no new commit index: without that rule a phase fails too. Seed 37000282 showed that an idle primary then never sent the index, so its periodic maintenance does.

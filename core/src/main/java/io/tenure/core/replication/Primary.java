@@ -527,6 +527,9 @@ public final class Primary implements PrimaryLog {
   /** Runs a few times per second, and whenever the health of a node changes. */
   public void runMaintenance(long nowNanos) {
     membership.announceBlockage();
+    for (FollowerStream stream : membership.getStreams()) {
+      stream.sendCommitIndex(); // A wait for a learner may have withheld it past the last tick.
+    }
     advisor.reviewMembership();
     membership.extendWindowIfDue();
     if (serving) {

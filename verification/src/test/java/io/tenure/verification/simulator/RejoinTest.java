@@ -9,9 +9,8 @@ import io.tenure.protocol.map.PartitionConfig;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restarted node rejoins although its disk is nearly full, or it is far away. */
 class RejoinTest {
@@ -75,9 +74,12 @@ class RejoinTest {
   }
 
   /** The probation shifts the first attempt against the replacements of the learner's time. */
-  @ParameterizedTest
-  @ValueSource(ints = {1000, 1125, 1250, 1375})
-  void admitsDistantReplicaUnderSteadyWrites(int probationMillis) {
+  @Test
+  void admitsDistantReplicaUnderSteadyWrites() {
+    IntStream.of(1375, 1250, 1125, 1000).forEach(this::assertDistantReplicaJoins);
+  }
+
+  private void assertDistantReplicaJoins(int probationMillis) {
     startCluster(spec -> spec.nodeSettings.joinProbation = Duration.ofMillis(probationMillis));
     restarted.kill();
     for (SimulatedNode node : cluster.getNodes()) {

@@ -26,6 +26,10 @@ final class HealthVariants {
                 "A blocked loop counts as busy", "BusyLoopTest.replacesPrimaryWhoseLoopIsBlocked")
             .replaceSource(LOOP_WATCH, "newCpuNanos != cpuNanos", "true"),
         new BrokenVariant(
+                "Commits wait for a learner for only one round trip",
+                "verification.simulator.RejoinTest.admitsDistantReplicaUnderSteadyWrites")
+            .replaceSource("core.health.MembershipPolicy", "2 * (delay.", "(delay."),
+        new BrokenVariant(
                 "A restart promotes a node that reaches no peer",
                 "RestartOfAllNodesTest.servesBesideNodeThatReachesOnlyTheManagers")
             .replaceSource(

@@ -87,7 +87,7 @@ final class ServerClockVariants {
             .replaceSource(CLOCK, ">= lastCommitOrderMicros", "> Long.MIN_VALUE"),
         new BrokenVariant(
                 "An awaited learner keeps getting commit indexes",
-                "JoinClockTest.admitsDistantLearnerUnderSteadyWrites")
+                "verification.simulator.RejoinTest.admitsDistantReplicaUnderSteadyWrites")
             .replaceSource(STREAM, "? statedCommitIndex :", "? log.getCommitIndex() :"),
         new BrokenVariant(
                 "A learner joins before its raised time is synced",
