@@ -20,6 +20,7 @@ import io.tenure.core.manager.proto.SuppressionChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -150,7 +151,9 @@ final class HealthController {
 
   private void sendVerdict(int nodeId, HealthVerdict verdict) {
     NodeSession session = links.findLinkedSession(nodeId);
-    if (session == null || session.measurements == null || verdict.equals(session.sentVerdict)) {
+    if (session == null
+        || session.measurements == null
+        || Objects.equals(verdict, session.sentVerdict)) {
       return;
     }
     session.sentVerdict = verdict;

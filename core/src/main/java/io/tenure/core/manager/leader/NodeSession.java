@@ -12,6 +12,7 @@ import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Connection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ public final class NodeSession {
 
   /** Passes {@code revocations} to {@code sender}, unless the node has them. */
   void offerRevocations(Revocations revocations, Consumer<Revocations> sender) {
-    if (!revocations.equals(sentRevocations)) {
+    if (!Objects.equals(revocations, sentRevocations)) {
       sender.accept(revocations);
     }
     sentRevocations = revocations;

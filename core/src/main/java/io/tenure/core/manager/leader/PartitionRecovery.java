@@ -251,9 +251,10 @@ final class PartitionRecovery {
             .max(Comparator.naturalOrder())
             .orElseThrow();
     List<Integer> candidateIds =
-        reportsByNodeId.keySet().stream()
+        reportsByNodeId.values().stream()
+            .filter(report -> highest.equals(ManagerMessages.toPosition(report)))
+            .map(report -> report.getSender().getNodeId())
             .filter(state::isUp)
-            .filter(id -> highest.equals(ManagerMessages.toPosition(reportsByNodeId.get(id))))
             .toList();
     long waitNanos = nowNanos - quorumNanosByPartition.computeIfAbsent(partition, _ -> nowNanos);
     return !candidateIds.isEmpty()

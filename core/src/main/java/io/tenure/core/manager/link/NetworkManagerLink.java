@@ -318,7 +318,7 @@ public final class NetworkManagerLink implements ManagerLink {
       heartbeat.setMeasurements(unsentMeasurements);
       unsentMeasurements = null;
     }
-    if (revocationsRequested || !reportSupplier.get().equals(sentReport)) {
+    if (revocationsRequested || !Objects.equals(reportSupplier.get(), sentReport)) {
       sentReport = reportSupplier.get();
       if (leaderAcceptsHash && !revocationsRequested) {
         heartbeat
@@ -329,7 +329,7 @@ public final class NetworkManagerLink implements ManagerLink {
       }
       revocationsRequested = false;
     }
-    if (!replicaReport.equals(sentReplicaReport)) {
+    if (!Objects.equals(replicaReport, sentReplicaReport)) {
       sentReplicaReport = replicaReport;
       heartbeat.setReplicas(replicaReport);
     }
