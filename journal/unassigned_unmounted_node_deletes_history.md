@@ -1,5 +1,5 @@
 # A node that is unassigned on its empty mount point deletes the last history
 
-This bug is open, and `verification/known-issues/other/unassigned_unmounted_node_deletes_history.py` shows it. A model tester of [the fix for the unmounted source](unmounted_source_ends_history_copy.md) showed it in 2 of 2 runs.
+[The history floor](history-floor.md) fixed this bug. A model tester of [the fix for the unmounted source](unmounted_source_ends_history_copy.md) showed it in 2 of 2 runs.
 
-**Cause.** It answers from the empty directory, so no target reports missing history, and `RepairPlanner` unassigns it without asking whether it has changed its store. No fix was attempted.
+**Cause.** It answers from the empty directory, so no target reports missing history, and `RepairPlanner` unassigns it without asking whether it has changed its store.

@@ -27,6 +27,8 @@ public final class Counters {
     CATCH_UP_READS,
     SNAPSHOTS_INSTALLED,
     HISTORY_CHUNKS_COPIED,
+    HISTORY_FLOOR_RAISES,
+    HISTORY_LOSSES_DECLARED,
     /** Archive files that were deleted for space before the end of their retention. */
     EARLY_HISTORY_DELETIONS,
     /** Damaged archive blocks and files, whose history is copied from peers again. */

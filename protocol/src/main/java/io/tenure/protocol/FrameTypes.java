@@ -48,6 +48,8 @@ public final class FrameTypes {
   public static final int DIGEST = 54;
   public static final int TRANSFER_REQUEST = 55;
   public static final int TRANSFER_CHUNK = 56;
+  public static final int HISTORY_REQUEST = 60;
+  public static final int HISTORY_REPLY = 61;
 
   // A node's heartbeat thread, and a node or a manager.
   public static final int THREAD_HEARTBEAT = 57;

@@ -7,6 +7,7 @@ import io.tenure.cli.common.PlainText;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.LifecycleRequest;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.manager.proto.StatusRequest;
 import io.tenure.protocol.map.ClusterMap;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -46,11 +47,11 @@ public final class NodeDrainCommand extends AdminCommand {
             .setLifecycle(
                 LifecycleRequest.newBuilder().setNodeName(nodeName).setLifecycle(lifecycle)));
     long startNanos = System.nanoTime();
-    long replicaCount = countReplicas(client.fetchMap());
+    long replicaCount = countReplicas(client);
     while (replicaCount > 0
         && waitTimeout.minusNanos(System.nanoTime() - startNanos).isPositive()) {
       Thread.sleep(POLL_INTERVAL);
-      replicaCount = countReplicas(client.fetchMap());
+      replicaCount = countReplicas(client);
     }
     if (arguments.isJson()) {
       out.println(
@@ -74,7 +75,18 @@ public final class NodeDrainCommand extends AdminCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private long countReplicas(ClusterMap map) {
+  /** An unassigned replica counts until the node deletes it, because it may hold feed history. */
+  private long countReplicas(AdminClient client) throws InterruptedException {
+    long assignedCount = countAssignedReplicas(client.fetchMap());
+    return assignedCount > 0
+        ? assignedCount
+        : client
+            .sendQuery(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+            .getStatus()
+            .getStoredReplicaCountsByNodeOrDefault(nodeName, 0);
+  }
+
+  private long countAssignedReplicas(ClusterMap map) {
     return map.createUpdate(0).configs().stream()
         .flatMap(config -> config.assigned().stream())
         .filter(nodeId -> map.getNode(nodeId).name().equals(nodeName))

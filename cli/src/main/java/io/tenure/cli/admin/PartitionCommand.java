@@ -6,5 +6,9 @@ import picocli.CommandLine.Command;
     name = "partition",
     description = "Inspect or recover a partition.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {PartitionShowCommand.class, PartitionRecoverCommand.class})
+    subcommands = {
+      PartitionShowCommand.class,
+      PartitionRecoverCommand.class,
+      PartitionDeclareHistoryLostCommand.class
+    })
 public final class PartitionCommand {}

@@ -33,10 +33,16 @@ public interface CommittedLogs {
    */
   boolean isCurrent(int partition);
 
+  /** Returns the first index that the feed promises (R23), or 0 below feature level 3. */
+  long getHistoryFloor(int partition);
+
+  /** Notes that a reader needs a record at or above the floor that this node's replica lacks. */
+  void requestFloorReview(int partition);
+
   /** Returns whether a running peer may still supply records that this node's replica lacks. */
   boolean isRepairingHistory(int partition);
 
-  /** Returns what this node's replica knows of the gap after its intact older records. */
+  /** Returns what this node's replica knows of the records that it lacks, at feature level 2. */
   FeedNotice.GapState getGapState(int partition);
 
   /**

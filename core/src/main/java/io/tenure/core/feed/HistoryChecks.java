@@ -14,10 +14,12 @@ import java.util.function.Consumer;
 final class HistoryChecks {
   private final CommittedLogs logs;
   private final LogStore store;
+  private final Level2HistoryAnswers level2;
 
   HistoryChecks(CommittedLogs logs, LogStore store) {
     this.logs = logs;
     this.store = store;
+    this.level2 = new Level2HistoryAnswers(logs, store);
   }
 
   /**
@@ -33,8 +35,11 @@ final class HistoryChecks {
   }
 
   private FeedNotice answerRequest(int partition, long afterIndex, boolean earliestSearch) {
+    long floorIndex = logs.getHistoryFloor(partition);
     long firstIndex =
-        earliestSearch ? store.reserveEarliestIndex(partition) : store.getFirstIndex(partition);
+        earliestSearch
+            ? Math.max(floorIndex, store.reserveEarliestIndex(partition))
+            : store.getFirstIndex(partition);
     PartitionConfig config = logs.getMap().findConfig(partition);
     if (config != null && afterIndex < config.generationIndex()) {
       return new FeedNotice(
@@ -44,20 +49,9 @@ final class HistoryChecks {
           0,
           config.forciblyRecovered() ? config : null);
     } else if (afterIndex < firstIndex - 1) {
-      long intactIndex = store.getFirstIntactIndex(partition);
-      boolean precedesIntactRecords = afterIndex < intactIndex - 1;
-      if (!isRepairingGap(partition)) {
-        FeedNotice.GapState gapState = logs.getGapState(partition);
-        if (gapState == FeedNotice.GapState.UNCONFIRMED
-            && precedesIntactRecords
-            && !earliestSearch) {
-          gapState = FeedNotice.GapState.NONE;
-        }
-        return createMissingNotice(partition, firstIndex, gapState);
-      }
-      return precedesIntactRecords
-          ? createMissingNotice(partition, intactIndex, FeedNotice.GapState.NONE)
-          : createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
+      return floorIndex == 0
+          ? level2.refuseRequest(partition, afterIndex, firstIndex, earliestSearch)
+          : createMissingNotice(partition, firstIndex, afterIndex < floorIndex - 1);
     } else if (!isCurrent(partition)) {
       return createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
     }
@@ -103,33 +97,49 @@ final class HistoryChecks {
         && logs.getAppliedIndex(partition) >= config.generationIndex();
   }
 
-  /**
-   * Returns whether this replica has intact records before its first index, which are retained
-   * again if the running repair succeeds.
-   */
+  /** Returns whether records before the first index may return during a search at level 2. */
   boolean isRepairingGap(int partition) {
-    return logs.isRepairingHistory(partition)
-        && store.getFirstIntactIndex(partition) < store.getFirstIndex(partition);
+    return logs.getHistoryFloor(partition) == 0 && level2.isRepairingGap(partition);
   }
 
-  /** Returns whether a repair may restore the missing records after {@code afterIndex}. */
+  /** Returns whether another store may still have the missing record after {@code afterIndex}. */
   boolean awaitsRepair(int partition, long afterIndex) {
-    return logs.getGapState(partition) == FeedNotice.GapState.UNCONFIRMED
-        && afterIndex >= store.getFirstIntactIndex(partition) - 1;
+    long floorIndex = logs.getHistoryFloor(partition);
+    if (floorIndex == 0) {
+      return level2.awaitsRepair(partition, afterIndex);
+    }
+    logs.requestFloorReview(partition);
+    return afterIndex >= floorIndex - 1;
   }
 
-  /** Returns the notice that ends a subscription whose next record is not retained. */
+  /**
+   * Returns the notice that ends a subscription whose next record is not retained. With a floor,
+   * the reader's next request gets the reason.
+   */
   FeedNotice createMissingNotice(int partition) {
-    return isRepairingGap(partition)
-        ? createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0)
-        : createMissingNotice(
-            partition, store.getFirstIndex(partition), logs.getGapState(partition));
+    return logs.getHistoryFloor(partition) == 0
+        ? level2.createMissingNotice(partition, store.getFirstIndex(partition))
+        : createNotice(partition, FeedNotice.Kind.NOT_CURRENT, 0);
   }
 
-  private FeedNotice createMissingNotice(
-      int partition, long firstIndex, FeedNotice.GapState gapState) {
+  /** Returns the answer to a search for a time that may precede {@code firstIndex}. */
+  FeedNotice refuseTimeSearch(int partition, long firstIndex) {
+    long floorIndex = logs.getHistoryFloor(partition);
+    return floorIndex == 0
+        ? level2.createMissingNotice(partition, firstIndex)
+        : createMissingNotice(partition, firstIndex, firstIndex <= floorIndex);
+  }
+
+  /** Only the floor proves that records are gone, because any store may be unmounted (R23). */
+  private FeedNotice createMissingNotice(int partition, long firstIndex, boolean belowFloor) {
+    PartitionConfig config = logs.getMap().findConfig(partition);
+    if (belowFloor) {
+      return FeedNotice.createHistoryMissing(
+          partition, logs.getHistoryFloor(partition) - 1, FeedNotice.GapState.BELOW_FLOOR, config);
+    }
+    logs.requestFloorReview(partition);
     return FeedNotice.createHistoryMissing(
-        partition, firstIndex - 1, gapState, logs.getMap().findConfig(partition));
+        partition, firstIndex - 1, FeedNotice.GapState.UNCONFIRMED, config);
   }
 
   static FeedNotice createNotice(int partition, FeedNotice.Kind kind, long value) {

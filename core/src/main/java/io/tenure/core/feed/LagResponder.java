@@ -4,6 +4,7 @@ import io.tenure.core.store.LogStore;
 import io.tenure.protocol.feed.LagReply;
 import io.tenure.protocol.feed.LagRequest;
 import io.tenure.protocol.log.LogPosition;
+import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
@@ -89,7 +90,7 @@ final class LagResponder {
             sendReply(
                 request,
                 records.isEmpty() && status == LagReply.Status.RETAINED
-                    ? LagReply.Status.HISTORY_MISSING
+                    ? classifyRequest(request)
                     : status,
                 recordCount,
                 TimeUnit.MICROSECONDS.toMillis(ageMicros));
@@ -114,11 +115,19 @@ final class LagResponder {
     return logs.isCurrent(partition) ? LagReply.Status.RETAINED : LagReply.Status.NOT_CURRENT;
   }
 
+  /** Below the floor no reader waits for a replica that is out of sync. */
+  private List<Integer> listPossibleHolders(int partition) {
+    PartitionConfig config = Objects.requireNonNull(logs.getMap().findConfig(partition));
+    return logs.getHistoryFloor(partition) == 0
+        ? config.assigned()
+        : config.inSync().stream().map(Member::nodeId).toList();
+  }
+
   private void sendReply(
       LagRequest request, LagReply.Status status, long recordCount, long ageMillis) {
     List<Integer> assignedNodeIds =
         status == LagReply.Status.HISTORY_MISSING
-            ? Objects.requireNonNull(logs.getMap().findConfig(request.partition())).assigned()
+            ? listPossibleHolders(request.partition())
             : List.of();
     connection.send(
         new LagReply(

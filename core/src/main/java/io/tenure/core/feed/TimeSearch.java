@@ -210,8 +210,7 @@ final class TimeSearch {
       }
       return lowIndex == config.generationIndex()
           ? new FeedNotice(partition, FeedNotice.Kind.HISTORY_REPLACED, lowIndex, 0, config)
-          : FeedNotice.createHistoryMissing(
-              partition, lowIndex, logs.getGapState(partition), config);
+          : history.refuseTimeSearch(partition, lowIndex + 1);
     }
   }
 }

@@ -91,6 +91,10 @@ final class ClientGateway implements Acceptor.Service {
         hello.restoreId());
   }
 
+  Replicas getReplicas() {
+    return replicas;
+  }
+
   WatchService getWatchService() {
     return watches;
   }

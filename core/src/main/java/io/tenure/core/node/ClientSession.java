@@ -219,6 +219,16 @@ final class ClientSession implements ConnectionHandler {
       sendReply.accept(AdminReply.getDefaultInstance().toByteArray());
       return;
     }
+    if (request.hasDeclareHistoryLost()) {
+      HistoryLossRequests.declareLoss(
+          gateway.getReplicas(),
+          request.getDeclareHistoryLost(),
+          reply -> {
+            AdminAudit.recordOutcome(request, reply);
+            sendReply.accept(reply.toByteArray());
+          });
+      return;
+    }
     manager.forwardAdminRequest(
         request.toByteArray(),
         reply -> {

@@ -7,6 +7,7 @@ import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.feed.CommittedLogs;
 import io.tenure.core.health.HealthMonitor;
 import io.tenure.core.health.StallDetector;
+import io.tenure.core.history.HistoryService;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.log.ReplicaLogs;
@@ -200,6 +201,7 @@ public final class Replicas implements CommittedLogs {
 
   private void reviewReplicas() {
     stalls.sampleStorage();
+    getHistory().closeExpiredLinks();
     ReplicaReport.Builder report =
         ReplicaReport.newBuilder().setImpaired(stalls.isImpaired()).setStarting(starting);
     BitSet inSyncPartitions = new BitSet();
@@ -217,14 +219,22 @@ public final class Replicas implements CommittedLogs {
       if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
         report.addStalledPartitions(partition);
       }
-      if (config != null && isHistoryShortened(config)) {
+      if (replica.getLog().getLastIndex() > 0) {
+        report.setStoredReplicaCount(report.getStoredReplicaCount() + 1);
+      }
+      if (config != null && !map.getMode().hasLevel3() && isHistoryShortened(config)) {
         report.addShortenedHistoryPartitions(partition);
       }
       inSyncPartitions.set(partition, config != null && config.inSync().contains(self));
       switch (replica.getTransfer().reviewHistory()) {
         case COMPLETE -> {}
         case SOURCES_EXHAUSTED -> report.addExhaustedHistoryPartitions(partition);
-        case MISSING -> report.addMissingHistoryPartitions(partition);
+        case MISSING -> {
+          report.addMissingHistoryPartitions(partition);
+          if (replica.getLog().getState().getHistoryFloor() > 0) {
+            report.addFloorGapPartitions(partition);
+          }
+        }
         case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);
       }
     }
@@ -324,6 +334,21 @@ public final class Replicas implements CommittedLogs {
   public boolean isRepairingHistory(int partition) {
     Replica replica = replicasByPartition[partition];
     return replica != null && replica.getTransfer().isRepairingHistory();
+  }
+
+  @Override
+  public long getHistoryFloor(int partition) {
+    Replica replica = replicasByPartition[partition];
+    return replica == null ? 0 : replica.getTransfer().getHistoryFloor();
+  }
+
+  @Override
+  public void requestFloorReview(int partition) {
+    getReplica(partition).getTransfer().requestFloorReview();
+  }
+
+  HistoryService getHistory() {
+    return transfers.getHistory();
   }
 
   @Override

@@ -6,12 +6,14 @@ import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.map.Member;
+import java.util.function.LongSupplier;
 
 /** Copies the retained records that precede the log from one source, newest first. */
 final class HistoryDownload extends Download {
   private final Counters counters;
   private final LogStore store;
-  private final HistoryRepair repair;
+  private final HistoryCopier copier;
+  private final LongSupplier checkedPrimaryEpoch;
   private final Member source;
   private final int partition;
 
@@ -19,13 +21,15 @@ final class HistoryDownload extends Download {
       NodeContext node,
       Transfers transfers,
       LogStore store,
-      HistoryRepair repair,
+      HistoryCopier copier,
+      LongSupplier checkedPrimaryEpoch,
       int partition,
       Member source) {
     super(node.loop(), transfers, source.nodeId());
     this.counters = node.counters();
     this.store = store;
-    this.repair = repair;
+    this.copier = copier;
+    this.checkedPrimaryEpoch = checkedPrimaryEpoch;
     this.source = source;
     this.partition = partition;
   }
@@ -39,7 +43,7 @@ final class HistoryDownload extends Download {
     return new TransferRequest(
         TransferRequest.Content.HISTORY,
         partition,
-        repair.getCheckedPrimaryEpoch(),
+        checkedPrimaryEpoch.getAsLong(),
         store.getFirstIndex(partition) - 1,
         isUrgent());
   }
@@ -48,7 +52,7 @@ final class HistoryDownload extends Download {
   void handleChunk(TransferChunk chunk) {
     if (chunk.history().isEmpty()) {
       end();
-      repair.handleSourceExhausted(source);
+      copier.handleSourceExhausted(source);
       return;
     }
     store.prependHistory(
@@ -60,24 +64,24 @@ final class HistoryDownload extends Download {
           }
           if (stored) {
             counters.increment(Counters.Event.HISTORY_CHUNKS_COPIED);
-            repair.handleChunkStored(source);
+            copier.handleChunkStored(source);
             if (store.getFirstIndex(partition) - 1
                 == chunk.history().getFirst().getPreviousIndex()) {
               completeChunk();
             } else {
               // The next chunk would not adjoin the log.
               end();
-              repair.restartDownload();
+              copier.restartDownload();
             }
           } else {
             end();
-            repair.handleChunkRefused();
+            copier.handleChunkRefused();
           }
         });
   }
 
   @Override
   void handleFailure() {
-    repair.handleFailure();
+    copier.handleFailure();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.rebuild;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.MemoryPool;
+import io.tenure.core.history.ReplicaHistory;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.HistoryState;
 import io.tenure.core.replication.Replica;
@@ -19,6 +20,7 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.ScheduledTask;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +44,12 @@ final class ReplicaRebuild implements ReplicaTransfer {
   private final Replica replica;
   private final ReplicaLog log;
   private final LostRecords lostRecords;
-  private final HistoryRepair history;
+  private final ReplicaHistory history;
+  private final FloorCopier floorCopier;
+
+  /** Null from feature level 3 on. */
+  private @Nullable Level2HistorySearch level2Search;
+
   private @Nullable SnapshotDownload snapshotDownload;
   private @Nullable ScheduledTask memoryRetry;
   private boolean urgentDownloadLackedMemory;
@@ -57,7 +64,8 @@ final class ReplicaRebuild implements ReplicaTransfer {
       ClusterMap map,
       LogStore store,
       Transfers transfers,
-      Replica replica) {
+      Replica replica,
+      ReplicaHistory history) {
     this.node = node;
     this.map = map;
     this.memory = node.admission().memory().getRetained();
@@ -66,9 +74,33 @@ final class ReplicaRebuild implements ReplicaTransfer {
     this.replica = replica;
     this.log = replica.getLog();
     this.lostRecords = new LostRecords(log, store, node.counters());
-    this.history =
-        new HistoryRepair(
+    this.history = history;
+    this.floorCopier =
+        new FloorCopier(
+            node,
+            self,
+            map,
+            store,
+            transfers,
+            replica,
+            history,
+            lostRecords::getCheckedPrimaryEpoch);
+    this.level2Search =
+        new Level2HistorySearch(
             node, self, map, store, transfers, replica, lostRecords::getCheckedPrimaryEpoch);
+  }
+
+  /** Returns null once the map or an applied floor shows feature level 3. */
+  private @Nullable Level2HistorySearch findLevel2Search() {
+    if (level2Search != null && (map.getMode().hasLevel3() || history.hasStoredFloor())) {
+      level2Search.cancelDownload();
+      level2Search = null;
+    }
+    return level2Search;
+  }
+
+  private HistoryCopier getCopier() {
+    return Objects.requireNonNullElse(findLevel2Search(), floorCopier);
   }
 
   @Override
@@ -96,7 +128,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public boolean isHistoryIncomplete() {
-    return history.isDelayingJoin();
+    return getCopier().isDelayingJoin();
   }
 
   @Override
@@ -201,11 +233,16 @@ final class ReplicaRebuild implements ReplicaTransfer {
     if (log.getAges().isStarted()) {
       log.limitAgesForSnapshot(findCommonIndex(position));
     }
+    long keptIndex = hasLostState() ? 0 : log.getAppliedIndex();
     beginReplacement();
     installedIndex = position.index();
     log.getState().setSourceNodeId(sourceNodeId);
     // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
-    store.requestSync(() -> commitSnapshot(sink));
+    if (findLevel2Search() == null) {
+      store.keepHistory(log.getPartition(), keptIndex, () -> commitSnapshot(sink));
+    } else {
+      store.requestSync(() -> commitSnapshot(sink));
+    }
   }
 
   /**
@@ -231,7 +268,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
                 () -> {
                   node.counters().increment(Counters.Event.SNAPSHOTS_INSTALLED);
                   endReplacement();
-                  history.restartSearch();
+                  getCopier().restartSearch();
                 }));
   }
 
@@ -243,6 +280,9 @@ final class ReplicaRebuild implements ReplicaTransfer {
     }
     cancelMemoryRetry();
     node.counters().increment(Counters.Event.REPLICAS_DELETED);
+    if (store.isNearlyFull()) {
+      store.markTrimmed(log.getPartition());
+    }
     beginReplacement();
     log.deleteAll(this::endReplacement);
     replica.reportLogReset();
@@ -265,32 +305,64 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public HistoryState reviewHistory() {
-    return history.continueSearch();
+    if (findLevel2Search() == null) {
+      history.reviewHistory();
+    }
+    return getCopier().continueSearch();
+  }
+
+  @Override
+  public long getHistoryFloor() {
+    return findLevel2Search() == null ? history.getFloor() : 0;
+  }
+
+  @Override
+  public void requestFloorReview() {
+    history.requestFloorReview();
+  }
+
+  @Override
+  public long getInitialFloor(long generationIndex) {
+    return map.getMode().hasLevel3()
+            && !history.hasStoredFloor()
+            && store.getFirstIndex(log.getPartition()) <= generationIndex + 1
+        ? generationIndex + 1
+        : 0;
+  }
+
+  @Override
+  public void confirmDiscard(Member learner, boolean urgent, Runnable action) {
+    if (urgent || findLevel2Search() != null) {
+      action.run();
+    } else {
+      history.confirmDiscard(learner, action);
+    }
   }
 
   @Override
   public boolean isHistorySource(Member member) {
-    return history.isNeededSource(member);
+    return getCopier().isNeededSource(member);
   }
 
   @Override
   public boolean isRepairingHistory() {
-    return history.hasRunningNeededSource();
+    return getCopier().hasRunningNeededSource();
   }
 
   @Override
   public FeedNotice.GapState getGapState() {
-    return history.getGapState();
+    Level2HistorySearch search = findLevel2Search();
+    return search == null ? FeedNotice.GapState.UNCONFIRMED : search.getGapState();
   }
 
   @Override
   public void restoreHistory() {
-    history.restartSearch();
+    getCopier().restartSearch();
   }
 
   private void beginReplacement() {
     replacing = true;
-    history.cancelDownload();
+    getCopier().cancelDownload();
     lostRecords.markCurrent(0);
     log.freeze();
   }

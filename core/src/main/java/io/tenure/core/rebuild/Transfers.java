@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.admission.LoopScheduler;
 import io.tenure.core.admission.WorkClass;
+import io.tenure.core.history.HistoryService;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.ReplicaTransfer;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a node's downloads and uploads, and holds the limits that they share. */
@@ -32,6 +34,7 @@ public final class Transfers {
   private final IntFunction<Replica> replicas;
   private final Predicate<Member> isReachable;
   private final SnapshotSpace snapshotSpace;
+  private final HistoryService history;
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
 
@@ -51,16 +54,22 @@ public final class Transfers {
     this.rebuildLimiter = rebuildLimiter;
     this.replicas = replicas;
     this.isReachable = isReachable;
+    this.history = new HistoryService(node, self, map, logs.getStore(), isReachable);
     logs.getStore().setHistorySource(this::fetchRecords);
   }
 
   public ReplicaTransfer createTransfer(Replica replica) {
-    return new ReplicaRebuild(node, self, map, logs.getStore(), this, replica);
+    return new ReplicaRebuild(
+        node, self, map, logs.getStore(), this, replica, history.addReplica(replica));
+  }
+
+  public HistoryService getHistory() {
+    return history;
   }
 
   public ConnectionHandler acceptConnection(Connection connection) {
     return new UploadSession(
-        node, map, logs.getStore(), uploads, replicas, this::fetchRow, connection);
+        node, map, logs.getStore(), uploads, replicas, this::fetchRow, history, connection);
   }
 
   private void fetchRow(RowDownload.Request request) {
@@ -88,7 +97,10 @@ public final class Transfers {
         node.loop(),
         this,
         new RecordDownload.Request(partition, fromIndex, toIndex, callback),
-        runningIds,
+        Stream.concat(
+                runningIds.stream(),
+                history.listUnassignedSources(partition).stream().map(Member::nodeId))
+            .toList(),
         config != null && runningIds.size() == otherIds.size());
   }
 

@@ -4,6 +4,8 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.admission.LoopScheduler;
 import io.tenure.core.admission.WorkClass;
+import io.tenure.core.history.HistoryRequest;
+import io.tenure.core.history.HistoryService;
 import io.tenure.core.replication.Primary;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.message.TransferChunk;
@@ -28,7 +30,9 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one {@link Download} under the node's rebuild rate. */
+/**
+ * Serves one {@link Download} under the node's rebuild rate, or a peer's {@link HistoryRequest}s.
+ */
 final class UploadSession implements ConnectionHandler {
   /**
    * Keeps every buffer of a chunk, even after it doubles, below the 256 KiB from which ZGC uses
@@ -56,6 +60,7 @@ final class UploadSession implements ConnectionHandler {
   private final UploadQueue<UploadSession> uploads;
   private final IntFunction<Replica> replicas;
   private final Consumer<RowDownload.Request> rowFetcher;
+  private final HistoryService history;
   private final Connection connection;
   private ScheduledTask idleTimer;
   private PartitionState.@Nullable SnapshotSource snapshot;
@@ -82,7 +87,9 @@ final class UploadSession implements ConnectionHandler {
       UploadQueue<UploadSession> uploads,
       IntFunction<Replica> replicas,
       Consumer<RowDownload.Request> rowFetcher,
+      HistoryService history,
       Connection connection) {
+    this.history = history;
     this.loop = node.loop();
     this.map = map;
     this.store = store;
@@ -97,6 +104,11 @@ final class UploadSession implements ConnectionHandler {
 
   @Override
   public void onFrame(int type, ByteReader body) {
+    if (type == FrameTypes.HISTORY_REQUEST && request == null) {
+      restartIdleTimer();
+      history.answerRequest(HistoryRequest.decode(body), connection);
+      return;
+    }
     if (type != FrameTypes.TRANSFER_REQUEST || unansweredCount >= Download.MAX_WINDOW_CHUNKS) {
       throw new MalformedDataException(
           "frame type %d is not expected on a transfer connection".formatted(type));

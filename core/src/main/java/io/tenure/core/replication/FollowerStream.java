@@ -77,6 +77,7 @@ public final class FollowerStream {
   private boolean matched;
 
   private @Nullable Divergence divergence;
+  private int discardCount;
 
   FollowerStream(
       NodeContext node,
@@ -184,9 +185,23 @@ public final class FollowerStream {
     sendAppend(Append.Order.APPEND, List.of());
   }
 
+  /** Orders the learner to delete its replica, once the members have its history (R23). */
   public void orderDiscard() {
-    divergence = null;
-    sendOrder(Append.Order.DISCARD);
+    Membership membership = primary.getMembership();
+    int expectedCount = discardCount;
+    Runnable order =
+        () -> {
+          if (discardCount == expectedCount
+              && equals(membership.findStream(getMember()))
+              && !membership.hasPendingProposal()
+              && membership.canDiscard(this)) {
+            discardCount++;
+            divergence = null;
+            sendOrder(Append.Order.DISCARD);
+          }
+        };
+    boolean urgent = membership.isBlocked() || link.isDiskNearlyFull();
+    primary.getTransfer().confirmDiscard(getMember(), urgent, order);
   }
 
   /** Sends the commit index if no append has carried it. */
@@ -352,10 +367,10 @@ public final class FollowerStream {
     Membership membership = primary.getMembership();
     long missingCount =
         store.countRecords(log.getPartition(), sentPosition.index(), log.getTailBaseIndex());
-    // A snapshot replaces the follower's log, with the history in it.
+    // Without a floor, a snapshot replaces the follower's log, with the history in it.
     if (missingCount > MAX_URGENT_CATCH_UP_RECORDS
         && membership.isBlocked()
-        && !primary.needsHistoryOf(this)) {
+        && (primary.getTransfer().getHistoryFloor() > 0 || !primary.needsHistoryOf(this))) {
       return true;
     }
     return sentPosition.index() <= membership.getConfig().generationIndex()

@@ -1,13 +1,16 @@
 package io.tenure.core.replication;
 
-/** Whether a replica has the history that the partition retains. */
+/** Whether a replica has the history that the partition retains (R23). */
 public enum HistoryState {
-  /** It lacks no record within the retention, apart from those that its size limit deleted. */
+  /**
+   * Its log reaches the floor. At feature level 2: it lacks no record within the retention, apart
+   * from those that its size limit deleted.
+   */
   COMPLETE,
-  /** It may lack history, but every other assigned node has answered that it has nothing older. */
+  /** Only at feature level 2: every other assigned node has answered that it has nothing older. */
   SOURCES_EXHAUSTED,
-  /** Another assigned node may have older records, and the replica is trying to copy them. */
+  /** Another store may have older records, and the replica is trying to copy them. */
   MISSING,
-  /** The replica has no room for older records. */
+  /** The replica has trimmed the records that it lacks. */
   LIMITED_BY_SPACE
 }

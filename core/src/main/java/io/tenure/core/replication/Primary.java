@@ -180,6 +180,20 @@ public final class Primary implements PrimaryLog {
     return replica.getTransfer().isHistorySource(stream.getMember());
   }
 
+  ReplicaTransfer getTransfer() {
+    return replica.getTransfer();
+  }
+
+  /** Appends the record that raises the history floor (R23). Call it only while serving. */
+  public void appendHistoryFloor(long floorIndex) {
+    appendRecord(
+        LogRecord.createHistoryFloor(
+            log.getLastIndex() + 1,
+            membership.getConfig().primaryEpoch(),
+            getTimeMicros(),
+            floorIndex));
+  }
+
   @Override
   public int getPartitionCount() {
     return replica.getPartitionCount();
@@ -554,7 +568,8 @@ public final class Primary implements PrimaryLog {
               log.getLastIndex(),
               epochStartIndex,
               membership.getConfig().primaryEpoch(),
-              getTimeMicros()));
+              getTimeMicros(),
+              getTransfer().getInitialFloor(membership.getConfig().generationIndex())));
     }
   }
 

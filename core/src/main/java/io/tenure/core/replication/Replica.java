@@ -107,6 +107,10 @@ public final class Replica implements ReplicaLog.Listener {
     return secondary;
   }
 
+  public long getHighestEpoch() {
+    return highestEpoch;
+  }
+
   public boolean isDivergent() {
     return divergence != null;
   }
@@ -188,6 +192,8 @@ public final class Replica implements ReplicaLog.Listener {
     }
     if (primary != null) {
       primary.updateConfig(config);
+    } else if (map.getMode().hasLevel3() && !assigned) {
+      transfer.cancelSnapshotDownload(); // The deletion needs the primary's confirmation (R23).
     } else if (!assigned) {
       deleteData(config.epoch());
     } else if (promoted && !transfer.isReplacing()) {
@@ -199,7 +205,7 @@ public final class Replica implements ReplicaLog.Listener {
    * Deletes the replica unless the order is older than an epoch already seen (R2). Returns whether
    * the deletion started.
    */
-  boolean deleteData(long orderEpoch) {
+  public boolean deleteData(long orderEpoch) {
     if (orderEpoch < highestEpoch || transfer.isReplacing()) {
       return false;
     }

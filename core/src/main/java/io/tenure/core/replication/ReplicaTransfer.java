@@ -50,13 +50,29 @@ public interface ReplicaTransfer {
   /** Continues to copy any history that the replica lacks, and returns the state of that. */
   HistoryState reviewHistory();
 
+  /** Returns the first index that the feed promises (R23), or 0 below feature level 3. */
+  long getHistoryFloor();
+
+  /** Makes a primary check soon whether the floor can rise, because a reader waits for that. */
+  void requestFloorReview();
+
+  /** Returns the first floor, if this replica has a whole generation that has none, or else 0. */
+  long getInitialFloor(long generationIndex);
+
+  /**
+   * Runs {@code action}, at once or later, if the members have the history of {@code learner}.
+   *
+   * @param urgent whether writes or the learner's disk need the deletion, which outranks history
+   */
+  void confirmDiscard(Member learner, boolean urgent, Runnable action);
+
   /** Returns whether {@code member} may hold history that this replica has yet to copy. */
   boolean isHistorySource(Member member);
 
   /** Returns whether a reachable node may hold history that this replica has yet to copy. */
   boolean isRepairingHistory();
 
-  /** Returns what this replica knows of the gap after its intact older records. */
+  /** Returns what this replica knows of the records that it lacks, at feature level 2. */
   FeedNotice.GapState getGapState();
 
   /** Copies the history that this replica has dropped because of damage. */

@@ -20,6 +20,9 @@ public interface PartitionState {
   /** Returns a time above the deadline of every lease and key. */
   long getDeadlineLimitMicros();
 
+  /** Returns the highest history floor of the applied records, or 0 (R23). */
+  long getHistoryFloor();
+
   /**
    * Applies the next committed record, of any kind. On the primary it also answers the call that
    * produced the record.

@@ -38,8 +38,26 @@ public interface LogStore {
   /** Removes the uncommitted records at and above {@code fromIndex}. */
   void truncate(int partition, long fromIndex);
 
-  /** Removes the partition's whole log, so that its next record follows {@code base}. */
+  /**
+   * Removes the partition's log, apart from what {@link #keepHistory} keeps, so that its next
+   * record follows {@code base}. The trim mark stays.
+   */
   void reset(int partition, LogPosition base, Runnable onDurable);
+
+  /**
+   * Makes the next {@link #reset} keep the committed records up to {@code toIndex}, unless its base
+   * is lower or an append precedes it. That also holds after a crash. If the disk is short of
+   * space, the records count as trimmed instead.
+   *
+   * @param toIndex 0 keeps no record
+   * @param onDurable runs once this and every earlier change is durable
+   */
+  void keepHistory(int partition, long toIndex, Runnable onDurable);
+
+  /** Raises the trim mark past the committed records, which are about to be deleted for space. */
+  void markTrimmed(int partition);
+
+  HistoryBounds getHistoryBounds(int partition);
 
   /** Replaces the partition's clock sample. It causes no sync of its own. */
   void saveClockSample(int partition, ClockSample sample);
@@ -64,8 +82,8 @@ public interface LogStore {
   long getFirstIndex(int partition);
 
   /**
-   * Like {@link #getFirstIndex}, but includes the records before damage that awaits its repair or
-   * copy. The store may lack some of the records between the two indexes.
+   * Like {@link #getFirstIndex}, but includes the records before a snapshot, or before damage that
+   * awaits its repair or copy. The store may lack some of the records between the two indexes.
    */
   long getFirstIntactIndex(int partition);
 
@@ -129,7 +147,7 @@ public interface LogStore {
 
   /**
    * Like {@link #readBackward}, for another replica. It ends at damage instead of waiting, and also
-   * reads the intact records before damage that awaits its repair or copy.
+   * reads the records from {@link #getFirstIntactIndex} on.
    */
   void readIntactBackward(
       int partition, long toIndex, int maxBytes, Consumer<List<LogRecord>> callback);
@@ -146,8 +164,8 @@ public interface LogStore {
 
   /**
    * Adds committed {@code records} that end just before the first index. A crash may lose them. The
-   * new base has primary epoch 0. If they reach the intact records before a lost part of the log,
-   * those are retained again instead, so the first index can differ from that of {@code records}.
+   * new base has primary epoch 0. If they reach the intact records before a gap of the log, those
+   * are retained again instead, so the first index can differ from that of {@code records}.
    *
    * @param callback gets false if they no longer adjoin the log, or retention has no room for them
    */

@@ -40,8 +40,8 @@ public record FeedNotice(
   }
 
   /**
-   * What a replica knows of the gap that separates its intact older records from those that it
-   * retains. The ordinal is the wire value.
+   * Whether the records that a replica lacks may still exist. At feature level 3 it is {@code
+   * UNCONFIRMED} or {@code BELOW_FLOOR}. The ordinal is the wire value.
    */
   public enum GapState {
     /** No repair of this replica can serve the reader. */
@@ -51,7 +51,12 @@ public record FeedNotice(
     /** Every other assigned node has answered that it lacks the last record of the gap. */
     CONFIRMED,
     /** There is no gap, but a node that has not answered this replica may have older records. */
-    START_UNCONFIRMED
+    START_UNCONFIRMED,
+    /**
+     * The request precedes the history floor, which follows index {@code value} (R23). Release
+     * 0.2.0 reads it as {@code NONE}.
+     */
+    BELOW_FLOOR
   }
 
   /** Creates a notice of the kind {@code HISTORY_MISSING}. */

@@ -2,6 +2,7 @@ package io.tenure.protocol.log;
 
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,12 @@ public final class LogRecord {
     /** Makes every replica compute a digest of its state. */
     SCRUB,
     /** From this record on, deadlines are judged by ages (R11). It needs feature level 3. */
-    AGES_START
+    AGES_START,
+    /** Raises the history floor (R23). It needs feature level 3. */
+    HISTORY_FLOOR
   }
+
+  private static final int HISTORY_FLOOR_TAG = 10;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -41,7 +46,7 @@ public final class LogRecord {
     this.primaryEpoch = reader.readVarLong();
     this.timeMicros = reader.readVarLong();
     readPreviousIndex(reader, kind, index);
-    this.bodyOffset = reader.getOffset();
+    this.bodyOffset = kind == Kind.EFFECTS ? reader.getOffset() : bytes.length;
   }
 
   /** Writes the start of a record, which the body follows. */
@@ -56,12 +61,37 @@ public final class LogRecord {
   /** Creates an epoch-start record that follows the record at {@code previousIndex}. */
   public static LogRecord createEpochStart(
       long previousIndex, long index, long primaryEpoch, long timeMicros) {
+    return createEpochStart(previousIndex, index, primaryEpoch, timeMicros, /* floorIndex= */ 0);
+  }
+
+  /** Creates an epoch-start record that also sets the history floor, unless that is 0. */
+  public static LogRecord createEpochStart(
+      long previousIndex, long index, long primaryEpoch, long timeMicros, long floorIndex) {
     ByteWriter writer = new ByteWriter(40);
     writeHeader(writer, Kind.EPOCH_START, index, primaryEpoch, timeMicros);
-    if (previousIndex != index - 1) {
+    if (previousIndex != index - 1 || floorIndex != 0) {
       writer.writeVarLong(previousIndex);
     }
+    Extensions.writeVarLong(writer, HISTORY_FLOOR_TAG, floorIndex);
     return new LogRecord(writer.toByteArray());
+  }
+
+  public static LogRecord createHistoryFloor(
+      long index, long primaryEpoch, long timeMicros, long floorIndex) {
+    ByteWriter writer = new ByteWriter(40);
+    writeHeader(writer, Kind.HISTORY_FLOOR, index, primaryEpoch, timeMicros);
+    Extensions.writeVarLong(writer, HISTORY_FLOOR_TAG, floorIndex);
+    return new LogRecord(writer.toByteArray());
+  }
+
+  /** Returns the index to which this record raises the history floor, or 0. */
+  public long findHistoryFloor() {
+    if (kind == Kind.EFFECTS) {
+      return 0;
+    }
+    ByteReader reader = new ByteReader(bytes);
+    decodePreviousIndex(reader);
+    return Extensions.decode(reader).getVarLong(HISTORY_FLOOR_TAG);
   }
 
   /** Reads only the index of the record before an encoded record. */

@@ -109,6 +109,7 @@ final class ArchiveDamage {
         if (log.archiveIndex.hasIndex(log.lostIndex)) {
           // No replica has this damaged block, so no copy can make the earlier records readable.
           log.archiveIndex.removeThrough(log.lostIndex);
+          log.raiseTrimIndex(log.lostIndex + 1);
         }
         // See LogStore.mayLackHistory.
         log.advanceBase(new LogPosition(0, log.lostIndex), table.clock.getElapsedNanos(nowNanos));

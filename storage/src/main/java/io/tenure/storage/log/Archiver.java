@@ -18,8 +18,8 @@ import java.util.function.Function;
 
 /**
  * Runs the archive's jobs one at a time and in rotation: archive a segment, write prepended
- * history, delete a file, verify a file, repair a file, drop damaged history. Used on the event
- * loop.
+ * history, delete a file, verify a file, repair a file, drop damaged history, save the logs' marks.
+ * Used on the event loop.
  *
  * <p>A job creates its files, changes the {@link LogTable}, saves the manifest, and only then
  * deletes or recycles a file.
@@ -38,6 +38,7 @@ final class Archiver {
   private final Retention retention;
   private final HistoryBuffer history;
   private final BlockRepairs repairs;
+  private final KeepRequests keepRequests;
   private final Worker worker;
 
   /** Each starts its job and returns true, or returns false if there is nothing to do. */
@@ -48,11 +49,13 @@ final class Archiver {
           this::flushHistory,
           this::verifyNextFile,
           this::repairFile,
-          this::dropDamagedHistory);
+          this::dropDamagedHistory,
+          this::saveMarks);
 
   private int nextJobIndex;
   private boolean busy;
   private boolean measuring;
+  private boolean manifestRequested;
   private int lastFileId;
   private int lastVerifiedFileId;
   private long scrubBudgetBytes;
@@ -88,6 +91,7 @@ final class Archiver {
     this.retention = retention;
     this.history = history;
     this.repairs = repairs;
+    this.keepRequests = new KeepRequests(journal, space);
     this.worker = context.workers().createWorker("archive-write");
     if (!retention.getFilesById().isEmpty()) {
       lastFileId = retention.getFilesById().lastKey();
@@ -100,6 +104,7 @@ final class Archiver {
   /** Runs once per second. */
   void onTick() {
     history.onTick();
+    keepRequests.trimIfShortOfSpace();
     long bytesPerTick =
         Math.ceilDiv(retention.getTotalBytes(), context.settings().scrubInterval.toSeconds());
     scrubBudgetBytes =
@@ -110,6 +115,18 @@ final class Archiver {
       measuring = true;
       measureFreeSpace(() -> measuring = false);
     }
+  }
+
+  /** Implements {@link io.tenure.core.store.LogStore#keepHistory}. */
+  void keepHistory(PartitionLog log, long toIndex, Runnable onDurable) {
+    keepRequests.addRequest(log, toIndex, onDurable);
+    startNextJob();
+  }
+
+  /** Saves a change of the {@link LogTable} that has no journal entry. */
+  void requestManifest() {
+    manifestRequested = true;
+    startNextJob();
   }
 
   void startNextJob() {
@@ -227,7 +244,12 @@ final class Archiver {
         () -> runs,
         () -> {
           history.completeFlush(chunks);
-          saveManifest(this::finishJob);
+          saveManifest(
+              () -> {
+                chunks.forEach(
+                    chunk -> chunk.log().historyUnsaved = !chunk.log().pendingHistory.isEmpty());
+                finishJob();
+              });
         },
         () -> {
           history.abortFlush();
@@ -239,7 +261,7 @@ final class Archiver {
   private RecordRun toRun(HistoryBuffer.Chunk chunk) {
     return new RecordRun(
         chunk.log().partition,
-        chunk.resetCount(),
+        chunk.log().resetCount,
         ArchiveBlock.NO_LOCATION,
         chunk.log().getTimeMicros(context.loop().getNanos()),
         chunk.records().size(),
@@ -369,6 +391,19 @@ final class Archiver {
     return true;
   }
 
+  private boolean saveMarks() {
+    List<Runnable> callbacks = keepRequests.applyReadyRequests();
+    if (callbacks.isEmpty() && (!manifestRequested || space.isFull())) {
+      return false;
+    }
+    saveManifest(
+        () -> {
+          callbacks.forEach(Runnable::run);
+          finishJob();
+        });
+    return true;
+  }
+
   private boolean verifyNextFile() {
     NavigableMap<Integer, ArchiveFile> filesById = retention.getFilesById();
     if (filesById.isEmpty()) {
@@ -462,6 +497,7 @@ final class Archiver {
    * after the snapshot's marker is.
    */
   private void saveManifest(Runnable onDurable) {
+    manifestRequested = false;
     long marker = context.loop().getRandom().nextLong();
     Manifest manifest =
         new Manifest(
@@ -470,7 +506,8 @@ final class Archiver {
             marker,
             table.encodeSnapshot(),
             FileHeader.FORMAT_VERSION,
-            table.encodeEpochs());
+            table.encodeEpochs(),
+            table.listHistoryMarks());
     journal.getBuffer().writeEnum(EntryType.SNAPSHOT_MARKER);
     journal.getBuffer().writeLong(marker);
     journal.requestSync(() -> writeManifest(manifest, onDurable));

@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.store.AgeSample;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.DiskUsage;
+import io.tenure.core.store.HistoryBounds;
 import io.tenure.core.store.HistorySource;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
@@ -172,6 +173,38 @@ public final class DiskLogStore implements LogStore, Closeable {
     entry.writeVarLong(log.baseNanos);
     changedSinceTick = true;
     journal.requestSync(onDurable);
+  }
+
+  @Override
+  public void keepHistory(int partition, long toIndex, Runnable onDurable) {
+    PartitionLog log = table.getLog(partition);
+    Invariants.checkInvariant(
+        toIndex <= log.commitIndex,
+        "partition %d: toIndex %d of the kept history is above commitIndex %d",
+        partition,
+        toIndex,
+        log.commitIndex);
+    archiver.keepHistory(log, toIndex < getFirstIntactIndex(partition) ? 0 : toIndex, onDurable);
+  }
+
+  @Override
+  public void markTrimmed(int partition) {
+    PartitionLog log = table.getLog(partition);
+    log.raiseTrimIndex(log.commitIndex + 1);
+    archiver.requestManifest();
+  }
+
+  @Override
+  public HistoryBounds getHistoryBounds(int partition) {
+    PartitionLog log = table.getLog(partition);
+    // A deleted replica that has replayed the log has the records below its mark again.
+    long trimIndex =
+        log.getLastIndex() == 0 ? log.trimIndex : Math.min(log.trimIndex, log.getFirstIndex());
+    return new HistoryBounds(
+        getFirstIntactIndex(partition),
+        log.getFirstIndex(),
+        Math.max(trimIndex, retention.getDeferredIndex(partition) + 1),
+        !log.historyUnsaved);
   }
 
   @Override

@@ -30,7 +30,7 @@ final class HistoryBuffer {
   private int idleTickCount;
 
   /** The records that one flush writes for {@code log}, in ascending order. */
-  record Chunk(PartitionLog log, long resetCount, List<LogRecord> records) {}
+  record Chunk(PartitionLog log, long replacementCount, List<LogRecord> records) {}
 
   HistoryBuffer(NodeContext context, LogTable table, Retention retention) {
     this.loop = context.loop();
@@ -64,13 +64,18 @@ final class HistoryBuffer {
                 log.getTimeMicros(loop.getNanos()), records.getFirst().getTimeMicros());
     if (!adjoining
         || !retention.acceptsHistory(flushingBytes + bufferedBytes + byteCount, ageNanos)) {
+      if (adjoining) {
+        log.raiseTrimIndex(log.getFirstIndex());
+      }
       loop.execute(() -> callback.accept(false));
       return;
     }
     log.pendingHistory.addAll(records);
     bufferedBytes += byteCount;
     idleTickCount = 0;
+    log.historyUnsaved |= !records.isEmpty();
     log.lowerBase();
+    log.trimIndex = Math.min(log.trimIndex, log.getFirstIndex());
     boolean closesGap = !log.pendingHistory.isEmpty() && log.archiveIndex.hasIndex(expectedIndex);
     (closesGap ? gapCallbacks : delayedCallbacks).add(() -> callback.accept(true));
     if (bufferedBytes < flushBytes) {
@@ -97,17 +102,19 @@ final class HistoryBuffer {
     releaseCallbacks();
     return table.getLogs().stream()
         .filter(log -> !log.pendingHistory.isEmpty())
-        .map(log -> new Chunk(log, log.resetCount, List.copyOf(log.pendingHistory.reversed())))
+        .map(
+            log -> new Chunk(log, log.replacementCount, List.copyOf(log.pendingHistory.reversed())))
         .toList();
   }
 
   void completeFlush(List<Chunk> chunks) {
     flushingBytes = 0;
     for (Chunk chunk : chunks) {
-      if (chunk.log.resetCount == chunk.resetCount) {
+      if (chunk.log.replacementCount == chunk.replacementCount) {
         chunk.log.pendingHistory.subList(0, chunk.records.size()).clear();
         chunk.log.base = new LogPosition(0, chunk.records.getFirst().getPreviousIndex());
         chunk.log.lowerBase();
+        chunk.log.trimIndex = Math.min(chunk.log.trimIndex, chunk.log.getFirstIndex());
       }
     }
     flushingGapCallbacks.forEach(loop::execute);

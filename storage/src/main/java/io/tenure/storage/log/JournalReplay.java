@@ -6,6 +6,8 @@ import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteReader;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Applies the entries of journal segments to a {@link LogTable} at start-up.
@@ -18,6 +20,10 @@ final class JournalReplay {
 
   private final LogTable table;
   private final Manifest manifest;
+
+  /** Where the records end that a reset after the snapshot has kept. */
+  private final Map<Integer, Long> keptIndexesByPartition = new HashMap<>();
+
   private boolean snapshotRestored;
 
   JournalReplay(LogTable table, Manifest manifest) {
@@ -28,6 +34,11 @@ final class JournalReplay {
 
   boolean isSnapshotRestored() {
     return snapshotRestored;
+  }
+
+  /** Returns the last index at which the manifest's epochs still describe {@code partition}. */
+  long getLastKeptIndex(int partition) {
+    return keptIndexesByPartition.getOrDefault(partition, Long.MAX_VALUE);
   }
 
   /**
@@ -90,7 +101,7 @@ final class JournalReplay {
         case TRUNCATE -> decodeLog(reader).truncate(reader.readVarLong());
         case RESET -> decodeLog(reader).reset(LogPosition.decode(reader), table.clock.elapsedNanos);
         case RESET_AND_TIME ->
-            decodeLog(reader).reset(LogPosition.decode(reader), reader.readVarLong());
+            replayReset(decodeLog(reader), LogPosition.decode(reader), reader.readVarLong());
         case COMMIT -> decodeLog(reader).commitIndex = reader.readVarLong();
         case CLOCK_SAMPLE -> decodeLog(reader).clockSample = LogTable.decodeSample(reader);
         case AGE_SAMPLES -> LogTable.decodeAgeSamples(decodeLog(reader), reader);
@@ -101,11 +112,19 @@ final class JournalReplay {
         case SNAPSHOT_MARKER -> {
           if (reader.readLong() == manifest.marker() && !snapshotRestored) {
             table.restoreSnapshot(new ByteReader(manifest.snapshot()), manifest.snapshotVersion());
+            manifest.historyMarks().forEach(table::restoreHistoryMarks);
             snapshotRestored = true;
           }
         }
       }
     }
+  }
+
+  private void replayReset(PartitionLog log, LogPosition base, long baseNanos) {
+    if (log.getKeptIndex(base) > 0) {
+      keptIndexesByPartition.put(log.partition, log.keptIndex);
+    }
+    log.reset(base, baseNanos);
   }
 
   private void replayRecord(PartitionLog log, LogRecord record, long position)

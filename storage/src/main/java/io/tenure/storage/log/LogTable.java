@@ -92,6 +92,19 @@ final class LogTable {
     }
   }
 
+  List<Manifest.HistoryMarks> listHistoryMarks() {
+    return logs.stream()
+        .filter(log -> log.trimIndex > 0 || log.keptIndex > 0)
+        .map(log -> new Manifest.HistoryMarks(log.partition, log.trimIndex, log.keptIndex))
+        .toList();
+  }
+
+  void restoreHistoryMarks(Manifest.HistoryMarks marks) {
+    PartitionLog log = getLog(marks.partition());
+    log.trimIndex = Math.max(log.trimIndex, marks.trimIndex());
+    log.keptIndex = marks.keptIndex();
+  }
+
   byte[] encodeEpochs() {
     ByteWriter writer = new ByteWriter();
     for (PartitionLog log : logs) {
@@ -204,6 +217,8 @@ final class LogTable {
       log.base = LogPosition.decode(reader);
       log.baseNanos = formatVersion == 1 ? clock.elapsedNanos : reader.readVarLong();
       log.checkpointedIndex = log.base.index();
+      // Release 0.2.0 stores no trim mark, but only its retention gives a base an epoch.
+      log.trimIndex = log.base.primaryEpoch() == 0 ? 0 : log.base.index() + 1;
       log.archivedIndex = reader.readVarLong();
       int expectedCount = reader.readVarInt();
       if (expectedCount != log.journalRecords.getCount()) {

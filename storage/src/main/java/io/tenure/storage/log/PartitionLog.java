@@ -34,6 +34,21 @@ final class PartitionLog {
   /** Rises whenever records are removed. Not stored. */
   long removalCount;
 
+  /** Rises with every reset, also one that keeps records. Not stored. */
+  long replacementCount;
+
+  /** Retention has deleted or refused the records below this index (R23). */
+  long trimIndex;
+
+  /**
+   * The next reset keeps the records up to this index, or none if it is 0. Only a manifest sets it,
+   * at a time when the journal has no record of this log, so a replay decides as the process did.
+   */
+  long keptIndex;
+
+  /** Whether a crash could lose prepended records. */
+  boolean historyUnsaved;
+
   /** The position before the first record on disk. */
   LogPosition base = LogPosition.ORIGIN;
 
@@ -89,6 +104,7 @@ final class PartitionLog {
 
   /** Adds the next record, whose bytes are at {@code position} of the journal. */
   void addRecord(LogRecord record, long position) {
+    keptIndex = 0;
     journalRecords.addRecord(position, record.getBytes());
     journalGaps.addRecord(record.getPreviousIndex(), record.getIndex());
   }
@@ -159,11 +175,22 @@ final class PartitionLog {
     removalCount++;
   }
 
+  /** Returns the last index that a reset to {@code newBase} keeps, or 0. */
+  long getKeptIndex(LogPosition newBase) {
+    return keptIndex <= newBase.index() ? keptIndex : 0;
+  }
+
   /** A reset to index 0 deletes the replica, so it also drops the clock sample. */
   void reset(LogPosition newBase, long newBaseNanos) {
-    truncate(0);
+    long lastKeptIndex = getKeptIndex(newBase);
+    truncate(lastKeptIndex == 0 ? 0 : lastKeptIndex + 1);
+    resetCount += lastKeptIndex == 0 ? 1 : 0;
+    replacementCount++;
+    keptIndex = 0;
+    damagedIndex = 0;
+    lostIndex = 0;
     pendingHistory.clear();
-    resetCount++;
+    historyUnsaved = false;
     baseNanos = newBaseNanos;
     base = newBase;
     archivedIndex = newBase.index();
@@ -177,10 +204,15 @@ final class PartitionLog {
   /** Removes the records up to {@code position}, which are archived and checkpointed. */
   void removeThrough(LogPosition position, long newBaseNanos) {
     archiveIndex.removeThrough(position.index());
+    raiseTrimIndex(position.index() + 1);
     removalCount++;
     if (position.index() > base.index()) {
       advanceBase(position, newBaseNanos);
     }
+  }
+
+  void raiseTrimIndex(long index) {
+    trimIndex = Math.max(trimIndex, index);
   }
 
   /** Retains the archived records again that adjoin the base, once a copy has closed the gap. */
@@ -200,6 +232,7 @@ final class PartitionLog {
   /** Ends the retention of the checkpointed records up to {@code newBase}. */
   void advanceBase(LogPosition newBase, long newBaseNanos) {
     pendingHistory.clear();
+    historyUnsaved = false;
     if (damagedIndex <= newBase.index()) {
       damagedIndex = 0;
     }

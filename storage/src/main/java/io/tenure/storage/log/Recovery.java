@@ -64,8 +64,9 @@ final class Recovery {
     if (manifest == null) {
       createStore(context);
     } else {
-      recoverJournal(manifest);
-      recoverArchive(manifest);
+      JournalReplay replay = new JournalReplay(table, manifest);
+      recoverJournal(manifest, replay);
+      recoverArchive(manifest, replay);
       eraseTornBatch(segments.getLast());
       manifestFiles.upgradeFormat(manifest);
       for (String name : unusedNames) {
@@ -99,8 +100,7 @@ final class Recovery {
     manifestFiles.writeManifest(Manifest.INITIAL);
   }
 
-  private void recoverJournal(Manifest manifest) throws IOException {
-    JournalReplay replay = new JournalReplay(table, manifest);
+  private void recoverJournal(Manifest manifest, JournalReplay replay) throws IOException {
     int generation = manifest.firstGeneration();
     boolean sealed = true;
     while (sealed) {
@@ -160,7 +160,7 @@ final class Recovery {
     }
   }
 
-  private void recoverArchive(Manifest manifest) throws IOException {
+  private void recoverArchive(Manifest manifest, JournalReplay replay) throws IOException {
     Map<Integer, EpochRanges> epochsByPartition =
         table.decodeEpochs(new ByteReader(manifest.epochs()));
     boolean hasEpochs = manifest.epochs().length > 0;
@@ -177,7 +177,8 @@ final class Recovery {
     }
     for (PartitionLog log : table.getLogs()) {
       EpochRanges epochs = epochsByPartition.getOrDefault(log.partition, new EpochRanges());
-      log.archiveIndex.removeFrom(log.archivedIndex + 1);
+      long lastIndex = Math.min(log.archivedIndex, replay.getLastKeptIndex(log.partition));
+      log.archiveIndex.removeFrom(lastIndex + 1);
       log.archiveIndex.removeOtherEpochs(epochs, log.base.index());
       if (damaged) {
         damage.markGaps(log, hasEpochs ? epochs : log.archiveIndex.getEpochs());

@@ -109,6 +109,11 @@ final class Retention {
     deferralEndNanos =
         context.loop().getNanos()
             + Math.min(context.settings().retention.toNanos() / 2, MAX_DEFERRAL.toNanos());
+    return getDeferredIndex(partition);
+  }
+
+  /** Returns the partition's last index in the files whose deletion is deferred, or 0. */
+  long getDeferredIndex(int partition) {
     return deferredIndexesByPartition.getOrDefault(partition, 0L);
   }
 

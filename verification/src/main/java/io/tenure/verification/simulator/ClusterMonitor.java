@@ -77,6 +77,7 @@ public final class ClusterMonitor {
     List<Consumer<ClusterObserver>> notifications = new ArrayList<>();
     for (PartitionConfig config : update.configs()) {
       PartitionConfig previous = map.findConfig(config.partition());
+      getCommittedLog(config.partition()).raiseFloor(config.generationIndex() + 1);
       notifications.add(observer -> observer.onConfigChanged(previous, config));
     }
     map.applyUpdate(update);

@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator;
 
 import io.tenure.core.manager.proto.Command;
+import io.tenure.core.store.HistoryBounds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
@@ -32,6 +33,23 @@ public interface ClusterObserver {
 
   /** A replica's log was recovered, deleted or moved to a snapshot. */
   default void onLogReplaced(SimulatedNode node, int partition) {}
+
+  /**
+   * A log store has reported {@code bounds}.
+   *
+   * @param trimDue whether the disk and true time allow the deletions that the trim mark states
+   */
+  default void onHistoryBounds(
+      SimulatedNode node, int partition, HistoryBounds bounds, boolean trimDue) {}
+
+  /** A log with records committed up to {@code commitIndex} was moved to {@code baseIndex}. */
+  default void onLogReset(
+      SimulatedNode node,
+      int partition,
+      long commitIndex,
+      long baseIndex,
+      HistoryBounds before,
+      HistoryBounds after) {}
 
   /** A replica commits {@code record}, or reads it from below its commit index. */
   default void onReplicaCommitted(SimulatedNode node, int partition, LogRecord record) {}

@@ -28,7 +28,11 @@ public final class CommittedLog {
   private final Set<LogRecord> lostRecords = new HashSet<>();
   private @Nullable LogRecord lastRecord;
   private long highestDiscardedIndex;
-  private long highestExpiredIndex;
+
+  /** The same, and the deferred deletions, on the nodes that were at feature level 2. */
+  private long highestLevel2Index;
+
+  private long floorIndex = 1;
 
   CommittedLog() {}
 
@@ -54,14 +58,36 @@ public final class CommittedLog {
     return Objects.requireNonNull(creationNanosByPosition.get(record.getPosition()));
   }
 
-  /** Returns the highest index that some replica has reported as no longer retained. */
+  /** Returns the highest expired index that some replica has reported as no longer retained. */
   public long getHighestDiscardedIndex() {
-    return highestDiscardedIndex;
+    return Math.min(highestDiscardedIndex, getHighestExpiredIndex());
   }
 
-  /** Like {@link #getHighestDiscardedIndex}, with the records whose deletion is only deferred. */
+  /** Returns the highest index that the feed does not promise. */
   public long getHighestExpiredIndex() {
-    return Math.max(highestDiscardedIndex, highestExpiredIndex);
+    return Math.max(highestLevel2Index, floorIndex - 1);
+  }
+
+  /** Returns the highest committed history floor, or the start of the generation (R23). */
+  public long getFloorIndex() {
+    return floorIndex;
+  }
+
+  /** Returns the last record with changes from {@code fromIndex} to before {@code toIndex}. */
+  public @Nullable LogRecord findLastChangeRecord(long fromIndex, long toIndex) {
+    return recordsByIndex
+        .subMap(fromIndex, Math.max(fromIndex, toIndex))
+        .reversed()
+        .values()
+        .stream()
+        .filter(record -> record.getKind() == LogRecord.Kind.EFFECTS)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@link #acceptLossAfter} has given up a record. */
+  public boolean hasLostRecords() {
+    return !lostRecords.isEmpty();
   }
 
   /** Decodes the effects of a record of any kind. */
@@ -91,16 +117,24 @@ public final class CommittedLog {
     creationNanosByPosition.putIfAbsent(record.getPosition(), nowNanos);
   }
 
-  void recordFirstRetainedIndex(long firstIndex) {
+  void recordFirstRetainedIndex(long firstIndex, boolean level3) {
     highestDiscardedIndex = Math.max(highestDiscardedIndex, firstIndex - 1);
+    if (!level3) {
+      recordEarliestIndex(firstIndex);
+    }
   }
 
   void recordEarliestIndex(long earliestIndex) {
-    highestExpiredIndex = Math.max(highestExpiredIndex, earliestIndex - 1);
+    highestLevel2Index = Math.max(highestLevel2Index, earliestIndex - 1);
+  }
+
+  void raiseFloor(long index) {
+    floorIndex = Math.max(floorIndex, index);
   }
 
   void appendRecord(LogRecord record) {
     recordsByIndex.put(record.getIndex(), record);
     lastRecord = record;
+    raiseFloor(record.findHistoryFloor());
   }
 }

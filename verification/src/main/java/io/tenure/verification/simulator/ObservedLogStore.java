@@ -3,6 +3,7 @@ package io.tenure.verification.simulator;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.DiskUsage;
+import io.tenure.core.store.HistoryBounds;
 import io.tenure.core.store.HistorySource;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.RecoveredLog;
@@ -76,11 +77,40 @@ final class ObservedLogStore implements LogStore {
 
   @Override
   public void reset(int partition, LogPosition base, Runnable onDurable) {
+    long commitIndex = node.getLog(partition).getCommitIndex();
+    HistoryBounds before = store.getHistoryBounds(partition);
     node.getLog(partition).reset(base.index(), base.index(), base.index());
     node.getLog(partition).setDroppedIndex(0);
     monitor.notifyObservers(observer -> observer.onLogReplaced(node, partition));
     checkArchiveSize();
     store.reset(partition, base, onDurable);
+    HistoryBounds after = store.getHistoryBounds(partition);
+    monitor.notifyObservers(
+        observer -> observer.onLogReset(node, partition, commitIndex, base.index(), before, after));
+  }
+
+  @Override
+  public void keepHistory(int partition, long toIndex, Runnable onDurable) {
+    store.keepHistory(partition, toIndex, onDurable);
+  }
+
+  @Override
+  public void markTrimmed(int partition) {
+    store.markTrimmed(partition);
+  }
+
+  @Override
+  public HistoryBounds getHistoryBounds(int partition) {
+    HistoryBounds bounds = store.getHistoryBounds(partition);
+    boolean deferred =
+        bounds.trimIndex() > bounds.firstIndex() && node.getLog(partition).getLastIndex() > 0;
+    if (deferred) {
+      checkArchiveSize();
+    }
+    boolean trimDue =
+        !deferred || node.wasSpaceLimited() || mayBeDue(partition, bounds.trimIndex() - 1);
+    monitor.notifyObservers(observer -> observer.onHistoryBounds(node, partition, bounds, trimDue));
+    return bounds;
   }
 
   @Override
@@ -135,7 +165,7 @@ final class ObservedLogStore implements LogStore {
   public long reserveEarliestIndex(int partition) {
     long earliestIndex = Math.max(getFirstIndex(partition), store.reserveEarliestIndex(partition));
     checkArchiveSize();
-    if (hasEarlierReservation && mayBeDue(partition, earliestIndex - 1)) {
+    if (hasEarlierReservation && !node.hasLevel3() && mayBeDue(partition, earliestIndex - 1)) {
       monitor.getCommittedLog(partition).recordEarliestIndex(earliestIndex);
     }
     hasEarlierReservation = true;
@@ -174,7 +204,7 @@ final class ObservedLogStore implements LogStore {
   @Override
   public long getFirstIndex(int partition) {
     long firstIndex = store.getFirstIndex(partition);
-    monitor.getCommittedLog(partition).recordFirstRetainedIndex(firstIndex);
+    monitor.getCommittedLog(partition).recordFirstRetainedIndex(firstIndex, node.hasLevel3());
     LogMirror log = node.getLog(partition);
     log.setDroppedIndex(Math.max(log.getDroppedIndex(), firstIndex - 1));
     return firstIndex;

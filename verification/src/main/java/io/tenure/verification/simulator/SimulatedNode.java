@@ -9,6 +9,7 @@ import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.node.Replicas;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.AgeSample;
+import io.tenure.core.store.HistoryBounds;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.gateway.forward.Forwarder;
 import io.tenure.protocol.map.Member;
@@ -200,6 +201,27 @@ public final class SimulatedNode extends SimulatedServer {
   /** Returns the first index for a new reader of the earliest record, and defers deletions. */
   public long reserveEarliestIndex(int partition) {
     return getAssembly().logStore().reserveEarliestIndex(partition);
+  }
+
+  public HistoryBounds getHistoryBounds(int partition) {
+    return getAssembly().logStore().getHistoryBounds(partition);
+  }
+
+  /** Returns whether the cluster started at feature level 3, or this process knows that level. */
+  public boolean hasLevel3() {
+    Replicas replicas = findReplicas();
+    return cluster.getSpec().featureLevel >= 3
+        || (replicas != null && replicas.getMap().getMode().hasLevel3());
+  }
+
+  /** Returns whether a fault has ever replaced or damaged this node's disk. */
+  public boolean mayHaveLostHistory() {
+    return storage.wasEverDamaged();
+  }
+
+  /** Returns whether a fault has replaced the state store without the log. */
+  public boolean hasStateOfAnotherTime() {
+    return storage.isStateRolledBack();
   }
 
   public boolean mayLackHistory(int partition) {

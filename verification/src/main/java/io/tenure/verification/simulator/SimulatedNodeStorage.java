@@ -46,6 +46,7 @@ final class SimulatedNodeStorage implements NodeStorage {
 
   private boolean flippedBits;
   private boolean stateRolledBack;
+  private boolean everDamaged;
   private @Nullable ObservedLogStore logStore;
 
   SimulatedNodeStorage(SimulatedCluster cluster, SimulatedNode node) {
@@ -80,6 +81,7 @@ final class SimulatedNodeStorage implements NodeStorage {
   @Override
   public void resetStores() {
     history.recordLoss(getIncarnation(), /* detectable= */ true);
+    everDamaged = true;
     stateRolledBack = false;
     node.getDisk().wipe();
     stateStore = new MemoryStateStore();
@@ -130,6 +132,14 @@ final class SimulatedNodeStorage implements NodeStorage {
   /** Returns whether an injected fault allows the node to find its stores damaged. */
   boolean mayBeDamaged() {
     return flippedBits || stateRolledBack;
+  }
+
+  boolean wasEverDamaged() {
+    return everDamaged || flippedBits;
+  }
+
+  boolean isStateRolledBack() {
+    return stateRolledBack;
   }
 
   boolean hasFlippedBits() {
@@ -184,6 +194,7 @@ final class SimulatedNodeStorage implements NodeStorage {
                   && getLogDirectory().listFiles().contains(name)) {
                 cluster.addTraceLine("%s: a bit of %s flips", node, name);
                 cluster.getCoverage().increment("node.archive_bits_flipped");
+                everDamaged = true;
                 getLogDirectory().flipBit(name, random.nextInt(content.length));
               }
             });
@@ -230,6 +241,7 @@ final class SimulatedNodeStorage implements NodeStorage {
       restoration.restoreHistory(getIncarnation());
       stateRolledBack = savedStateRolledBack;
       mirrorsOutdated = true;
+      everDamaged = true;
       node.getDisk().restoreImage(image);
       stateStore = savedState.copyStore();
       clusterId = savedClusterId;

@@ -31,6 +31,8 @@ public final class SimulatedOperator extends SimulatedHost {
   private final Set<SimulatedNode> declaredNodes = new HashSet<>();
   private final Set<SimulatedNode> nodesWithDeclaredStores = new HashSet<>();
 
+  private final Set<Integer> partitionsWithDeclaredHistory = new HashSet<>();
+
   SimulatedOperator(SimulatedCluster cluster) {
     super(cluster, "operator");
     startProcess();
@@ -89,6 +91,17 @@ public final class SimulatedOperator extends SimulatedHost {
    */
   public boolean hasDeclaredStoresLost(SimulatedNode node) {
     return nodesWithDeclaredStores.contains(node);
+  }
+
+  /** States that no disk has the history that the members of {@code partition} lack (R23). */
+  public CompletableFuture<AdminReply> declareHistoryLost(int partition) {
+    cluster.addTraceLine("the operator declares the history of partition %d lost", partition);
+    partitionsWithDeclaredHistory.add(partition);
+    return sendRequest(AdminRequest.newBuilder().setDeclareHistoryLost(partition).build());
+  }
+
+  public boolean hasDeclaredHistoryLost(int partition) {
+    return partitionsWithDeclaredHistory.contains(partition);
   }
 
   /** Recovers {@code partition} by force from its best candidate (R15). */

@@ -19,6 +19,8 @@ public abstract class SimulatedServer extends SimulatedHost {
     void restoreDisk();
   }
 
+  private boolean spaceLimited;
+
   SimulatedServer(SimulatedCluster cluster, String name) {
     super(cluster, name);
   }
@@ -70,6 +72,12 @@ public abstract class SimulatedServer extends SimulatedHost {
     cluster.addTraceLine("%s: freeBytes=%d", this, freeBytes);
 
     getDisk().setTotalBytes(getDisk().getUsedBytes() + freeBytes);
+    spaceLimited = true;
+  }
+
+  /** Returns whether {@link #setFreeBytes} was ever called. */
+  public final boolean wasSpaceLimited() {
+    return spaceLimited;
   }
 
   /**

@@ -204,6 +204,14 @@ final class FakeNode implements CommittedLogs {
   }
 
   @Override
+  public long getHistoryFloor(int partition) {
+    return 0;
+  }
+
+  @Override
+  public void requestFloorReview(int partition) {}
+
+  @Override
   public FeedNotice.GapState getGapState(int partition) {
     return FeedNotice.GapState.NONE;
   }

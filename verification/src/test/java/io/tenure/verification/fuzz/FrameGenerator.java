@@ -77,7 +77,10 @@ final class FrameGenerator {
     this.values = values;
     new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("io.tenure.protocol", "io.tenure.core.replication.message")
+            .importPackages(
+                "io.tenure.protocol",
+                "io.tenure.core.replication.message",
+                "io.tenure.core.history")
             .stream()
             .filter(type -> type.isRecord() && type.isAssignableTo(Message.class))
             .sorted(Comparator.comparing(JavaClass::getName))

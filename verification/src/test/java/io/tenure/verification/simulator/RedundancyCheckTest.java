@@ -10,13 +10,19 @@ import io.tenure.core.manager.link.RedundancyClient;
 import io.tenure.core.manager.proto.RedundancyReply;
 import io.tenure.core.manager.proto.RedundancyRequest;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.simulation.SimulatedProcess;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** R16: a node with a bad sector is rebuilt only if a peer has deleted none of its history. */
+/**
+ * R16: a node with a bad sector is rebuilt only if its peers have the promised history. At feature
+ * level 2 one of them must have deleted none of the node's.
+ */
 class RedundancyCheckTest {
   private static final Duration RETENTION = Duration.ofSeconds(80);
 
@@ -24,6 +30,7 @@ class RedundancyCheckTest {
       SimulatedCluster.startCluster(
           1,
           spec -> {
+            spec.featureLevel = ClusterMode.PREVIOUS_FEATURE_LEVEL;
             spec.nodeSettings.retention = RETENTION;
             spec.nodeSettings.retentionBytes = 1L << 30;
             spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
@@ -53,6 +60,36 @@ class RedundancyCheckTest {
     writeKeysAndStopNode();
     settings.retention = RETENTION;
     assertRefusalEndsAfterRetention();
+  }
+
+  @Test
+  void confirmsOnceFloorFollowsSizeLimitOfPeers() {
+    cluster.awaitResult(cluster.getOperator().finalizeUpgrade());
+    settings.retentionBytes = 1024;
+
+    writeKeysAndStopNode();
+
+    assertThat(cluster.getCommittedLog(0).getFloorIndex()).isGreaterThan(1);
+    assertThat(getRefusal(RETENTION)).isEmpty();
+  }
+
+  @Test
+  void refusesWhilePeersLackHistoryAboveFloor() throws IOException {
+    cluster.awaitResult(cluster.getOperator().finalizeUpgrade());
+    writeKeysAndStopNode();
+    List<SimulatedNode> peers = cluster.getNodes().stream().filter(SimulatedNode::isAlive).toList();
+    for (SimulatedNode peer : peers) {
+      peer.kill();
+      peer.getMachine().getDirectory("journal").deleteFile("archive-0000000001");
+    }
+    peers.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getRefusal(RETENTION)).contains("feed history");
+
+    cluster.awaitResult(cluster.getOperator().declareHistoryLost(0));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getRefusal(RETENTION)).isEmpty();
   }
 
   private void assertRefusalEndsAfterRetention() {

@@ -365,19 +365,17 @@ final class PartitionFollower {
     boolean allRefusedPermanently =
         refusals.size() == unresolvedNodeIds.size()
             && refusals.stream().noneMatch(each -> each.code() == ErrorCode.OVERLOADED);
-    if (historyMissing
-        && ((unresolvedNodeIds.isEmpty() && !round.isRepairPossible())
-            || ((phase == Phase.FINDING_EARLIEST || phase == Phase.FINDING_TIME)
-                && round.isStartConfirmed()
-                && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS))) {
+    long firstIndex = findFirstIndexAfterLoss(round);
+    if (firstIndex > 0) {
       handleLostHistory(
-          round.getRetainedAfterIndex(),
+          firstIndex - 1,
           position.createFallbackStart(),
-          "no replica retains records before index " + (round.getRetainedAfterIndex() + 1));
+          "no replica retains records before index " + firstIndex);
     } else if (historyMissing && round.getHistoryMissingTicks() >= HISTORY_TIMEOUT_TICKS) {
       String cause =
           unresolvedNodeIds.isEmpty()
-              ? "the replicas that may restore it cannot reach each other; retry when they can"
+              ? "a disk that the replicas cannot reach may have it; retry when `tenure status`"
+                  + " shows no missing history"
               : "nodes %s are unavailable; retry when they are back".formatted(unresolvedNodeIds);
       host.stop(
           new UnavailableException(
@@ -396,6 +394,24 @@ final class PartitionFollower {
       host.getClient().refreshMap();
       host.delaySearch(this);
     }
+  }
+
+  /**
+   * Returns the first index of the history if the round proves that the request precedes it, or
+   * else 0. A member may still serve a cursor below the floor, so all of them are asked first.
+   */
+  private long findFirstIndexAfterLoss(ReplicaSearch round) {
+    boolean historyMissing = round.isHistoryMissingOnInSyncSet();
+    if (round.getFloorIndex() > 0) {
+      return historyMissing || phase == Phase.FINDING_EARLIEST ? round.getFloorIndex() : 0;
+    }
+    Level2HistoryVote vote = round.getVote();
+    boolean lost =
+        (round.getUnresolvedNodeIds().isEmpty() && !vote.isRepairPossible())
+            || ((phase == Phase.FINDING_EARLIEST || phase == Phase.FINDING_TIME)
+                && vote.isStartConfirmed()
+                && round.getHistoryMissingTicks() >= EARLIEST_TIMEOUT_TICKS);
+    return historyMissing && lost ? vote.getRetainedAfterIndex() + 1 : 0;
   }
 
   private void handleLostHistory(long retainedAfterIndex, Position fallbackStart, String reason) {

@@ -3,12 +3,9 @@ package io.tenure.client.internal.feed;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.request.Result;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +19,10 @@ final class ReplicaSearch {
 
   private final Set<Integer> candidateNodeIds = new LinkedHashSet<>();
   private final Set<Integer> triedNodeIds = new HashSet<>();
-  private final Map<Integer, Long> retainedAfterIndexes = new HashMap<>();
+  private final Set<Integer> lackingNodeIds = new HashSet<>();
   private @Nullable PartitionConfig newestConfig;
-  private boolean gapUnconfirmed;
-  private boolean gapConfirmed;
-  private boolean startConfirmed;
+  private Level2HistoryVote vote = new Level2HistoryVote();
+  private long floorIndex;
   private int roundCount;
   private int remainingDelayTicks;
   private int historyMissingTicks;
@@ -53,12 +49,11 @@ final class ReplicaSearch {
 
   void markHistoryMissing(int nodeId, FeedNotice notice) {
     triedNodeIds.add(nodeId);
-    retainedAfterIndexes.put(nodeId, notice.value());
-    gapUnconfirmed |= notice.hasGapState(FeedNotice.GapState.UNCONFIRMED);
-    gapConfirmed |= notice.hasGapState(FeedNotice.GapState.CONFIRMED);
-    startConfirmed |=
-        !notice.hasGapState(FeedNotice.GapState.UNCONFIRMED)
-            && !notice.hasGapState(FeedNotice.GapState.START_UNCONFIRMED);
+    lackingNodeIds.add(nodeId);
+    vote.addNotice(notice);
+    if (notice.hasGapState(FeedNotice.GapState.BELOW_FLOOR)) {
+      floorIndex = Math.max(floorIndex, notice.value() + 1);
+    }
     PartitionConfig config = notice.config();
     if (config != null && (newestConfig == null || config.epoch() >= newestConfig.epoch())) {
       newestConfig = config;
@@ -69,29 +64,21 @@ final class ReplicaSearch {
   boolean isHistoryMissingOnInSyncSet() {
     return newestConfig != null
         && newestConfig.inSync().stream()
-            .allMatch(member -> retainedAfterIndexes.containsKey(member.nodeId()));
+            .allMatch(member -> lackingNodeIds.contains(member.nodeId()));
   }
 
-  /** Returns whether a replica may still restore the history from a node that it cannot reach. */
-  boolean isRepairPossible() {
-    return gapUnconfirmed && !gapConfirmed;
+  /** Returns the highest floor that a replica has reported above the request, or 0 (R23). */
+  long getFloorIndex() {
+    return floorIndex;
   }
 
-  /** Returns whether some replica has answered that it does not search for older records. */
-  boolean isStartConfirmed() {
-    return startConfirmed;
+  Level2HistoryVote getVote() {
+    return vote;
   }
 
   /** Returns the candidates that may have the history. */
   List<Integer> getUnresolvedNodeIds() {
-    return candidateNodeIds.stream()
-        .filter(nodeId -> !retainedAfterIndexes.containsKey(nodeId))
-        .toList();
-  }
-
-  /** Returns the index after which the longest reported history starts. */
-  long getRetainedAfterIndex() {
-    return Collections.min(retainedAfterIndexes.values());
+    return candidateNodeIds.stream().filter(nodeId -> !lackingNodeIds.contains(nodeId)).toList();
   }
 
   /** Returns for how long consecutive rounds have found the history missing. */
@@ -112,10 +99,9 @@ final class ReplicaSearch {
   void endRound(boolean historyMissing, boolean refused) {
     candidateNodeIds.clear();
     triedNodeIds.clear();
-    retainedAfterIndexes.clear();
-    gapUnconfirmed = false;
-    gapConfirmed = false;
-    startConfirmed = false;
+    lackingNodeIds.clear();
+    vote = new Level2HistoryVote();
+    floorIndex = 0;
     roundCount++;
     remainingDelayTicks = Math.min(1 + roundCount / 3, MAX_DELAY_TICKS);
     delayedTicks += remainingDelayTicks;

@@ -258,11 +258,21 @@ public final class ClusterHealth {
     return new PartitionHealth(
         HealthState.DEGRADED,
         "feed history is missing on " + String.join(", ", names),
-        downNames.isEmpty()
-            ? "wait until it is copied, and restart no node meanwhile"
-            : "start %s, which may have it, or run `tenure node declare-lost NAME`"
-                .formatted(downNames),
+        describeHistoryAction(config, names, downNames),
         names);
+  }
+
+  private String describeHistoryAction(
+      PartitionConfig config, List<String> lackingNames, String downNames) {
+    if (!map.getMode().hasLevel3() && !downNames.isEmpty()) {
+      return "start %s, which may have it, or run `tenure node declare-lost NAME`"
+          .formatted(downNames);
+    }
+    // A member that is not listed may be complete, or may have trimmed its log.
+    return map.getMode().hasLevel3() && lackingNames.size() >= config.inSync().size() - 1
+        ? "wait until it is copied; if it is not, start every stopped node on its own volume, or"
+            + " run `tenure partition declare-history-lost` if no disk has it"
+        : "wait until it is copied, and restart no node meanwhile";
   }
 
   private PartitionHealth describeSharedHost(PartitionConfig config, long hostCount) {

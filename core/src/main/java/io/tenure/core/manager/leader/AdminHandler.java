@@ -130,7 +130,7 @@ final class AdminHandler {
                 ? AdminReply.getDefaultInstance()
                 : AdminReply.newBuilder().setRevocations(state.getRevocations()).build());
       }
-      case START_BACKUP, KIND_NOT_SET ->
+      case START_BACKUP, DECLARE_HISTORY_LOST, KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }
   }
@@ -200,6 +200,18 @@ final class AdminHandler {
     String error = new NodeRules(state).findLifecycleRefusal(nodeId, lifecycle);
     if (error != null) {
       replyError(callback, ErrorCode.CONDITION_FAILED, error);
+      return;
+    }
+    NodeSession session = links.findLinkedSession(nodeId);
+    if (lifecycle == NodeLifecycle.REMOVED
+        && session != null
+        && session.replicas.getStoredReplicaCount() > 0) {
+      replyError(
+          callback,
+          ErrorCode.UNAVAILABLE,
+          ("node '%s' still stores %d replicas, which may have the last copy of some feed history;"
+                  + " `tenure status` shows which partitions lack it")
+              .formatted(request.getNodeName(), session.replicas.getStoredReplicaCount()));
       return;
     }
     submitChange(

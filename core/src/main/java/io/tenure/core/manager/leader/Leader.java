@@ -99,7 +99,7 @@ public final class Leader {
             history,
             links::isLinked,
             links::hasDiskSpace,
-            new ReplicaReports(links::getHistoryState, stalls::needsSpare),
+            new ReplicaReports(links::getHistoryStateForPlacement, stalls::needsSpare),
             loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
     statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);

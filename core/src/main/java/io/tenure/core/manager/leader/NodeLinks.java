@@ -166,6 +166,14 @@ final class NodeLinks {
     return session != null && session.hasHeartbeat && !session.diskNearlyFull;
   }
 
+  /** Implements {@link io.tenure.core.manager.placement.ReplicaReports.HistoryLookup}. */
+  HistoryState getHistoryStateForPlacement(int nodeId, int partition) {
+    NodeSession session = findSession(nodeId);
+    return session != null && session.replicas.getFloorGapPartitionsList().contains(partition)
+        ? HistoryState.COMPLETE
+        : getHistoryState(nodeId, partition);
+  }
+
   /**
    * Returns {@code MISSING} until the node's current session has sent a report that it created as
    * an in-sync member of {@code partition}. An earlier report may describe an empty replica.

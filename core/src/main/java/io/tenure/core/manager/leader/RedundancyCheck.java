@@ -36,8 +36,7 @@ final class RedundancyCheck {
       }
       if (config.findInSync(nodeId) != null) {
         reply.setRefusal("the node is still in sync for partition " + partition);
-      } else if (config.assigned().contains(nodeId)
-          && copies.stream().noneMatch(copy -> hasWholeHistory(copy, config, request))) {
+      } else if (!isHistoryKept(copies, config, request)) {
         reply.setRefusal(
             "the other replicas of partition %d may retain less feed history".formatted(partition));
       }
@@ -57,8 +56,27 @@ final class RedundancyCheck {
   }
 
   /**
-   * A replica also reports its history as complete after deletions for {@code retention_bytes} or
-   * an earlier {@code retention}. Even under equal limits, another node can then have more.
+   * Applies R23's rule for a deletion to the members' reports. The node may hold an unassigned log
+   * of any partition. Two members that have trimmed their logs raise the floor, after which one is
+   * complete.
+   */
+  private boolean isHistoryKept(
+      List<Member> copies, PartitionConfig config, RedundancyRequest request) {
+    if (!state.getMap().getMode().hasLevel3()) {
+      return !config.assigned().contains(state.findNodeId(request.getNodeName()))
+          || copies.stream().anyMatch(copy -> hasWholeHistory(copy, config, request));
+    }
+    return copies.stream()
+            .map(copy -> links.getHistoryState(copy.nodeId(), config.partition()))
+            .filter(history -> history != HistoryState.MISSING)
+            .count()
+        >= PartitionConfig.MIN_IN_SYNC;
+  }
+
+  /**
+   * At feature level 2, a replica also reports its history as complete after deletions for {@code
+   * retention_bytes} or an earlier {@code retention}. Even under equal limits, another node can
+   * then have more.
    */
   private boolean hasWholeHistory(
       Member member, PartitionConfig config, RedundancyRequest request) {

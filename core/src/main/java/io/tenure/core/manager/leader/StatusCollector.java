@@ -10,6 +10,7 @@ import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.FailoverRecord;
 import io.tenure.core.manager.proto.GatewayReport;
 import io.tenure.core.manager.proto.ManagerStatus;
+import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.EventLoop;
 import java.util.NavigableMap;
@@ -111,6 +112,9 @@ final class StatusCollector {
     }
     String name = state.getNodeName(nodeId);
     status.putReportsByServer(name, session.report);
+    if (state.getNode(nodeId).getLifecycle() == NodeLifecycle.DRAINING) {
+      status.putStoredReplicaCountsByNode(name, session.replicas.getStoredReplicaCount());
+    }
     if (session.diskNearlyFull) {
       status.addFullNodeIds(nodeId);
     }

@@ -124,9 +124,10 @@ final class RepairPlanner {
   }
 
   /**
-   * Returns the targets. If none of them has the whole history, it adds the surplus nodes that run
-   * or can return, because one may have the last copy. Once an in-sync surplus node has all of it,
-   * it omits those that are down, whose answer the targets would await.
+   * Returns the targets. A partition that has run at feature level 2 and has no history floor yet
+   * searches only its assigned nodes. So if no target has the whole history, this adds the surplus
+   * nodes that run or can return. Once an in-sync surplus node has all of it, it omits those that
+   * are down.
    */
   private List<Integer> listNeededNodes(PartitionConfig config) {
     List<Integer> targets = Plan.getTargets(config);

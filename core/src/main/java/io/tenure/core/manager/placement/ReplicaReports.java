@@ -11,7 +11,10 @@ import java.util.function.IntPredicate;
 public record ReplicaReports(HistoryLookup history, IntPredicate needsSpare) {
   /** Finds the state of one replica's history. */
   public interface HistoryLookup {
-    /** Returns {@code MISSING} if the node's current incarnation has not reported yet. */
+    /**
+     * Returns {@code MISSING} if the node's current incarnation has not reported yet, and else
+     * {@code COMPLETE} if the replica has a history floor, which needs no manager (R23).
+     */
     HistoryState getState(int nodeId, int partition);
   }
 }

@@ -95,6 +95,7 @@ public final class CommittedState {
     if (record.getKind() == LogRecord.Kind.AGES_START) {
       header.agesIndex = index;
     }
+    header.historyFloor = Math.max(header.historyFloor, record.findHistoryFloor());
     long firstDeadlineMicros =
         record.getKind() == LogRecord.Kind.EFFECTS
             ? applyBody(record.openBody(), index, account)

@@ -14,6 +14,7 @@ public final class PartitionHeader {
   private static final byte EXTENSIONS_MARKER = -1;
 
   private static final int AGES_INDEX_TAG = 1;
+  private static final int HISTORY_FLOOR_TAG = 10;
 
   public long appliedPrimaryEpoch;
   public long appliedIndex;
@@ -33,6 +34,9 @@ public final class PartitionHeader {
   /** The index of the record from which deadlines are judged by ages (R11), or 0. */
   public long agesIndex;
 
+  /** The first index that the feed promises, or 0 until a record has set it (R23). */
+  public long historyFloor;
+
   public byte[] toByteArray() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(appliedPrimaryEpoch);
@@ -46,6 +50,7 @@ public final class PartitionHeader {
     discardFloor.encode(writer);
     ByteWriter extensions = new ByteWriter(16);
     Extensions.writeVarLong(extensions, AGES_INDEX_TAG, agesIndex);
+    Extensions.writeVarLong(extensions, HISTORY_FLOOR_TAG, historyFloor);
     if (extensions.getSize() > 0) {
       writer.writeByte(EXTENSIONS_MARKER);
       writer.writeBytes(extensions.toByteArray());
@@ -69,6 +74,7 @@ public final class PartitionHeader {
       reader.skip(1);
       Extensions extensions = Extensions.decode(new ByteReader(reader.readBytes()));
       agesIndex = extensions.getVarLong(AGES_INDEX_TAG);
+      historyFloor = extensions.getVarLong(HISTORY_FLOOR_TAG);
     }
   }
 }

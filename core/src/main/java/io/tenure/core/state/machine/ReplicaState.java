@@ -74,6 +74,11 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public long getHistoryFloor() {
+    return committed.header.historyFloor;
+  }
+
+  @Override
   public void applyRecord(LogRecord record) {
     long firstDeadlineMicros =
         committed.applyRecord(

@@ -14,7 +14,9 @@ import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -37,11 +39,15 @@ final class LivenessPhase {
   /** How long a partition has to replace a damaged primary from its log. */
   private static final Duration DAMAGE_DELAY = Duration.ofSeconds(10);
 
+  /** How long a partition has to close a gap of its history, or to raise its floor past it. */
+  private static final Duration HISTORY_DELAY = Duration.ofSeconds(15);
+
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
   private final List<Integer> partitions;
   private final List<SimulatedNode> declaredNodes = new ArrayList<>();
+  private final Map<Integer, Long> gapStartNanosByPartition = new HashMap<>();
   private boolean recoveredByForce;
   private long startNanos;
 
@@ -74,6 +80,16 @@ final class LivenessPhase {
         TIMEOUT,
         () -> partitions.stream().allMatch(this::isOnActiveNodes));
     awaitCondition("every partition has three in-sync replicas", TIMEOUT, cluster::isHealthy);
+    awaitCondition(
+        "a member has each partition's history",
+        TIMEOUT,
+        () ->
+            !cluster.getMap().getMode().hasLevel3()
+                || partitions.stream().allMatch(this::hasCompleteMember));
+    awaitCondition(
+        "unassigned replicas are deleted",
+        TIMEOUT,
+        () -> partitions.stream().allMatch(this::isOnlyOnAssignedNodes));
     Set<Integer> unverifiedPartitions = new TreeSet<>(partitions);
     awaitCondition(
         "replica states agree",
@@ -106,6 +122,7 @@ final class LivenessPhase {
       partitions.stream()
           .filter(this::lacksHistoryOnAllMembers)
           .forEach(partition -> declareDestroyedNodesLost(cluster.getConfig(partition).assigned()));
+      partitions.stream().filter(this::hasLostHistory).forEach(this::declareHistoryLost);
       partitions.stream().filter(this::needsOperator).forEach(this::recoverPartition);
     }
   }
@@ -128,10 +145,66 @@ final class LivenessPhase {
         && cluster.getConfig(partition).inSync().stream().allMatch(cluster::isRunning);
   }
 
-  /** The leader then keeps a replaced node assigned, because that may return with the history. */
+  private boolean hasCompleteMember(int partition) {
+    return findLowestFirstIndex(partition) <= cluster.getCommittedLog(partition).getFloorIndex();
+  }
+
+  private long findLowestFirstIndex(int partition) {
+    return cluster.getConfig(partition).inSync().stream()
+        .filter(cluster::isRunning)
+        .mapToLong(member -> cluster.getNode(member.nodeId()).getFirstRetainedIndex(partition))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isOnlyOnAssignedNodes(int partition) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.findReplicas() != null && node.getLog(partition).getLastIndex() > 0)
+        .allMatch(node -> cluster.getConfig(partition).assigned().contains(node.getNodeId()));
+  }
+
+  /** Returns whether a lost disk has left a gap above the floor that no running node can close. */
+  private boolean hasLostHistory(int partition) {
+    if (!cluster.getMap().getMode().hasLevel3()
+        || !canCommit(partition)
+        || hasCompleteMember(partition)) {
+      gapStartNanosByPartition.remove(partition);
+      return false;
+    }
+    long gapStartNanos =
+        gapStartNanosByPartition.computeIfAbsent(partition, _ -> cluster.getNanos());
+    if (cluster.getNanos() - gapStartNanos < HISTORY_DELAY.toNanos()) {
+      return false;
+    }
+    long missingIndex = findLowestFirstIndex(partition) - 1;
+    return cluster.getNodes().stream()
+            .anyMatch(node -> faults.isDestroyed(node) || node.mayHaveLostHistory())
+        && cluster.getNodes().stream()
+            .filter(node -> node.findReplicas() != null)
+            .noneMatch(
+                node ->
+                    node.getFirstRetainedIndex(partition) <= missingIndex
+                        && node.getLog(partition).getCommitIndex() >= missingIndex);
+  }
+
+  private void declareHistoryLost(int partition) {
+    if (cluster.awaitResult(
+        cluster
+            .getOperator()
+            .declareHistoryLost(partition)
+            .handle((reply, failure) -> failure == null && reply.hasHistoryFloor()))) {
+      cluster.getCoverage().increment("operator.history_declared_lost");
+    }
+  }
+
+  /**
+   * At feature level 2 the leader then keeps a replaced node assigned, because that may return with
+   * the history.
+   */
   private boolean lacksHistoryOnAllMembers(int partition) {
     PartitionConfig config = cluster.getConfig(partition);
-    return config.inSync().size() >= ClusterSettings.REPLICA_COUNT
+    return !cluster.getMap().getMode().hasLevel3()
+        && config.inSync().size() >= ClusterSettings.REPLICA_COUNT
         && config.inSync().stream()
             .allMatch(
                 member ->

@@ -31,6 +31,8 @@ public abstract class Invariant implements ClusterObserver {
         new LeasesExpireOnTime(cluster),
         new AgesAreLowerBounds(cluster),
         new DeadlinesFollowAges(cluster),
+        new HistoryIsKept(cluster),
+        new HistoryFloorIsJustified(cluster),
         new ScrubsFindNoMismatch(cluster));
   }
 

@@ -11,6 +11,7 @@ import io.tenure.client.TenureException;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.simulation.SimulatedFrame;
 import io.tenure.verification.simulator.FrameRules;
+import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.io.IOException;
@@ -21,17 +22,24 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A reader waits for the repair of lost archive files only while that repair can succeed. */
+/**
+ * A reader waits for the repair of lost archive files. That ends with the search of feature level
+ * 2, or when an operator declares the history lost (R23).
+ */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class ArchiveRepairFeedTest extends FeedScenario {
   private static final Instant START_TIME = Instant.EPOCH.plusSeconds(1);
 
   private final List<String> keys = new ArrayList<>();
   private final FeedCursor start;
 
-  ArchiveRepairFeedTest() {
+  ArchiveRepairFeedTest(int featureLevel) {
+    super(featureLevel);
     cluster.getSpec().nodeSettings.retention = Duration.ofHours(1);
     start = resolveStart(FeedOptions.fromLatest());
     for (int index = 0; index < 60; index++) {
@@ -116,6 +124,7 @@ class ArchiveRepairFeedTest extends FeedScenario {
   void expiresCursorIfAllReplicasLostSameFile() throws IOException {
     restartWithoutFiles(2, 2, 2);
     long startNanos = cluster.getNanos();
+    declareLossAtLevel3();
 
     assertExpired(FeedOptions.from(start));
     assertExpired(FeedOptions.fromTime(START_TIME));
@@ -142,6 +151,7 @@ class ArchiveRepairFeedTest extends FeedScenario {
       cluster.getFrameRules().holdFrames(requests);
     }
     restartWithoutFiles(2, 2, 2);
+    declareLossAtLevel3();
 
     assertExpired(FeedOptions.from(start));
     assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
@@ -153,6 +163,7 @@ class ArchiveRepairFeedTest extends FeedScenario {
     cluster.blockLink(cluster.getNodes().get(2), cluster.getNodes().get(1));
     restartWithoutFiles(2, 2, 2);
     long startNanos = cluster.getNanos();
+    declareLossAtLevel3();
 
     assertExpired(FeedOptions.from(start));
 
@@ -177,6 +188,7 @@ class ArchiveRepairFeedTest extends FeedScenario {
     cluster.runFor(ofSeconds(3));
     nodes.getFirst().start();
     long startNanos = cluster.getNanos();
+    declareLossAtLevel3();
 
     assertExpired(FeedOptions.from(start));
     assertThat(readChanges(FeedOptions.fromEarliest()).getLast().key()).isEqualTo(keys.getLast());
@@ -185,7 +197,7 @@ class ArchiveRepairFeedTest extends FeedScenario {
   }
 
   @Test
-  void expiresCursorBeforeAllIntactRecordsWithoutWaitingForRepair() throws IOException {
+  void expiresCursorBeforeAllIntactRecordsOnlyWithoutFloor() throws IOException {
     holdTransfers();
     cluster.getNodes().forEach(SimulatedNode::kill);
     for (SimulatedNode node : cluster.getNodes()) {
@@ -193,7 +205,11 @@ class ArchiveRepairFeedTest extends FeedScenario {
     }
     restartWithoutFiles(3, 3, 3);
 
-    assertExpired(FeedOptions.from(start));
+    assertCode(
+        startRead(FeedOptions.from(start), new ArrayList<>()),
+        cluster.getMap().getMode().hasLevel3()
+            ? TenureException.Code.UNAVAILABLE
+            : TenureException.Code.CURSOR_EXPIRED);
   }
 
   @Test
@@ -206,6 +222,16 @@ class ArchiveRepairFeedTest extends FeedScenario {
         startRead(FeedOptions.from(start), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
     assertCode(
         startRead(FeedOptions.fromEarliest(), new ArrayList<>()), TenureException.Code.UNAVAILABLE);
+  }
+
+  /** Repeats the declaration, which is refused while the replicas still ask each other. */
+  private void declareLossAtLevel3() {
+    long deadlineNanos = cluster.getNanos() + SimulatedCluster.DEFAULT_TIMEOUT.toNanos();
+    while (cluster.getMap().getMode().hasLevel3()
+        && cluster.awaitResult(cluster.getOperator().declareHistoryLost(0)).hasError()) {
+      assertThat(cluster.getNanos()).isLessThan(deadlineNanos);
+      cluster.runFor(Duration.ofMillis(200));
+    }
   }
 
   private FeedOptions createOptions(String startKind) {

@@ -8,6 +8,7 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,16 +20,26 @@ import java.util.stream.IntStream;
 abstract class FeedScenario {
   static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
-  final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(
-          1,
-          spec -> {
-            spec.nodeSettings.retention = Duration.ofSeconds(60);
-            spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
-            spec.nodeSettings.diskReserveBytes = 2 << 20;
-            spec.managerSettings.primaryBalanceDelay = Duration.ofDays(1);
-          });
-  final TenureClient client = cluster.connectClient().getApi();
+  final SimulatedCluster cluster;
+  final TenureClient client;
+
+  FeedScenario() {
+    this(ClusterMode.MAX_FEATURE_LEVEL);
+  }
+
+  FeedScenario(int featureLevel) {
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            spec -> {
+              spec.featureLevel = featureLevel;
+              spec.nodeSettings.retention = Duration.ofSeconds(60);
+              spec.nodeSettings.checkpointInterval = Duration.ofSeconds(1);
+              spec.nodeSettings.diskReserveBytes = 2 << 20;
+              spec.managerSettings.primaryBalanceDelay = Duration.ofDays(1);
+            });
+    client = cluster.connectClient().getApi();
+  }
 
   /** Puts {@code order/0} and the following keys, one record each, and returns them. */
   List<String> putOrders(int keyCount) {
@@ -75,12 +86,17 @@ abstract class FeedScenario {
             failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 
-  /** Lets every replica delete the records that are committed by now. */
+  /** Lets every replica delete the records that are committed by now, and its floor pass them. */
   void expireHistory() {
     long lastIndex = cluster.getCommittedLog(0).getLastIndex();
     cluster.runUntil(
         () ->
-            cluster.getNodes().stream().allMatch(node -> node.getFirstRetainedIndex(0) > lastIndex),
+            cluster.getNodes().stream()
+                .allMatch(
+                    node ->
+                        node.getFirstRetainedIndex(0) > lastIndex
+                            && (!node.hasLevel3()
+                                || node.getState(0).getHistoryFloor() > lastIndex)),
         Duration.ofMinutes(5));
   }
 

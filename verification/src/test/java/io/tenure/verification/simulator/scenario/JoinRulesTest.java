@@ -7,14 +7,13 @@ import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.FrameRules;
-import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** R3 and R6: when a learner may join, and what it must keep until then. */
-class JoinRulesTest extends ScriptedPartition {
+class JoinRulesTest extends JoinScenario {
   @Test
   void proposesLearnerOnlyAfterItSyncsEpochStartRecord() {
     FrameRules.Rule appendsToC = evictNodeC();
@@ -76,49 +75,6 @@ class JoinRulesTest extends ScriptedPartition {
   }
 
   @Test
-  void ignoresDeleteOrderOlderThanEpochOfAppend() {
-    SimulatedNode learner = cluster.addNode();
-    assignLearner(learner);
-    FrameRules.Rule deleteOrder = holdLaterMaps(learner);
-    assignNodes(nodeA, nodeB, nodeC);
-    long deleteEpoch = getConfig().epoch();
-    cluster.runUntil(deleteOrder::hasMatched);
-    holdLaterMaps(learner);
-    assignNodes(nodeA, nodeB, learner, nodeC);
-    awaitFrame(selectAppends(learner, append -> append.epoch() > deleteEpoch));
-
-    deleteOrder.remove();
-    awaitEpoch(learner, deleteEpoch);
-    deliverMessages();
-
-    assertThat(getCount(learner, Counters.Event.REPLICAS_DELETED)).as("deleted replicas").isZero();
-    assertThat(learner.getLog(0).getDurableIndex()).isEqualTo(getCommitIndex());
-    assertRecovery();
-  }
-
-  @Test
-  void discardsLearnerProgressFromEarlierEpoch() {
-    SimulatedNode learner = cluster.addNode();
-    FrameRules.Rule acknowledgements = assignLearner(learner);
-    // A reconnects to the manager, and gets one delta that omits the epoch of the deletion.
-    FrameRules.Rule mapsToA = rules.dropFrames(selectLaterMaps(nodeA));
-    holdAppends(nodeA, learner);
-    assignNodes(nodeA, nodeB, nodeC);
-    cluster.runUntil(() -> learner.getLog(0).getLastIndex() == 0 && mapsToA.hasMatched());
-    assignNodes(nodeA, nodeB, learner, nodeC);
-    evictNodeC(); // A fourth member would also wait for a scrub.
-    mapsToA.remove();
-    awaitEpoch(nodeA, getConfig().epoch());
-
-    acknowledgements.remove();
-    awaitFrame(selectAcknowledgements(learner, getCommitIndex()));
-
-    assertJoinCount(nodeA, 0);
-    assertThat(learner.getLog(0).getLastIndex()).isZero();
-    assertRecovery();
-  }
-
-  @Test
   void keepsAcknowledgedRecordsWhenOlderSnapshotArrives() {
     nodeC.kill();
     // A blocked primary sends a snapshot to a learner that lacks more than 50,000 records.
@@ -154,17 +110,5 @@ class JoinRulesTest extends ScriptedPartition {
         .isZero();
     assertThat(nodeC.getLog(0).getDurableIndex()).isEqualTo(index);
     assertRecovery();
-  }
-
-  /**
-   * Lets {@code learner} sync the whole log, and returns the rule that holds its acknowledgement.
-   */
-  private FrameRules.Rule assignLearner(SimulatedNode learner) {
-    cluster.runUntil(() -> learner.findReplicas() != null);
-    FrameRules.Rule acknowledgements =
-        rules.holdFrames(selectAcknowledgements(learner, commitWrite()));
-    assignNodes(nodeA, nodeB, learner, nodeC);
-    cluster.runUntil(acknowledgements::hasMatched);
-    return acknowledgements;
   }
 }

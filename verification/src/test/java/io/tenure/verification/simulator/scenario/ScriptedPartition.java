@@ -25,6 +25,7 @@ import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
@@ -51,6 +52,7 @@ abstract class ScriptedPartition {
       SimulatedCluster.startCluster(
           1,
           spec -> {
+            spec.featureLevel = getFeatureLevel();
             if (usesReadLease()) {
               spec.nodeSettings.readLease = Duration.ofMillis(100);
             }
@@ -133,6 +135,10 @@ abstract class ScriptedPartition {
       return acknowledgement.status() == Acknowledgement.Status.SYNCED
           && acknowledgement.index() >= index;
     };
+  }
+
+  int getFeatureLevel() {
+    return ClusterMode.MAX_FEATURE_LEVEL;
   }
 
   FrameRules.Rule holdAppends(SimulatedNode source, SimulatedNode target) {

@@ -49,7 +49,8 @@ final class FeedVariants {
             .replaceSource(
                 "client.internal.feed.LagAnswer",
                 "historyMissingNodeIds.containsAll(bestReply.assignedNodeIds())",
-                "true"),
+                "true")
+            .replaceSource("core.feed.HistoryChecks", "afterIndex >= floorIndex - 1", "false"),
         new BrokenVariant(
                 "Slow reader is rewound to its last dropped frame",
                 "verification.feed.FeedFanOutTest.sendsNoRangeTwiceToReadersThatLeaveTheWindowInTurn")

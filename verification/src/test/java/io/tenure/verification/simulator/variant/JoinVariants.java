@@ -43,11 +43,11 @@ final class JoinVariants {
                     + " sentPosition.index() < log.getCommitIndex())"),
         new BrokenVariant(
                 "Replica obeys a stale delete order",
-                "JoinRulesTest.ignoresDeleteOrderOlderThanEpochOfAppend")
+                "Level2JoinRulesTest.ignoresDeleteOrderOlderThanEpochOfAppend")
             .replaceSource(REPLICA, "orderEpoch < highestEpoch ||", ""),
         new BrokenVariant(
                 "Learner progress survives an epoch change",
-                "JoinRulesTest.discardsLearnerProgressFromEarlierEpoch")
+                "Level2JoinRulesTest.discardsLearnerProgressFromEarlierEpoch")
             .replaceSource(MEMBERSHIP, "stream.restart();", "")
             .replaceSource(MEMBERSHIP, "|| acknowledgement.epoch() != config.epoch()", "")
             .replaceSource(

@@ -16,6 +16,7 @@ final class VariantCatalog {
             PromiseVariants.listVariants(),
             CommitVariants.listVariants(),
             FeedVariants.listVariants(),
+            HistoryVariants.listVariants(),
             HoldVariants.listVariants(),
             SharedLockVariants.listVariants(),
             GatewayVariants.listVariants(),

@@ -17,10 +17,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the history that a replica lacks after a rebuild, damage or a lack of disk space (R14). It
+ * Copies the history that a replica lacks below feature level 3, where a partition has no floor. It
  * continues until every other assigned node has answered that it has nothing older.
  */
-final class HistoryRepair {
+final class Level2HistorySearch implements HistoryCopier {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A source may have obtained older records since its answer, so the sources are asked again. */
@@ -62,7 +62,7 @@ final class HistoryRepair {
   private long recheckNanos;
   private long recheckIntervalNanos = MIN_RECHECK_NANOS;
 
-  HistoryRepair(
+  Level2HistorySearch(
       NodeContext node,
       Member self,
       ClusterMap map,
@@ -81,22 +81,18 @@ final class HistoryRepair {
     this.firstIndex = store.getFirstIndex(partition);
   }
 
-  long getCheckedPrimaryEpoch() {
-    return checkedPrimaryEpoch.getAsLong();
-  }
-
-  /** Returns whether the first attempt after a start, a snapshot or damage is in progress. */
-  boolean isDelayingJoin() {
+  @Override
+  public boolean isDelayingJoin() {
     return delayingJoin && mayLackHistory();
   }
 
-  /** Returns whether {@code source} may hold history that this replica lacks and has room for. */
-  boolean isNeededSource(Member source) {
+  @Override
+  public boolean isNeededSource(Member source) {
     return mayLackHistory() && !isWaitingForSpace() && !exhaustedSources.contains(source);
   }
 
-  /** Returns whether a running, reachable node has yet to answer that it has no older record. */
-  boolean hasRunningNeededSource() {
+  @Override
+  public boolean hasRunningNeededSource() {
     PartitionConfig config = map.findConfig(partition);
     // The next continueSearch discards the answers that precede a new loss.
     if (config == null || store.getFirstIndex(partition) > firstIndex) {
@@ -128,23 +124,24 @@ final class HistoryRepair {
     return !exhaustedSources.isEmpty() && failureCount >= MAX_LATER_SOURCE_FAILURES;
   }
 
-  /** Starts a new search at once, even without capacity: it may displace older history. */
-  void restartSearch() {
+  @Override
+  public void restartSearch() {
     resetSearch();
     limitedBySpace = false;
     delayingJoin = true;
     continueSearch();
   }
 
-  void cancelDownload() {
+  @Override
+  public void cancelDownload() {
     if (download != null) {
       download.end();
       download = null;
     }
   }
 
-  /** Starts the next download if one is due, and returns the state of the history. */
-  HistoryState continueSearch() {
+  @Override
+  public HistoryState continueSearch() {
     if (replica.getTransfer().isReplacing()) {
       return HistoryState.MISSING;
     }
@@ -185,7 +182,8 @@ final class HistoryRepair {
     return verified ? HistoryState.SOURCES_EXHAUSTED : HistoryState.MISSING;
   }
 
-  void handleChunkStored(Member source) {
+  @Override
+  public void handleChunkStored(Member source) {
     firstIndex = Math.min(firstIndex, store.getFirstIndex(partition));
     exhaustedSources.remove(source);
     if (store.getFirstIntactIndex(partition) < store.getFirstIndex(partition)) {
@@ -196,24 +194,27 @@ final class HistoryRepair {
     limitedBySpace = false;
   }
 
-  /** Continues before the records that the log had kept beyond a gap, which any source may have. */
-  void restartDownload() {
+  @Override
+  public void restartDownload() {
     exhaustedSources.clear();
     endDownload(0);
   }
 
-  void handleChunkRefused() {
+  @Override
+  public void handleChunkRefused() {
     limitedBySpace = true;
     endDownload(RETRY_NANOS);
   }
 
-  void handleSourceExhausted(Member source) {
+  @Override
+  public void handleSourceExhausted(Member source) {
     exhaustedSources.add(source);
     recheckNanos = node.loop().getNanos() + recheckIntervalNanos;
     endDownload(0);
   }
 
-  void handleFailure() {
+  @Override
+  public void handleFailure() {
     failureCount += exhaustedSources.isEmpty() ? 0 : 1;
     endDownload(RETRY_NANOS);
   }
@@ -278,7 +279,8 @@ final class HistoryRepair {
         retryNanos == Long.MIN_VALUE && candidates.contains(primary)
             ? primary
             : candidates.get(node.loop().getRandom().nextInt(candidates.size()));
-    download = new HistoryDownload(node, transfers, store, this, partition, source);
+    download =
+        new HistoryDownload(node, transfers, store, this, checkedPrimaryEpoch, partition, source);
     transfers.getDownloads().addDownload(download, /* urgent= */ false);
   }
 

@@ -1,0 +1,50 @@
+# The history floor
+
+## Problem
+
+No replica knew where a partition's history started. Each node deleted by its own settings, a rebuilt one polled its peers, the client counted their answers, and the managers kept a replaced node assigned while the polls were open.
+Repeated fixes to that search left or caused further bugs, of which four were open:
+[a deleted last copy](unassigned_unmounted_node_deletes_history.md), [a silent skip](earliest_skips_history_of_stopped_unmounted_node.md), [a blocked start](restart_beside_dead_node_blocks_earliest.md) and [a node that was never rebuilt](bad_sector_waits_while_peers_limit_history.md).
+They have one cause: an empty mount point and a wiped disk give the same answer, so no vote proves a loss.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The managers never unassign the last complete replica | Fails in the model in 9 steps (`floor/4/managers-keep-last-complete`): they cannot see an unmounted volume |
+| The managers refuse a known name on another store until an operator allows it | Not built. Every replaced disk would need an operator |
+| Delete only below the floor | Fails (`floor/5/trims-only-below-floor`): a node that is cut off cannot free space |
+| A replicated floor, trims without asking, deletions with a confirmation | Chosen. [The rules](../docs/history.md#rules) hold in `verification/models/expiry` |
+
+The cost is that a gap from lost disks no longer ends by itself within seconds. It ends with `retention`, or by a command.
+
+## What changed from the modelled design
+
+**Deletion by age is a trim.** The design had nodes delete only below the floor, and the primary raise it by age. But files are shared, so one unavailable partition would keep every file, and the primary would need the age of each record.
+A trim at any time is in the model already. So `Retention` deletes as before, and the age rule remains only for gaps.
+
+**The primary polls.** The design put the start and the mark into acknowledgements, which every put pays for, and an idle partition has none. Rule 4 needs answers after the request anyway. No floor can pass the primary's own log, so it polls only while that starts above the floor.
+The polls use their own connection, because an unassigned store has no replication link.
+
+**A requester needs only its own records on the members.** Under the design a gap blocked every move and every rebuild of a damaged replica, even of one that had nothing to add. The first relaxation was wrong, and the model found two counterexamples in a second:
+
+| Counterexample | Change |
+| --- | --- |
+| B trims, and is confirmed while only C is complete. B then leaves or copies a record, and C trims. One mark remains, and the floor never passes the gap (`floor/4/ignores-requester-trim-mark`) | A requester with a mark above the floor still needs a complete member |
+| D is confirmed with an empty log, and then copies a record from A, whose confirmed deletion is pending after both other copies were lost | None in the rules: that record was lost when A was confirmed. The model's bookkeeping now says so |
+
+The model also has the two other differences: a mark outlasts a deletion, and falls when the store copies older records.
+
+**The first floor.** A new partition needs one that no search has produced, or a later gap would look like an upgrade. A record of its own would shift every version by one, so the first epoch start carries it.
+The first attempt removed the managers' check at level 3, and took "every assigned node has answered" for the end of the old search. A test then showed the skip again: the node with the last copy stopped just after `upgrade finalize`, was unassigned, and the others set the floor without it.
+The managers now keep their check for a partition until it has a floor.
+
+**Idle partitions.** A floor record expires too, and would cause the next one, for ever and once for each write before the idle time. A raise that passes every other record now passes the trailing floor records and itself.
+
+## Keeping the log through a snapshot
+
+The archive could already hold ranges before a gap, after a lost file. The journal cannot. Holding detached runs there was rejected: the archive orders files by id, so a late run would override copied history.
+An install now waits until the log's records are archived, which ends the journal segment early, and a manifest then says how much the next reset keeps.
+The manifest precedes the state's commit, so a crash between state and log keeps the same records, and a replica whose records a recovery has lost keeps none. It needed no new journal entry.
+
+Keeping the history through the deletion of a damaged replica would make rule 4 needless there. It was not built, because the replica would need room for two states.

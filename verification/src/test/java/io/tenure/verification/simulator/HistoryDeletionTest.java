@@ -1,0 +1,246 @@
+package io.tenure.verification.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Counters;
+import io.tenure.core.history.HistoryReply;
+import io.tenure.core.history.HistoryRequest;
+import io.tenure.core.manager.health.HealthState;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.Assignment;
+import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.LifecycleRequest;
+import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.manager.proto.StatusRequest;
+import io.tenure.core.replication.message.Append;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.ClusterMode;
+import io.tenure.protocol.map.PartitionConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** R23: neither a snapshot nor the deletion of a replica takes the last copy of the history. */
+class HistoryDeletionTest extends HistoryScenario {
+  HistoryDeletionTest() {
+    super(ClusterMode.MAX_FEATURE_LEVEL);
+  }
+
+  @Test
+  void copiesFromNodeThatWasUnassignedWhileUnmounted() {
+    replaceNodeWithLastCopy();
+    SimulatedServer.Backup volume = primary.unmountVolume();
+    primary.start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(cluster.getConfig(0).assigned()).doesNotContain(primary.getNodeId());
+    assertThat(getHealth().action()).contains("declare-history-lost");
+    primary.kill();
+    volume.restoreDisk();
+
+    assertHistoryIsRestoredAfterStart();
+
+    assertThat(primary.getLog(0).getLastIndex()).isZero();
+  }
+
+  @Test
+  void keepsOlderRangeThroughSnapshotAndRestart() {
+    secondary.kill();
+    cluster.awaitResult(client.putAsync("order/2", "packed"));
+    cluster.runFor(Duration.ofSeconds(1));
+    FrameRules.Rule rule = holdHistoryRequests();
+    wipeNodes(secondaries.subList(1, 2));
+    primary.losePower();
+    rule.remove();
+    secondary.start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(secondary.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    secondary.losePower();
+    secondary.start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(secondary.getHistoryBounds(0).intactIndex()).isOne();
+
+    assertHistoryIsRestoredAfterStart();
+
+    // The other replicas have copied 20 MB.
+    assertThat(secondary.getCounters().getCount(Counters.Event.HISTORY_CHUNKS_COPIED)).isOne();
+  }
+
+  @Test
+  void keepsUnassignedLogUntilSecondMemberHasItsHistory() {
+    replaceNodeWithLastCopy();
+    FrameRules.Rule rule =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.type() == FrameTypes.TRANSFER_REQUEST
+                        && !frame.source().equals(secondary.getMachine()));
+    primary.start();
+    cluster.runFor(SETTLE_TIME.multipliedBy(3));
+    assertThat(secondary.getFirstRetainedIndex(0)).isOne();
+    assertThat(primary.getLog(0).getLastIndex()).isPositive();
+
+    rule.remove();
+
+    cluster.runUntil(() -> primary.getLog(0).getLastIndex() == 0);
+  }
+
+  @Test
+  void keepsUnassignedLogUntilRaisedFloorHasCommitted() {
+    FrameRules.Rule rule =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.type() == FrameTypes.APPEND
+                        && Append.decode(frame.body()).records().stream()
+                            .anyMatch(record -> record.getKind() == LogRecord.Kind.HISTORY_FLOOR));
+    FrameRules.Rule queries = dropQueries(_ -> true);
+    // The poll that raises the floor is the one that the request has started.
+    dropQueries(query -> query.unassignedStores().isEmpty());
+    moveReplica(secondary, spare);
+    List.of(primary, secondaries.getLast(), spare)
+        .forEach(node -> node.setFreeBytes(RESERVE_BYTES * 3 / 2));
+    cluster.runFor(SETTLE_TIME);
+
+    queries.remove();
+    cluster.runUntil(rule::hasMatched);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(secondary.getLog(0).getLastIndex()).isPositive();
+    rule.remove();
+
+    cluster.runUntil(() -> secondary.getLog(0).getLastIndex() == 0);
+  }
+
+  @Test
+  void ignoresConfirmationThatPrecedesJoin() {
+    FrameRules.Rule confirmations =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.type() == FrameTypes.HISTORY_REPLY
+                        && frame.target().equals(secondary.getMachine())
+                        && HistoryReply.decode(frame.body()).report() != null);
+    moveReplica(secondary, spare);
+    cluster.runUntil(confirmations::hasMatched);
+    dropQueries(_ -> true);
+    moveReplica(spare, secondary);
+    moveReplica(secondary, spare);
+    cluster.runFor(Duration.ofMillis(200));
+
+    confirmations.remove();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(secondary.getLog(0).getLastIndex()).isPositive();
+  }
+
+  @Test
+  void keepsDamagedReplicaThatHasRecordsBeforeGap() {
+    spare.kill();
+    secondary.kill();
+    cluster.awaitResult(client.putAsync("order/2", "packed"));
+    cluster.runFor(Duration.ofSeconds(1));
+    FrameRules.Rule rule = holdHistoryRequests();
+    wipeNodes(secondaries.subList(1, 2));
+    wipeNodes(List.of(primary));
+    rule.remove();
+    secondary.start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(secondary.damageStoredRow(FIRST_KEY)).isTrue();
+    secondary.getState(0).computeDigest(_ -> {});
+    cluster.runFor(SETTLE_TIME);
+    assertThat(secondary.getCounters().getCount(Counters.Event.STATE_CORRUPTIONS)).isOne();
+    assertThat(secondary.getHistoryBounds(0).intactIndex()).isOne();
+
+    cluster.awaitResult(cluster.getOperator().declareHistoryLost(0));
+    cluster.runFor(SETTLE_TIME);
+
+    assertThat(secondary.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isOne();
+    assertThat(getHealth().state()).isEqualTo(HealthState.HEALTHY);
+  }
+
+  @Test
+  void deletesUnassignedLogThatAddsNothingDuringGap() {
+    replaceNodeWithLastCopy();
+    SimulatedNode added = cluster.addNode();
+    cluster.runFor(SETTLE_TIME);
+    SimulatedNode moved = cluster.getSecondaries(0).getFirst();
+
+    moveReplica(moved, added);
+
+    cluster.runUntil(() -> moved.getLog(0).getLastIndex() == 0);
+  }
+
+  @Test
+  void refusesToRemoveDrainedNodeWithLastCopy() {
+    replaceNodeWithLastCopy();
+    FrameRules.Rule rule = holdHistoryRequests();
+    primary.start();
+    cluster.runFor(SETTLE_TIME);
+    cluster.awaitResult(cluster.getOperator().setLifecycle(primary, NodeLifecycle.DRAINING));
+    assertThat(removeNode(primary).getError().getMessage()).contains("still stores 1 replicas");
+    assertThat(fetchStoredReplicaCount(primary)).isOne();
+
+    rule.remove();
+    cluster.runFor(SETTLE_TIME.multipliedBy(3));
+
+    assertThat(fetchStoredReplicaCount(primary)).isZero();
+  }
+
+  private int fetchStoredReplicaCount(SimulatedNode node) {
+    AdminRequest request =
+        AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build();
+    return cluster
+        .awaitResult(cluster.getOperator().sendRequest(request))
+        .getStatus()
+        .getStoredReplicaCountsByNodeOrThrow(node.getName());
+  }
+
+  private AdminReply removeNode(SimulatedNode node) {
+    return cluster.awaitResult(
+        cluster
+            .getOperator()
+            .sendRequest(
+                AdminRequest.newBuilder()
+                    .setLifecycle(
+                        LifecycleRequest.newBuilder()
+                            .setNodeName(node.getName())
+                            .setLifecycle(NodeLifecycle.REMOVED))
+                    .build(),
+                secondary.getAddress()));
+  }
+
+  private FrameRules.Rule dropQueries(Predicate<HistoryRequest> selector) {
+    return cluster
+        .getFrameRules()
+        .dropFrames(
+            frame ->
+                frame.type() == FrameTypes.HISTORY_REQUEST
+                    && HistoryRequest.decode(frame.body()).kind() == HistoryRequest.Kind.QUERY
+                    && selector.test(HistoryRequest.decode(frame.body())));
+  }
+
+  /**
+   * Makes {@code target} a target in place of {@code source}, and waits until that is unassigned.
+   */
+  private void moveReplica(SimulatedNode source, SimulatedNode target) {
+    PartitionConfig config = cluster.getConfig(0);
+    List<Integer> nodeIds = new ArrayList<>(config.assigned());
+    nodeIds.set(nodeIds.indexOf(source.getNodeId()), target.getNodeId());
+    nodeIds.add(source.getNodeId());
+    cluster.commitChanges(
+        Change.newBuilder()
+            .setAssignment(
+                Assignment.newBuilder()
+                    .setBaseEpoch(config.epoch())
+                    .addAllNodeIds(nodeIds)
+                    .setHandoverTarget(PartitionConfig.NO_NODE))
+            .build());
+    cluster.runUntil(() -> !cluster.getConfig(0).assigned().contains(source.getNodeId()));
+  }
+}

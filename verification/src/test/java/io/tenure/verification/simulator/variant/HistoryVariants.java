@@ -1,0 +1,104 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects in the clauses of R23. */
+final class HistoryVariants {
+  private static final String FLOOR = "verification.simulator.HistoryFloorTest.";
+  private static final String DELETION = "verification.simulator.HistoryDeletionTest.";
+
+  private HistoryVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "Snapshot lacks the history floor",
+                FLOOR + "answersByFloorOfSnapshotAfterRestartBesideDeadNode")
+            .replaceSource(
+                "core.state.format.PartitionHeader",
+                "Extensions.writeVarLong(extensions, HISTORY_FLOOR_TAG, historyFloor);",
+                ""),
+        new BrokenVariant(
+                "Uncommitted floor confirms a deletion",
+                DELETION + "keepsUnassignedLogUntilRaisedFloorHasCommitted")
+            .replaceSource(
+                "core.history.FloorController",
+                "rules.confirmsDeletion(report, floorIndex)",
+                "rules.confirmsDeletion(report, rules.computeFloor())")
+            .replaceSource(
+                "core.history.FloorController",
+                "!poll.declarations.isEmpty())) {",
+                "!poll.declarations.isEmpty()) | true) {"),
+        new BrokenVariant(
+                "Missing record counts as expired",
+                FLOOR + "reportsHistoryOfStoppedUnmountedNodeAsUnavailable")
+            .replaceSource(
+                "core.feed.HistoryChecks",
+                "FeedNotice.GapState.UNCONFIRMED",
+                "FeedNotice.GapState.NONE"),
+        new BrokenVariant(
+                "Snapshot deletes the history",
+                DELETION + "keepsOlderRangeThroughSnapshotAndRestart")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild", "hasLostState() ? 0 : log.getAppliedIndex()", "0"),
+        new BrokenVariant(
+                "History is copied only from assigned nodes",
+                DELETION + "copiesFromNodeThatWasUnassignedWhileUnmounted")
+            .replaceSource("core.rebuild.FloorCopier", ".forEach(sources::add)", ".close()"),
+        new BrokenVariant(
+                "Unassigned replica is deleted without asking",
+                DELETION + "copiesFromNodeThatWasUnassignedWhileUnmounted")
+            .replaceSource(
+                "core.replication.Replica", "map.getMode().hasLevel3() && !assigned", "false"),
+        new BrokenVariant(
+                "One member confirms a deletion",
+                DELETION + "keepsUnassignedLogUntilSecondMemberHasItsHistory")
+            .replaceSource("core.history.FloorRules", "keeperCount >= 2", "keeperCount >= 1"),
+        new BrokenVariant(
+                "Trimmed members confirm a deletion",
+                DELETION + "keepsUnassignedLogUntilRaisedFloorHasCommitted")
+            .replaceSource(
+                "core.history.FloorRules",
+                "member -> member.keepsRecordsFrom(neededIndex)",
+                "member -> true")
+            .replaceSource(
+                "core.history.FloorController",
+                "!poll.declarations.isEmpty())) {",
+                "!poll.declarations.isEmpty()) | true) {"),
+        new BrokenVariant(
+                "Confirmation survives a join", DELETION + "ignoresConfirmationThatPrecedesJoin")
+            .replaceSource(
+                "core.history.ReplicaHistory",
+                "confirmation.get().epoch()",
+                "replica.getHighestEpoch()"),
+        new BrokenVariant(
+                "Damaged replica is deleted without asking",
+                DELETION + "keepsDamagedReplicaThatHasRecordsBeforeGap")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild", "urgent || findLevel2Search() != null", "true"),
+        new BrokenVariant(
+                "Trim mark is not stored",
+                FLOOR + "raisesFloorBesideDeadNodeForMarksFromBeforeRestart")
+            .replaceSource(
+                "storage.log.LogTable",
+                "log.trimIndex = Math.max(log.trimIndex, marks.trimIndex());",
+                ""),
+        new BrokenVariant("One trim mark raises the floor", FLOOR + "keepsFloorAfterTrimOfOneNode")
+            .replaceSource("core.history.FloorRules", ".skip(1)", ""),
+        new BrokenVariant("Floor passes a member's log", FLOOR + "keepsFloorWhileMemberHasHistory")
+            .replaceSource(
+                "core.history.FloorRules",
+                "Math.min(findLowestStart(),",
+                "Math.min(Long.MAX_VALUE,"),
+        new BrokenVariant("Gap never expires", FLOOR + "raisesFloorPastGapThatIsOlderThanRetention")
+            .replaceSource(
+                "core.history.FloorRules", "member.missingAgeMillis() >= retentionMillis", "false"),
+        new BrokenVariant(
+                "Declared loss passes history that is being copied",
+                FLOOR + "refusesDeclarationWhileHistoryIsBeingCopied")
+            .replaceSource(
+                "core.history.FloorRules",
+                "members.stream().anyMatch(HistoryReport::copying)",
+                "false"));
+  }
+}
