@@ -2,11 +2,11 @@ package io.tenure.storage.state;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +68,28 @@ final class EmptyRanges {
     return first;
   }
 
+  /** Like {@link #findRange}, for the last such range. */
+  synchronized @Nullable Range findLastRange(byte[] fromKey, byte[] toKey, long sequence) {
+    Range last = null;
+    for (Range range : getCandidates(fromKey, toKey).reversed()) {
+      if (range.sequence <= sequence && range.overlaps(fromKey, toKey)) {
+        last = range;
+        break;
+      }
+    }
+    for (MergedRange merged : mergedRanges.reversed()) {
+      if (merged.sequence <= sequence) {
+        break;
+      }
+      if (merged.range.sequence <= sequence
+          && merged.range.overlaps(fromKey, toKey)
+          && (last == null || isBelow(last.toKey, merged.range.toKey))) {
+        last = merged.range;
+      }
+    }
+    return last;
+  }
+
   /** Adds a range that is empty at the latest {@code sequence}. No write may be in progress. */
   synchronized void addRange(byte[] fromKey, byte[] toKey, long sequence, long weight) {
     Range union = new Range(fromKey, toKey, sequence, weight);
@@ -107,9 +129,9 @@ final class EmptyRanges {
     return Arrays.compareUnsigned(key, otherKey) < 0;
   }
 
-  private Collection<Range> getCandidates(byte[] fromKey, byte[] toKey) {
+  private SequencedCollection<Range> getCandidates(byte[] fromKey, byte[] toKey) {
     byte[] startKey = Objects.requireNonNullElse(rangesByStart.floorKey(fromKey), fromKey);
-    return rangesByStart.subMap(startKey, true, toKey, true).values();
+    return rangesByStart.subMap(startKey, true, toKey, true).sequencedValues();
   }
 
   private void putRange(Range range) {

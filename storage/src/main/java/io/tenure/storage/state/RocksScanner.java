@@ -32,22 +32,13 @@ final class RocksScanner {
   void scanRows(
       SharedSnapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
       throws RocksDBException {
-    new Scan(fromKey, visitor, this::recordGap).readUpTo(snapshot, toKey);
+    new Scan(fromKey, toKey, visitor, this::recordGap).readForward(snapshot);
   }
 
   void scanRowsInReverse(
       SharedSnapshot snapshot, byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor)
       throws RocksDBException {
-    snapshot.readRange(
-        fromKey,
-        toKey,
-        iterator -> {
-          iterator.seekToLast();
-          while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
-            iterator.prev();
-          }
-          return !iterator.isValid();
-        });
+    new Scan(fromKey, toKey, visitor, this::recordGap).readInReverse(snapshot);
   }
 
   /** Returns how many deleted or replaced entries this thread's scans have stepped over. */
@@ -59,61 +50,98 @@ final class RocksScanner {
     return counts.getInternalDeleteSkippedCount() + counts.getInternalKeySkippedCount();
   }
 
-  /** One forward scan. */
+  /** One scan, in either direction. */
   private final class Scan {
     private final StateStore.RowVisitor visitor;
     private final GapListener listener;
     private final PerfContext counts;
     private final byte[] fromKey;
+    private final byte[] toKey;
     private byte @Nullable [] lastKey;
     private long gapStartCount;
 
-    Scan(byte[] fromKey, StateStore.RowVisitor visitor, GapListener listener) {
+    Scan(byte[] fromKey, byte[] toKey, StateStore.RowVisitor visitor, GapListener listener) {
       database.setPerfLevel(PerfLevel.ENABLE_COUNT);
       this.fromKey = fromKey;
+      this.toKey = toKey;
       this.visitor = visitor;
       this.listener = listener;
       this.counts = database.getPerfContext();
       this.gapStartCount = countSkippedEntries(counts);
     }
 
-    void readUpTo(SharedSnapshot snapshot, byte[] toKey) throws RocksDBException {
+    void readForward(SharedSnapshot snapshot) throws RocksDBException {
       for (byte[] startKey = fromKey; EmptyRanges.isBelow(startKey, toKey); ) {
         EmptyRanges.Range empty = emptyRanges.findRange(startKey, toKey, snapshot.sequence);
-        byte[] seekKey = startKey;
         byte[] endKey = empty == null ? toKey : empty.fromKey();
-        if (EmptyRanges.isBelow(startKey, endKey)
-            && !snapshot.readRange(startKey, endKey, iterator -> readRows(iterator, seekKey))) {
+        if (!readRange(snapshot, startKey, endKey, /* reverse= */ false)) {
           return;
         }
-        gapStartCount -= SEEK_WEIGHT;
         startKey = empty == null ? toKey : empty.toKey();
       }
-      long weight = countSkippedEntries(counts) - gapStartCount;
-      if (weight >= EmptyRanges.MIN_NEW_WEIGHT) {
-        listener.onGap(getGapStart(), toKey, weight);
-      }
+      endGap(null, /* reverse= */ false);
     }
 
-    private boolean readRows(RocksIterator iterator, byte[] startKey) throws RocksDBException {
-      for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-        byte[] key = iterator.key();
-        long count = countSkippedEntries(counts);
-        if (count - gapStartCount >= EmptyRanges.MIN_NEW_WEIGHT) {
-          listener.onGap(getGapStart(), key, count - gapStartCount);
-          count = countSkippedEntries(counts);
+    void readInReverse(SharedSnapshot snapshot) throws RocksDBException {
+      for (byte[] endKey = toKey; EmptyRanges.isBelow(fromKey, endKey); ) {
+        EmptyRanges.Range empty = emptyRanges.findLastRange(fromKey, endKey, snapshot.sequence);
+        byte[] startKey = empty == null ? fromKey : empty.toKey();
+        if (!readRange(snapshot, startKey, endKey, /* reverse= */ true)) {
+          return;
         }
+        endKey = empty == null ? fromKey : empty.fromKey();
+      }
+      endGap(null, /* reverse= */ true);
+    }
+
+    /** Returns false if the visitor has ended the scan. */
+    private boolean readRange(
+        SharedSnapshot snapshot, byte[] startKey, byte[] endKey, boolean reverse)
+        throws RocksDBException {
+      boolean continued =
+          !EmptyRanges.isBelow(startKey, endKey)
+              || snapshot.readRange(
+                  startKey, endKey, iterator -> readRows(iterator, startKey, reverse));
+      gapStartCount -= SEEK_WEIGHT;
+      return continued;
+    }
+
+    private boolean readRows(RocksIterator iterator, byte[] startKey, boolean reverse)
+        throws RocksDBException {
+      if (reverse) {
+        iterator.seekToLast();
+      } else {
+        iterator.seek(startKey);
+      }
+      while (iterator.isValid()) {
+        byte[] key = iterator.key();
+        endGap(key, reverse);
         if (!visitor.visitRow(key, iterator.value())) {
           return false;
         }
         lastKey = key;
-        gapStartCount = count;
+        if (reverse) {
+          iterator.prev();
+        } else {
+          iterator.next();
+        }
       }
       return true;
     }
 
-    private byte[] getGapStart() {
-      return lastKey == null ? fromKey : EmptyRanges.getSuccessor(lastKey);
+    /** Reports the keys between the last row and {@code key}, or the end of the scan if null. */
+    private void endGap(byte @Nullable [] key, boolean reverse) throws RocksDBException {
+      long count = countSkippedEntries(counts);
+      if (count - gapStartCount >= EmptyRanges.MIN_NEW_WEIGHT) {
+        byte[] lowerKey = reverse ? key : lastKey;
+        byte[] upperKey = reverse ? lastKey : key;
+        listener.onGap(
+            lowerKey == null ? fromKey : EmptyRanges.getSuccessor(lowerKey),
+            upperKey == null ? toKey : upperKey,
+            count - gapStartCount);
+        count = countSkippedEntries(counts);
+      }
+      gapStartCount = count;
     }
   }
 
@@ -128,12 +156,13 @@ final class RocksScanner {
       byte[][] endKey = {toKey};
       new Scan(
               fromKey,
+              toKey,
               (key, _) -> {
                 endKey[0] = key;
                 return false;
               },
               (_, _, _) -> {})
-          .readUpTo(latest, toKey);
+          .readForward(latest);
       if (EmptyRanges.isBelow(fromKey, endKey[0])) {
         emptyRanges.addRange(fromKey.clone(), endKey[0].clone(), latest.sequence, weight);
       }

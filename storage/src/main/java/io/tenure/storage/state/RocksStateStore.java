@@ -60,7 +60,12 @@ final class RocksStateStore implements StateStore {
   /** The level below level 0 may grow to this many write buffers. */
   private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
 
-  private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 40;
+  /**
+   * Above what RocksDB's threads write. The limiter keeps one period's credit at this rate, 10 MiB,
+   * when it is lowered, so a higher one would end the pacing.
+   */
+  private static final long UNLIMITED_BYTES_PER_SECOND = 2L << 30;
+
   private static final long PACED_BYTES_PER_SECOND = 16 << 20;
   private static final long REFILL_PERIOD_MICROS = 5_000;
   private static final int BYTES_PER_SYNC = 256 << 10;

@@ -25,8 +25,11 @@ final class SpaceReclaimer implements AutoCloseable {
   private final RocksDB database;
   private final Directory directory;
   private final long reserveBytes;
+
+  /** The first {@code setCanceled} attaches the flag, which a compaction binds at its start. */
   private final CompactRangeOptions options =
-      new CompactRangeOptions().setExclusiveManualCompaction(false);
+      new CompactRangeOptions().setExclusiveManualCompaction(false).setCanceled(false);
+
   private final Thread thread =
       Thread.ofPlatform().name("state-reclaimer").daemon().unstarted(this::runSteps);
   private volatile boolean closed;

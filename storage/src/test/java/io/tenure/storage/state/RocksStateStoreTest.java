@@ -235,8 +235,16 @@ final class RocksStateStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ascending", "descending", "random"})
-  void skipsFewEntriesPerScanOfQueueWithManyDeletions(String order) throws IOException {
+  @CsvSource({
+    "ascending,false",
+    "descending,false",
+    "random,false",
+    "ascending,true",
+    "descending,true",
+    "random,true"
+  })
+  void skipsFewEntriesPerScanOfQueueWithManyDeletions(String order, boolean reverse)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     NavigableSet<Integer> items = new TreeSet<>(List.of(0));
     int roundCount = 600;
@@ -263,16 +271,37 @@ final class RocksStateStoreTest {
           items.tailSet(1).clear();
           items.addAll(added);
           try (StateStore.View view = store.openView()) {
-            assertThat(List.copyOf(scanRows(view, new byte[0], MAX_KEY).keySet()))
+            assertThat(listKeys(view, reverse))
                 .isEqualTo(items.stream().map(item -> toHex(createKey(item))).toList());
           }
-          assertThat(List.copyOf(scanRows(olderView, new byte[0], MAX_KEY).keySet()))
-              .isEqualTo(olderKeys);
+          assertThat(listKeys(olderView, reverse)).isEqualTo(olderKeys);
         }
       }
       // Stepping over all deletions would take 12,000 entries per scan on average.
       assertThat((store.countSkippedEntries() - startCount) / (2L * roundCount))
           .isBetween(20L, 300L);
+    }
+  }
+
+  /** Returns the keys in ascending order, whichever way they were scanned. */
+  private static List<String> listKeys(StateStore.View view, boolean reverse) throws IOException {
+    List<String> keys = new ArrayList<>();
+    view.scanRows(new byte[0], MAX_KEY, reverse, (key, _) -> keys.add(toHex(key)));
+    return reverse ? keys.reversed() : keys;
+  }
+
+  /** The limiter keeps the credit of its last period at the higher rate. */
+  @Test
+  void pacesFlushAfterAnUnpacedOne() throws IOException {
+    try (RocksStateStore store = RocksStateStore.open(path, CLUSTER_ID, 1 << 30)) {
+      writeNumberedBatch(store, 0);
+      store.flush();
+      for (int batchIndex = 0; batchIndex < (24 << 20) / (500 * KEYS_PER_BATCH); batchIndex++) {
+        writeNumberedBatch(store, batchIndex);
+      }
+      long startNanos = System.nanoTime();
+      store.flushPaced();
+      assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)).isGreaterThan(750);
     }
   }
 
