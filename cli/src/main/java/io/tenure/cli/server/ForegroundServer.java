@@ -58,12 +58,22 @@ final class ForegroundServer {
         throw cause;
       }
       if (exception.getCause() instanceof NodeRejectedException cause) {
+        // A load balancer still routes to a removed node, whose API calls the other nodes.
+        Objects.requireNonNull(http.get()).ifPresent(ForegroundServer::drainAfterRejection);
         throw new ConfigurationException(String.valueOf(cause.getMessage()));
       }
       LOG.error("Halting after an unrecoverable failure", exception.getCause());
       throw new CommandException(ExitCodes.UNAVAILABLE, String.valueOf(exception.getCause()));
     } finally {
       LogQueue.flushQueues();
+    }
+  }
+
+  private static void drainAfterRejection(HttpServer http) {
+    try {
+      http.drain(CompletableFuture.completedFuture(true));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

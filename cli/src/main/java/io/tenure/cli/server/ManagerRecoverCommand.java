@@ -63,7 +63,8 @@ final class ManagerRecoverCommand implements Callable<Integer> {
         recovery.removeOtherMembers();
         out.printf(
             "manager %s is now the only voter; start it, and the other managers with empty"
-                + " data directories. It waits for %s%n",
+                + " data directories. It waits for %s; for each address that no manager can"
+                + " run at, run `tenure manager declare-lost ADDRESS` once it has started%n",
             recovery.getAddress(), recovery.findRequiredPeers());
       } else {
         out.printf(

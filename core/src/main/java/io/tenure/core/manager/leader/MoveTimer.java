@@ -63,9 +63,11 @@ final class MoveTimer {
         continue;
       }
       for (int nodeId : config.assigned().subList(0, ClusterSettings.REPLICA_COUNT)) {
+        NodeInfo node = state.getMap().getNode(nodeId);
+        // A node that is down stays assigned until its turn to be replaced, and is no target.
         if (started
-            ? config.findInSync(nodeId) == null
-            : state.getMap().getNode(nodeId).lifecycle() != NodeInfo.Lifecycle.ACTIVE) {
+            ? node.up() && config.findInSync(nodeId) == null
+            : node.lifecycle() != NodeInfo.Lifecycle.ACTIVE) {
           StuckMoves.Builder moves =
               (started ? movesByTargetId : movesBySourceId)
                   .computeIfAbsent(nodeId, _ -> StuckMoves.newBuilder());

@@ -7,6 +7,7 @@ import io.tenure.core.manager.ClusterFixture;
 import io.tenure.core.manager.ManagerSettings;
 import io.tenure.core.manager.proto.Assignment;
 import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.ManagerStatus.StuckMoves;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.protocol.map.PartitionConfig;
@@ -39,6 +40,9 @@ final class MoveTimerTest {
         .extracting(
             StuckMoves::getNodeName, StuckMoves::getAgeSeconds, StuckMoves::getPartitionsList)
         .containsExactly(tuple("node-3", 70L, List.of(1)));
+
+    timer.onMapChanged(cluster.setLiveness(3, Liveness.DOWN), toNanos(2080));
+    assertThat(listStuckMoves(2200)).as("moves to a node that is down").isEmpty();
   }
 
   private List<StuckMoves> listStuckMoves(long nowSeconds) {
