@@ -23,7 +23,26 @@
         <include>*.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <!-- What the documentation links to. .ci/check-distribution checks the links. -->
+        <include>journal/**</include>
+        <include>*/src/main/proto/*</include>
+        <include>integrations/conformance/**</include>
+        <include>integrations/examples/**</include>
+        <include>integrations/go/**</include>
+        <include>integrations/python/**</include>
+        <include>protocol/src/test/resources/wire-*</include>
+        <include>tools/bench/*.py</include>
+        <include>tools/bench/src/main/resources/**/*.yaml</include>
+        <include>tools/bench/workloads/*</include>
+        <include>tools/fleet/*.toml</include>
+        <include>tools/history/src/main/java/io/tenure/history/HistoryEvent.java</include>
+        <include>verification/*/*.md</include>
       </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/.*/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/lib</directory>
