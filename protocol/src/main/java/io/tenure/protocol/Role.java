@@ -19,5 +19,7 @@ public enum Role {
   /** A gateway's channels to a node. */
   GATEWAY,
   /** A client's channels through a node that acts as its gateway. */
-  FORWARDING
+  FORWARDING,
+  /** A feed reader's stream through a node that acts as its gateway. */
+  FORWARDED_FEED
 }

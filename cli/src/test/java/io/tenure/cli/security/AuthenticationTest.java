@@ -128,14 +128,16 @@ class AuthenticationTest {
     cluster.createPrincipal("plain-client", role -> role.read = List.of(""));
     Credentials token =
         cluster.loadToken(cluster.createPrincipal("token-admin", role -> role.admin = true));
-    assertThat(listAcceptedRoles(token)).containsExactly(Role.CLIENT, Role.FEED, Role.FORWARDING);
+    assertThat(listAcceptedRoles(token))
+        .containsExactly(Role.CLIENT, Role.FEED, Role.FORWARDING, Role.FORWARDED_FEED);
     assertThat(
             listAcceptedRoles(
                 cluster.loadCertificate(
                     cluster.issueCertificate("plain-client", "plain-client", DISTANT_EXPIRY))))
-        .containsExactly(Role.CLIENT, Role.FEED, Role.FORWARDING);
+        .containsExactly(Role.CLIENT, Role.FEED, Role.FORWARDING, Role.FORWARDED_FEED);
     assertThat(listAcceptedRoles(loadCertificate("admin")))
-        .containsExactly(Role.CLIENT, Role.FEED, Role.BOOTSTRAP, Role.FORWARDING);
+        .containsExactly(
+            Role.CLIENT, Role.FEED, Role.BOOTSTRAP, Role.FORWARDING, Role.FORWARDED_FEED);
     assertThat(listAcceptedRoles(loadCertificate("gateway")))
         .containsExactly(Role.CLIENT, Role.GATEWAY);
     assertThat(listAcceptedRoles(loadCertificate("manager")))

@@ -20,8 +20,11 @@ import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,16 +79,25 @@ public final class Forwarder {
 
   /** Makes a node forward for its clients, from its registration on. Call it on the node's loop. */
   public static void attachToNode(Node node, NodeContext context) {
-    node.addService(
-        Role.FORWARDING,
+    AtomicReference<@Nullable Forwarder> shared = new AtomicReference<>();
+    Function<ClusterMap, Forwarder> factory =
         map -> {
-          NodeConnections nodes =
-              new NodeConnections(context.loop(), context.network(), new GatewayCounters());
-          nodes.setClusterId(context.clusterId());
-          return new Forwarder(
-                  context.loop(), nodes, map, context.admission().memory(), /* insideNode= */ true)
-              .createRequestService();
-        });
+          if (shared.get() == null) {
+            NodeConnections nodes =
+                new NodeConnections(context.loop(), context.network(), new GatewayCounters());
+            nodes.setClusterId(context.clusterId());
+            shared.set(
+                new Forwarder(
+                    context.loop(),
+                    nodes,
+                    map,
+                    context.admission().memory(),
+                    /* insideNode= */ true));
+          }
+          return Objects.requireNonNull(shared.get());
+        };
+    node.addService(Role.FORWARDING, factory.andThen(Forwarder::createRequestService));
+    node.addService(Role.FORWARDED_FEED, factory.andThen(Forwarder::createFeedService));
   }
 
   /** Returns the service for connections that carry channels. */

@@ -3,6 +3,7 @@ package io.tenure.gateway.forward;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.channel.RawFrame;
 import io.tenure.protocol.handshake.Hello;
@@ -47,7 +48,14 @@ final class SplicedStream extends CallerConnection {
     nodeConnection =
         forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
     nodeConnection.limitPartialFrames();
-    nodeConnection.send(hello);
+    nodeConnection.send(
+        new Hello(
+            hello.clusterId(),
+            Role.FEED,
+            hello.sender(),
+            hello.support(),
+            hello.targetNodeId(),
+            hello.restoreId()));
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class Acceptor {
 
   /** The roles of servers are not limited, because the cluster's size bounds them. */
   private static final Set<Role> CALLER_ROLES =
-      EnumSet.of(Role.CLIENT, Role.FEED, Role.GATEWAY, Role.FORWARDING);
+      EnumSet.of(Role.CLIENT, Role.FEED, Role.GATEWAY, Role.FORWARDING, Role.FORWARDED_FEED);
 
   /** Serves the connections of one role. */
   public interface Service {

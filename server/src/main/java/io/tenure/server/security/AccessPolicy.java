@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps credentials to principals, as one version of the access file defines them. Immutable. */
 public final class AccessPolicy {
-  private static final Set<Role> CLIENT_ROLES = Set.of(Role.CLIENT, Role.FEED, Role.FORWARDING);
+  private static final Set<Role> CLIENT_ROLES =
+      Set.of(Role.CLIENT, Role.FEED, Role.FORWARDING, Role.FORWARDED_FEED);
   private static final Set<Role> ADMIN_CERTIFICATE_ROLES =
-      Set.of(Role.CLIENT, Role.FEED, Role.FORWARDING, Role.BOOTSTRAP);
+      Set.of(Role.CLIENT, Role.FEED, Role.FORWARDING, Role.FORWARDED_FEED, Role.BOOTSTRAP);
 
   // No client's name has a colon.
   private static final Principal NODE =

@@ -82,7 +82,8 @@ public final class FrameRules {
     return dropFrames(
         frame ->
             frame.type() == FrameTypes.HELLO
-                && Hello.decode(frame.body()).role() == Role.FORWARDING);
+                && List.of(Role.FORWARDING, Role.FORWARDED_FEED)
+                    .contains(Hello.decode(frame.body()).role()));
   }
 
   /** Counts the selected frames that no earlier rule holds or drops. */

@@ -63,7 +63,7 @@ class InvalidFrameTest {
   void explainsUnknownFrameTypeInEveryRole() {
     for (Role role : Role.values()) {
       RawConnection connection =
-          role.compareTo(Role.NODE) < 0 || role == Role.GATEWAY || role == Role.FORWARDING
+          role.compareTo(Role.NODE) < 0 || role.compareTo(Role.GATEWAY) >= 0
               ? connectToSecondary(role, Member.NONE)
               : connectToLeader(role);
       assertThat(connection.expectRefusal(Frame.ofBytes(200, new byte[0]))).contains("type 200");

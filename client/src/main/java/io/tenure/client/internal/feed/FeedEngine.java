@@ -342,12 +342,15 @@ public final class FeedEngine implements FollowerHost {
   /**
    * Returns a new connection, or null if the node's address is unknown or this engine has stopped.
    */
-  @Nullable Connection connectToNode(int nodeId, ConnectionHandler handler) {
+  @Nullable Connection connectToNode(int nodeId, boolean forwarded, ConnectionHandler handler) {
     Address address = client.getRoutes().findAddress(nodeId);
     if (address == null || stopped) {
       return null;
     }
-    Connection connection = client.getLinks().openStream(nodeId, address, Role.FEED, handler);
+    Connection connection =
+        forwarded
+            ? client.getLinks().openForwardedStream(nodeId, handler)
+            : client.getLinks().openStream(nodeId, address, Role.FEED, handler);
     connection.setReading(reading);
     connection.send(new FeedOpen(readerId, filter));
     return connection;

@@ -54,6 +54,11 @@ final class NodeStream implements ConnectionHandler {
 
   private boolean failed;
   private boolean welcomed;
+
+  /** Whether the last connection went through another node. */
+  private boolean forwarded;
+
+  private int unreachableTicks;
   private int silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
   private int silentTicks;
   private int idleTicks;
@@ -76,7 +81,13 @@ final class NodeStream implements ConnectionHandler {
     failed &= Objects.equals(gateway, currentGateway);
     if (connection == null && (!failed || silentTicks >= RECONNECT_DELAY_TICKS)) {
       gateway = currentGateway;
-      connection = engine.connectToNode(nodeId, this);
+      // Such attempts alternate with direct ones, since the forwarder may be what fails.
+      forwarded =
+          !forwarded
+              && gateway == null
+              && unreachableTicks >= PartitionFollower.FORWARDING_DELAY_TICKS
+              && engine.getClient().getRoutes().isUp(nodeId);
+      connection = engine.connectToNode(nodeId, forwarded, this);
       welcomed = false;
       silentTicks = 0;
     }
@@ -95,6 +106,8 @@ final class NodeStream implements ConnectionHandler {
   /** Called on each tick during which the engine reads. */
   void checkTimeouts() {
     silentTicks = Math.min(silentTicks + 1, MAX_SILENCE_TIMEOUT_TICKS);
+    unreachableTicks =
+        isUnreachable() ? Math.min(unreachableTicks + 1, MAX_SILENCE_TIMEOUT_TICKS) : 0;
     if (tlsFailureTicks >= 0 && tlsFailureTicks < TLS_FAILURE_TIMEOUT_TICKS) {
       tlsFailureTicks++;
     }

@@ -286,6 +286,17 @@ public final class NodeLinks {
     return connection;
   }
 
+  /** Opens a direct client's feed stream through a node that answers it, or else an endpoint. */
+  public Connection openForwardedStream(int nodeId, ConnectionHandler handler) {
+    List<Address> reachable = listHealthyLinks().stream().map(Link::getSocketAddress).toList();
+    List<Address> addresses = reachable.isEmpty() ? getEndpoints() : reachable;
+    Connection connection =
+        getNetwork().connect(addresses.get(loop.getRandom().nextInt(addresses.size())), handler);
+    connection.send(
+        new Hello(clusterId, Role.FORWARDED_FEED, Member.NONE).withTargetNodeId(nodeId));
+    return connection;
+  }
+
   /** Returns whether streams depend on links, so that those need checks also without calls. */
   public boolean needsTicks() {
     return !retainedLinks.isEmpty() || (gateway != null && gateway.hasSplicedStreams());

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Change;
+import io.tenure.client.ClientOptions;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Lock;
@@ -11,7 +12,9 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.WatchOptions;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +26,27 @@ class UnreachablePrimaryTest extends GatewayScenario {
     putValue("earlier", "value");
     TenureClient client = connectWithoutPathToPrimary(throughGateways);
     FeedReader reader = cluster.awaitResult(client.openFeedAsync(FeedOptions.fromLatest()));
+    putValue("later", "value");
+    assertThat(pollChanges(reader)).map(Change::key).containsExactly("later");
+  }
+
+  /** As behind a forwarded port, the client reaches only a node that has no replica. */
+  @Test
+  void readsAFeedThroughAnotherNodeIfItReachesNoReplica() {
+    putValue("earlier", "value");
+    SimulatedNode forwarder = cluster.addNode();
+    cluster.awaitHealthy();
+    SimulatedClient host =
+        cluster.startClient(ClientOptions.endpoints(forwarder.getAddress().toString()));
+    cluster.awaitResult(host.getConnection());
+    List<SimulatedNode> replicas = new ArrayList<>(cluster.getSecondaries(0));
+    replicas.add(cluster.getPrimary(0));
+    assertThat(replicas).doesNotContain(forwarder);
+    cluster.partitionNetwork(List.of(host), replicas);
+
+    FeedReader reader =
+        cluster.awaitResult(host.getApi().openFeedAsync(FeedOptions.fromEarliest()));
+    assertThat(pollChanges(reader)).map(Change::key).containsExactly("earlier");
     putValue("later", "value");
     assertThat(pollChanges(reader)).map(Change::key).containsExactly("later");
   }
