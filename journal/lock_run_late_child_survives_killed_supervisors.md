@@ -20,7 +20,7 @@ That `sudo` fails is the fix for the other user: no unprivileged process can end
 It leaves the caller's session, because a tracer that Ctrl-Z stopped would hold up every signal. The client cannot be the tracer: a pause of it would stop the command at its next fork, and its death would allow no grace period.
 The scan of `KillPipes` remains for `feed --exec`, for `--no-trace`, and where tracing is refused.
 
-**Cost.** The runner has 58 MiB resident, and its start adds to the command's. On a machine with a load of three times its cores, `lock run true` took 3.0 to 3.6 s against 2.3 to 2.4 s, and 2,000 runs of `/bin/true` took 4.9 to 7.7 s against 4.4 to 4.8 s untraced (three alternating runs each).
+**Cost.** The runner has 58 MiB resident, and its start adds to the command's. On a machine with a load of three times its cores, `lock run true` took 1.7 to 1.9 s against 1.6 to 2.0 s in one series and 3.0 to 3.6 s against 2.3 to 2.4 s in another, and 2,000 runs of `/bin/true` took 4.9 to 7.7 s against 4.4 to 4.8 s untraced (three alternating runs each).
 
 **Tests.** `ScriptCommandsTest.endsLateChildWhenEverySupervisorIsKilled` and `stopsAndContinuesTracedCommand`. The script of this name passes unchanged. As the user `nobody`, a set-user-ID copy of `id` ran unprivileged with the warning, and privileged with `--no-trace`.
 

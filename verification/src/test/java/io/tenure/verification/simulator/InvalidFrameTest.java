@@ -13,6 +13,7 @@ import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMode;
@@ -51,8 +52,14 @@ class InvalidFrameTest {
   }
 
   private RawConnection connectToSecondary(Role role, Member sender) {
-    return new RawConnection(
-        cluster, cluster.getSecondaries(0).getFirst().getAddress(), role, sender);
+    Address address = cluster.getSecondaries(0).getFirst().getAddress();
+    return role == Role.FORWARDED_FEED
+        ? new RawConnection(
+            cluster,
+            address,
+            new Hello(Hello.ANY_CLUSTER, role, sender)
+                .withTargetNodeId(cluster.getPrimary(0).getNodeId()))
+        : new RawConnection(cluster, address, role, sender);
   }
 
   private RawConnection connectToLeader(Role role) {

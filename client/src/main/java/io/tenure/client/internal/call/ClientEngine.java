@@ -8,6 +8,7 @@ import io.tenure.client.internal.link.LinkListener;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.route.Bootstrap;
+import io.tenure.client.internal.route.IdleMapFollower;
 import io.tenure.client.internal.route.RouteTable;
 import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
@@ -59,6 +60,10 @@ public final class ClientEngine {
   private @Nullable Bootstrap bootstrap;
   private @Nullable CallDispatcher dispatcher;
   private @Nullable ResponseHandler responses;
+
+  /** Null for a gateway's client, whose endpoints stay. */
+  private @Nullable IdleMapFollower idleFollower;
+
   private volatile boolean closing;
   private int closeDelayCount;
   private boolean stopped;
@@ -290,6 +295,9 @@ public final class ClientEngine {
         call.deadlineNanos = call.idempotencyKey.deadlineNanos() - runtime.nanoTimeOffset();
       }
       call.callerLinks = callerView ? links : null;
+      if (idleFollower != null) {
+        idleFollower.onCall();
+      }
       getDispatcher().startCall(call);
     }
   }
@@ -376,6 +384,9 @@ public final class ClientEngine {
     } else {
       getDispatcher().stop();
     }
+    if (idleFollower != null) {
+      idleFollower.stop();
+    }
     links.closeLinks();
     closed.complete(null);
   }
@@ -415,6 +426,9 @@ public final class ClientEngine {
       counters.mapFetches.incrementAndGet();
       if (dispatcher != null) {
         dispatcher.handleMapUpdate(update);
+        if (idleFollower != null) {
+          idleFollower.onMapUpdate();
+        }
         return;
       }
       RouteTable routes = new RouteTable(update.partitionCount());
@@ -424,6 +438,9 @@ public final class ClientEngine {
       links.completeBootstrap(link, routes.getAddressesByNodeId());
       dispatcher = new CallDispatcher(loop, routes, links, counters);
       responses = new ResponseHandler(loop, dispatcher, links, counters);
+      if (links.findGatewayLink() == null) {
+        idleFollower = new IdleMapFollower(loop, routes, links, dispatcher.getWatcher());
+      }
       connected.complete(null);
     }
 
@@ -439,6 +456,9 @@ public final class ClientEngine {
 
     @Override
     public void onDisconnect(Link link) {
+      if (idleFollower != null) {
+        idleFollower.onDisconnect(link);
+      }
       if (dispatcher != null && link instanceof NodeLink nodeLink) {
         // A gateway has too many calls to search them whenever an idle caller leaves.
         if (!callerView || dispatcher.hasCalls(links)) {

@@ -35,7 +35,7 @@ class UnreachablePrimaryTest extends GatewayScenario {
   void readsAFeedThroughAnotherNodeIfItReachesNoReplica() {
     putValue("earlier", "value");
     SimulatedNode forwarder = cluster.addNode();
-    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(5));
     SimulatedClient host =
         cluster.startClient(ClientOptions.endpoints(forwarder.getAddress().toString()));
     cluster.awaitResult(host.getConnection());
