@@ -64,9 +64,12 @@ class ManagerRecoveryTest {
     assertThat(failures).isEmpty();
   }
 
+  /** Only some schedules expose a manager that runs on the old store, so this has several seeds. */
   @Test
   void waitsForItsPeersAfterRollbackToTheRecoveredStore() throws IOException {
-    toleratesRollbackToTheRecoveredStore(3, 60);
+    for (long seed = 1; seed <= 10; seed++) {
+      rollBackToRecoveredStore(seed, 3, 60);
+    }
   }
 
   /** The old disk lists its manager as the only voter. */
@@ -74,8 +77,13 @@ class ManagerRecoveryTest {
   @CsvSource({"3,0", "5,0", "5,60"})
   void toleratesRollbackToTheRecoveredStore(int managerCount, int peerDowntimeSeconds)
       throws IOException {
+    rollBackToRecoveredStore(1, managerCount, peerDowntimeSeconds);
+  }
+
+  private static void rollBackToRecoveredStore(long seed, int managerCount, int peerDowntimeSeconds)
+      throws IOException {
     SimulatedCluster cluster =
-        SimulatedCluster.startCluster(1, spec -> spec.managerCount = managerCount);
+        SimulatedCluster.startCluster(seed, spec -> spec.managerCount = managerCount);
     List<SimulatedManager> managers = cluster.getManagers();
     SimulatedManager survivor = cluster.awaitManagerLeader();
     managers.forEach(SimulatedManager::losePower);
