@@ -130,7 +130,7 @@ class CallerAttributionTest {
         .restart();
     assertThat(shop.getLockInfo("shop/lock").orElseThrow())
         .usingRecursiveComparison()
-        .ignoringFields("timeLeft")
+        .ignoringFields("timeLeft", "grants.timeLeft")
         .isEqualTo(before);
     lock.close();
     nextLock.join();
