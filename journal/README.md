@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-100 notes. Each has a problem, the options with their numbers, and the decision.
+104 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -47,7 +47,9 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [TLS handshakes that queue](handshakes.md)
 - [One health model](health-model.md)
 - [Silence, slowness and penalty](health.md)
+- [Telling a busy node from a dead one](heartbeats.md)
 - [Checking recorded histories](history-checking.md)
+- [The history floor](history-floor.md)
 - [One key that every client reads](hot-keys.md)
 - [Stopping behind a load balancer](http-drain.md)
 - [The HTTP gateway](http-gateway.md)
@@ -66,6 +68,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [The fixed memory bugs at ten times their size](memory-bugs-at-ten-times.md)
 - [Memory and disk growth](memory-growth.md)
 - [Named consumers](named-consumers.md)
+- [One health decision, with a budget](node-classifier.md)
 - [Old disks (R7, R19)](old-disks.md)
 - [Options that a chain discarded](option-chains.md)
 - [Overload](overload.md)
@@ -96,6 +99,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [State cache](state-cache.md)
 - [Cheaper reads and less compaction in RocksDB](state-reads.md)
 - [Engines for the state store](state-store-engines.md)
+- [One pool for all tests](test-pool.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Throughput and tail latency on one machine](throughput.md)
 - [Finding the busiest keys and callers](traffic-sampling.md)
@@ -110,7 +114,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Notes on bugs
 
-327 notes. [Known issues](../docs/known-issues.md) lists those that are open.
+329 notes. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [An absolute-form target got 404](absolute_form_target_gets_404.md)
 - [Admin commands exited with 0 when their output was lost](admin_commands_ignore_output_errors.md)
@@ -128,6 +132,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [The build has the version that it refuses](build_has_version_that_it_refuses.md)
 - [`lock` permission read a value through a claim](claim_retry_reads_forbidden_key.md)
 - [Python and Go feeds missed changes made after the call](client_feed_starts_at_first_iteration.md)
+- [Clients that failed on a healthy cluster](clients_miss_reachable_nodes.md)
 - [Closing a client skipped a concurrent release](close_skips_concurrent_release.md)
 - [A learner's uncommitted entry prevented every election](cold_start_waits_for_learner_entry.md)
 - [A page future that the caller completed skipped its keys](completed_page_future_skips_keys.md)
@@ -347,6 +352,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [`restore --time` omitted writes after an upgrade](restore_time_misses_writes_after_upgrade.md)
 - [A retention of `1M` deleted backups and history](retention_in_months_deletes_history.md)
 - [A retried claim polled in a busy loop](retried_claim_polls_in_busy_loop.md)
+- [Three costs in the state store](reverse_scan_reads_deleted_keys.md)
 - [A full list kept a new revocation from spreading](revocations_beyond_limit_do_not_spread.md)
 - [A node with a stale access file served a revoked token](revoked_token_works_on_stale_server.md)
 - [The watch of a revoked credential stayed silent behind a gateway](revoked_watch_hangs_behind_gateway.md)

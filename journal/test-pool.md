@@ -37,7 +37,8 @@ By the durations above, 32 cores need (3 × 1,850 + 790) ÷ 32 = 200 s for the t
 | The clients' conformance suite, run again alone after another cluster had taken its port | 231 s |
 
 It ran every class of the first run that still existed, and 3,473 tests with the same 10 skips. The commits between the two runs add about 43 tests, by a count in their sources.
-Eleven tests failed. Five came from product changes of that hour. Six ran on starved clusters: see [below](#flaky-tests).
+Eleven tests failed. Four came from product changes of that hour. Six ran on starved clusters, and passed at a lower load: see [below](#flaky-tests).
+The variant "Sole voter runs on an old store" was no longer caught, under Surefire too. Its scenario had one seed, whose schedule had probably shifted. With seeds 1 to 10 it is caught again.
 
 ## The fast tier
 

@@ -242,7 +242,8 @@ final class AdminCommandsTest {
             List.of());
     cluster.start();
     // Partitions serve before all of their replicas are in sync.
-    Polling.waitUntil(() -> runCommand("status --json").output().contains("{\"health\":\"healthy\""));
+    Polling.waitUntil(
+        () -> runCommand("status --json").output().contains("{\"health\":\"healthy\""));
   }
 
   private void startNodes() throws IOException {
