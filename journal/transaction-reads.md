@@ -32,3 +32,18 @@ in its own request. So no format changed, and no key is stored twice.
 ## The command's bounds
 
 `--min` and `--max` apply to the preceding `--increment`. One pair for the whole transaction could not bound a stock and leave a tally free.
+
+## Figures
+
+`tools/bench/JobCalls.java` against `tenure dev` (three nodes, 64 partitions, no TLS), on one idle VM with 32 AMD EPYC cores, one run. Medians in ms. The adapters' times include hexadecimal
+values, and the command's the start of a JVM.
+
+| Call | Java | HTTP | Go | Python | Command |
+| --- | --- | --- | --- | --- | --- |
+| Read 64 keys of 100 B | 0.80 | 2.1 | 3.8 | 2.8 | 786 |
+| Read 64 keys of 60 KB | 5.8 | 28 | 110 | 87 | 939 |
+| Compare, get and put 100 B | 1.2 | 2.6 | 2.6 | 2.7 | 691 |
+| Compare, get and put 60 KB | 2.0 | 4.2 | 10 | 7.0 | 674 |
+
+32 threads reserved 5 of 50 items, 40,000 times in each of eight alternating rounds. Unchecked: 19,400, 22,500, 21,900 and 20,800 orders/s. With `Bounds.atLeast(0)`: 21,700, 21,700, 21,400 and 21,600.
+[Job attempts](job-attempts.md#figures) has the comparison of `factory`.

@@ -7,6 +7,7 @@ import io.tenure.client.ClaimedKey;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.ConditionFailedException;
 import io.tenure.client.Credentials;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
@@ -34,6 +35,7 @@ TenureClient client;
 Lock lock;
 LockSet lockSet;
 Hold hold;
+ClaimedKey claimedJob;
 CountDownLatch lost;
 Supplier<Object> batchReader;
 
@@ -158,6 +160,17 @@ Object runCommand(JsonNode command) throws Exception {
       job.map(ClaimedKey::lock).ifPresent(this::trackLock);
       return job.map(ClaimedKey::entry).map(this::encodeEntry).orElse(null);
     }
+    case "submit_job" -> {
+      return client.put(key, value, PutOptions.defaults().delay(getDuration(command, "delay", 0)));
+    }
+    case "claim_job" -> {
+      DeadLetterPolicy policy =
+          new DeadLetterPolicy(
+              command.path("max_attempts").asInt(), command.path("dead_letter").asText());
+      claimedJob = client.claimNext(key, createLockOptions(command), policy).orElse(null);
+      return claimedJob == null ? null : List.of(claimedJob.entry().key(), claimedJob.attempt());
+    }
+    case "retry_later" -> client.retryLater(claimedJob, getDuration(command, "delay", 0));
     case "finish" -> {
       return client
           .transaction()

@@ -74,6 +74,14 @@ class Adapter:
                 if job := self.client.claim_next(key, on_lost=self.lost.set, **lock_options):
                     self.lock = job.lock
                 return encode_entry(job)
+            case "submit_job":
+                return self.client.put(key, value, delay=command["delay"])
+            case "claim_job":
+                policy = {name: command[name] for name in ("max_attempts", "dead_letter")}
+                self.job = self.client.claim_next(key, **lock_options, **policy)
+                return self.job and [self.job.key, self.job.attempt]
+            case "retry_later":
+                self.client.retry_later(self.job, command["delay"])
             case "finish":
                 transaction = self.client.begin_transaction().if_version(self.lock.name, version).if_held(self.lock)
                 transaction.delete(self.lock.name).put(key + "result", value).increment(key + "count")

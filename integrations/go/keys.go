@@ -49,6 +49,19 @@ func WithTTL(ttl time.Duration) WriteOption {
 	}
 }
 
+// WithDelay keeps claims from the key of a put for delay.
+func WithDelay(delay time.Duration) WriteOption {
+	return func(f fields) error {
+		f["delay_ms"] = toDelayMillis(delay)
+		return nil
+	}
+}
+
+// toDelayMillis rounds away from zero, so that a job is never claimed early and a negative delay is refused.
+func toDelayMillis(delay time.Duration) int64 {
+	return delay.Milliseconds() + int64(cmp.Compare(delay%time.Millisecond, 0))
+}
+
 // AtLeast makes an increment fail with "condition_failed" if the new value would be below minimum.
 func AtLeast(minimum int64) WriteOption {
 	return func(f fields) error {

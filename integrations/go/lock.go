@@ -63,13 +63,26 @@ func (c *Client) newLock(response grant, ttl time.Duration) *Lock {
 // Job is a claimed key, and the lock of the same name.
 type Job struct {
 	Entry
-	Lock *Lock
+	Lock    *Lock
+	Attempt int64 // The claims since the key was last written, with this one.
+}
+
+// ClaimOption configures [Client.ClaimNext].
+type ClaimOption func(fields) error
+
+// WithDeadLetter makes a claim move each job that has had maxAttempts claims to prefix, and take the next.
+func WithDeadLetter(maxAttempts int, prefix string) ClaimOption {
+	return func(f fields) error {
+		f["max_attempts"], f["dead_letter"] = maxAttempts, prefix
+		return checkUTF8(prefix)
+	}
 }
 
 type grant struct {
 	encodedEntry
 	Lock, Lease    string
 	Token          int64
+	Attempt        int64
 	ValidForMillis int64 `json:"valid_for_ms"`
 }
 
@@ -88,15 +101,25 @@ func (c *Client) AcquireLock(ctx context.Context, name string, options LockOptio
 }
 
 // ClaimNext locks the first unlocked key with the hash-tagged prefix, or returns nil after options.Wait.
-func (c *Client) ClaimNext(ctx context.Context, prefix string, options LockOptions) (*Job, error) {
-	if err := checkUTF8(prefix); err != nil {
+func (c *Client) ClaimNext(ctx context.Context, prefix string, options LockOptions, claimOptions ...ClaimOption) (*Job, error) {
+	body, err := fields{"prefix": prefix}, checkUTF8(prefix)
+	for _, option := range claimOptions {
+		err = cmp.Or(err, option(body))
+	}
+	if err != nil {
 		return nil, err
 	}
-	job, err := c.requestGrant(ctx, claimsPath, fields{"prefix": prefix}, options)
+	job, err := c.requestGrant(ctx, claimsPath, body, options)
 	if HasCode(err, "not_found") {
 		return nil, nil
 	}
 	return job, err
+}
+
+// RetryLater releases job, which is not claimed again for delay and keeps its attempts.
+func (c *Client) RetryLater(ctx context.Context, job *Job, delay time.Duration) error {
+	_, err := c.BeginTransaction().Delay(job.Key, delay).Release(job.Lock).Commit(ctx)
+	return err
 }
 
 func (c *Client) requestGrant(ctx context.Context, path string, body fields, options LockOptions) (*Job, error) {
@@ -124,7 +147,7 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 			possiblyGranted = true
 			lock := c.newLock(response, ttl)
 			if err = lock.startRenewal(ctx, response, firstSendTime); err == nil {
-				return &Job{response.decodeEntry(), lock}, nil
+				return &Job{response.decodeEntry(), lock, response.Attempt}, nil
 			}
 		}
 		failure := new(Error)

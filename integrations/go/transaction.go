@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 	"unicode/utf8"
 )
 
@@ -79,7 +80,7 @@ func (t *Transaction) Get(key string) *Transaction {
 	return t.addOperation(key, fields{"get": key})
 }
 
-// Put stores value. The only valid option is [WithTTL].
+// Put stores value. The valid options are [WithTTL] and [WithDelay].
 func (t *Transaction) Put(key string, value []byte, options ...WriteOption) *Transaction {
 	return t.addOperation(key, fields{"put": key, "value_base64": base64.StdEncoding.EncodeToString(value)}, options...)
 }
@@ -92,6 +93,11 @@ func (t *Transaction) Delete(key string) *Transaction {
 // Increment adds delta to the counter key. The valid options are [AtLeast] and [AtMost].
 func (t *Transaction) Increment(key string, delta int64, options ...WriteOption) *Transaction {
 	return t.addOperation(key, fields{"increment": key, "delta": delta}, options...)
+}
+
+// Delay keeps claims from the job key for delay. 0 ends a delay.
+func (t *Transaction) Delay(key string, delay time.Duration) *Transaction {
+	return t.addOperation(key, fields{"delay": key}, WithDelay(delay))
 }
 
 // Release requires lock to be held, and releases it. Commit stops its renewal, whatever the result.

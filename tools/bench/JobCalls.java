@@ -1,12 +1,17 @@
+import io.tenure.client.Bounds;
 import io.tenure.client.ClaimedKey;
+import io.tenure.client.ClientOptions;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.LockOptions;
+import io.tenure.client.PutOptions;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.Transaction;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
-// Times claims, increments, range scans and deletes by prefix on an empty cluster.
+// Times claims, transactions, increments, range scans and deletes by prefix on an empty cluster.
 // Usage: java -cp 'LIB/*' tools/bench/JobCalls.java ENDPOINT HTTP_URL [NAME=COMMAND...]
 // Each COMMAND starts an adapter of integrations/conformance, whose times include its hex encoding.
 
@@ -20,7 +25,9 @@ String url;
 void main(String[] arguments) throws Exception {
   environment.put("TENURE_ENDPOINTS", arguments[0]);
   url = arguments[1];
-  client = TenureClient.connect(arguments[0]);
+  client =
+      TenureClient.connect(
+          ClientOptions.endpoints(arguments[0]).callTimeout(Duration.ofSeconds(30)));
   for (String argument : Arrays.copyOfRange(arguments, 2, arguments.length)) {
     String[] parts = argument.split("=", 2);
     adaptersByName.put(parts[0], new ProcessBuilder("sh", "-c", parts[1]).start());
@@ -39,6 +46,11 @@ void main(String[] arguments) throws Exception {
   measureCall("increment, HTTP", 200, () -> sendRequest("POST", "counters/counter", "{}"));
   measureCall("increment, CLI", 3, () -> runCommand("increment counter"));
   measureAdapters("increment, ", 200, "increment", "counter", "");
+  measureTransactions(100);
+  measureTransactions(60_000);
+  measureReservations();
+  measureRetries(1_000);
+  measureRetries(1_000_000);
   client.close();
   adaptersByName.values().forEach(Process::destroy);
 }
@@ -105,8 +117,8 @@ void measureClaims(int jobCount, int valueBytes) throws Exception {
     measureCall(
         "claim and finish 70,000 jobs, 200 workers",
         1,
-        () -> runWorkers(70_000, () -> finishJob(claimJob(prefix))));
-    runWorkers(20_000, () -> claimJob(prefix));
+        () -> runWorkers(200, 70_000, () -> finishJob(claimJob(prefix))));
+    runWorkers(200, 20_000, () -> claimJob(prefix));
   }
   measureCall("claim" + suffix + "Java", 200, () -> claimJob(prefix));
   measureCall(
@@ -117,6 +129,108 @@ void measureClaims(int jobCount, int valueBytes) throws Exception {
   measureAdapters("claim" + suffix, 200, "claim", prefix, ", \"ttl\": 600");
 }
 
+void measureTransactions(int valueBytes) throws Exception {
+  String prefix = "{%s}/".formatted(UUID.randomUUID());
+  String value = "v".repeat(valueBytes);
+  writeKeys(prefix, 64, valueBytes);
+  List<String> keys = IntStream.range(0, 64).mapToObj(i -> prefix + i).toList();
+  String label = "read 64 keys of %d B, ".formatted(valueBytes);
+  measureCall(label + "Java", 100, () -> client.getAllAtomically(keys));
+  String gets = keys.stream().map("{\"get\": \"%s\"}"::formatted).collect(Collectors.joining(","));
+  measureCall(
+      label + "HTTP",
+      100,
+      () -> sendRequest("POST", "transactions", "{\"operations\": [%s]}".formatted(gets)));
+  measureCall(
+      label + "CLI", 3, () -> runCommand("txn --json --get " + String.join(" --get ", keys)));
+  measureAdapters(
+      label,
+      20,
+      "get_all_atomically",
+      "",
+      ", \"keys\": [\"%s\"]".formatted(String.join("\",\"", keys)));
+
+  String key = keys.getFirst();
+  label = "compare, get and put %d B, ".formatted(valueBytes);
+  measureCall(
+      label + "Java",
+      100,
+      () -> client.transaction().ifValue(key, value).get(key).put(key, value).commitWithResult());
+  String body =
+      """
+      {"conditions": [{"key": "%1$s", "value": "%2$s"}], "operations": [{"get": "%1$s"}, {"put": "%1$s", "value": "%2$s"}]}\
+      """
+          .formatted(key, value);
+  measureCall(label + "HTTP", 100, () -> sendRequest("POST", "transactions", body));
+  measureCall(
+      label + "CLI",
+      3,
+      () ->
+          runCommand("txn --if-value %1$s %2$s --get %1$s --put %1$s %2$s".formatted(key, value)));
+  measureAdapters(
+      label,
+      100,
+      "swap",
+      key,
+      ", \"value\": \"%1$s\", \"expected\": \"%1$s\"".formatted("76".repeat(valueBytes)));
+}
+
+/** The two kinds alternate, and the first round is a warm-up. */
+void measureReservations() throws Exception {
+  IntStream.range(0, 50).forEach(item -> client.put("{stock}/" + item, "1000000000"));
+  for (int round = 0; round < 8; round++) {
+    Bounds bounds = round % 2 == 0 ? Bounds.NONE : Bounds.atLeast(0);
+    measureCall(
+        "40,000 orders of 5 items, 32 threads, " + (round % 2 == 0 ? "unchecked" : "bounded"),
+        1,
+        () -> runWorkers(32, 40_000, () -> reserveItems(bounds)));
+  }
+}
+
+long reserveItems(Bounds bounds) {
+  Transaction order = client.transaction();
+  ThreadLocalRandom.current()
+      .ints(0, 50)
+      .distinct()
+      .limit(5)
+      .forEach(item -> order.increment("{stock}/" + item, -1, bounds));
+  return order.commit();
+}
+
+/** The delayed jobs precede the ready ones, and each claim fails. */
+void measureRetries(int delayedCount) throws Exception {
+  String tag = "{%s}/".formatted(UUID.randomUUID());
+  String prefix = tag + "queue/";
+  Duration delay = Duration.ofHours(1);
+  AtomicInteger lastIndex = new AtomicInteger();
+  runWorkers(
+      200,
+      delayedCount,
+      () ->
+          client.put(
+              prefix + lastIndex.incrementAndGet(),
+              new byte[100],
+              PutOptions.defaults().delay(delay)));
+  writeKeys(prefix + "ready/", 1_000, 100);
+  DeadLetterPolicy policy = new DeadLetterPolicy(5, tag + "dead/");
+  Callable<Object> claim = () -> client.claimNext(prefix, options, policy).orElseThrow();
+  String label = "claim behind %d delayed jobs, ".formatted(delayedCount);
+  measureCall(label + "first", 1, claim);
+  measureCall(label + "Java", 200, claim);
+  String fields = ", \"max_attempts\": 5, \"dead_letter\": \"%s\"".formatted(policy.prefix());
+  measureCall(
+      label + "HTTP",
+      200,
+      () -> sendRequest("POST", "claims", "{\"prefix\": \"%s\"%s}".formatted(prefix, fields)));
+  measureCall(
+      label + "CLI",
+      3,
+      () ->
+          runCommand(
+              "claim %s --max-attempts 5 --dead-letter %s".formatted(prefix, policy.prefix())));
+  measureAdapters(label, 200, "claim_job", prefix, fields + ", \"ttl\": 600");
+}
+
 ClaimedKey claimJob(String prefix) {
   return client.claimNext(prefix, options).orElseThrow();
 }
@@ -125,8 +239,8 @@ long finishJob(ClaimedKey job) {
   return client.transaction().delete(job.entry().key()).release(job.lock()).commit();
 }
 
-int runWorkers(int callCount, Callable<Object> call) throws Exception {
-  try (ExecutorService workers = Executors.newFixedThreadPool(200)) {
+int runWorkers(int threadCount, int callCount, Callable<Object> call) throws Exception {
+  try (ExecutorService workers = Executors.newFixedThreadPool(threadCount)) {
     for (Future<Object> result : workers.invokeAll(Collections.nCopies(callCount, call))) {
       result.get();
     }

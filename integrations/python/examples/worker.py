@@ -8,7 +8,7 @@ import tenure
 
 
 def finish_next_job(client: tenure.Client) -> None:
-    job = client.claim_next("{jobs}/queue/", ttl=5, wait=30)
+    job = client.claim_next("{jobs}/queue/", ttl=5, wait=30, max_attempts=10, dead_letter="{jobs}/dead/")
     if job is None:
         return
     with job.lock:
@@ -30,7 +30,7 @@ def main() -> None:
             except tenure.TenureError as error:
                 if error.code in ("not_authenticated", "not_authorized", "invalid_argument"):
                     raise
-                # An unfinished job stays in the queue, and is claimed again.
+                # An unfinished job is claimed again, until it moves to {jobs}/dead/.
                 print(error, file=sys.stderr)
 
 

@@ -47,9 +47,10 @@ T = TypeVar("T")
 
 @dataclass(frozen=True)
 class Job(Entry):
-    """A claimed key, and the lock of the same name."""
+    """A claimed key, and the lock of the same name. `attempt` counts the claims since the key was last written."""
 
     lock: Lock
+    attempt: int
 
 
 class HoldRegistry:
@@ -130,11 +131,12 @@ class Client:
         *,
         if_version: int | None = None,
         ttl: float | None = None,
+        delay: float | None = None,
         fence: Lock | None = None,
     ) -> int:
-        """Returns the new version. An `if_version` of 0 requires an absent key."""
-        query = {"if_version": if_version, "ttl_ms": to_milliseconds(ttl)} | encode_fence(fence)
-        target = add_query(build_path("keys", key), query)
+        """Returns the new version. An `if_version` of 0 requires an absent key. No claim gets the key for `delay`."""
+        query = {"if_version": if_version, "ttl_ms": to_milliseconds(ttl), "delay_ms": to_milliseconds(delay)}
+        target = add_query(build_path("keys", key), query | encode_fence(fence))
         return int(self._transport.call("PUT", target, encode_value(value))["version"])
 
     def delete(self, key: str, *, if_version: int | None = None, fence: Lock | None = None) -> bool:
@@ -237,16 +239,24 @@ class Client:
         wait: float = 0,
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
+        max_attempts: int | None = None,
+        dead_letter: str | None = None,
     ) -> Job | None:
-        """Locks the first unlocked key with the hash-tagged `prefix`, or returns None after `wait`."""
+        """Locks the first unlocked key with the hash-tagged `prefix`, or returns None after `wait`.
+
+        A job that has had `max_attempts` claims is moved to the prefix `dead_letter` instead.
+        """
+        parameters = {"prefix": prefix, "holder": holder, "max_attempts": max_attempts, "dead_letter": dead_letter}
         try:
-            return self._request_grant(
-                CLAIMS_PATH, {"prefix": prefix, "holder": holder}, ttl, wait, on_lost, decode_job
-            )
+            return self._request_grant(CLAIMS_PATH, parameters, ttl, wait, on_lost, decode_job)
         except TenureError as error:
             if error.code == "not_found":
                 return None
             raise
+
+    def retry_later(self, job: Job, delay: float) -> None:
+        """Releases `job`, which is not claimed again for `delay` and keeps its attempts."""
+        self.begin_transaction().delay(job.key, delay).release(job.lock).commit()
 
     def watch(
         self, *, key: str | None = None, lock: str | None = None, prefix: str | None = None, cursor: str | None = None
@@ -371,7 +381,7 @@ class Client:
 
 
 def decode_job(lock: Lock, grant: Json) -> Job:
-    return Job(grant["key"], decode_value(grant), grant["version"], lock, ttl=decode_ttl(grant))
+    return Job(grant["key"], decode_value(grant), grant["version"], lock, grant.get("attempt", 0), ttl=decode_ttl(grant))
 
 
 def adapt_batch_limits(parameters: Json, changes: Sequence[Json], processing_time: float) -> Json:

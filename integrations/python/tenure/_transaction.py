@@ -52,6 +52,11 @@ class Transaction:
         self._operations.append(omit_none({"increment": key, "delta": delta, "min": min, "max": max}))
         return self
 
+    def delay(self, key: str, delay: float) -> Self:
+        """Keeps claims from the job `key`, which this transaction may also put, for `delay`. 0 ends a delay."""
+        self._operations.append({"delay": key, "delay_ms": to_milliseconds(delay)})
+        return self
+
     def release(self, lock: Lock) -> Self:
         """Requires `lock` to be held, and releases it. `commit` stops its renewal, whatever the result."""
         self._released_locks.append(lock)

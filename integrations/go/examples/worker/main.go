@@ -14,7 +14,8 @@ import (
 )
 
 func finishNextJob(ctx context.Context, client *tenure.Client) error {
-	job, err := client.ClaimNext(ctx, "{jobs}/queue/", tenure.LockOptions{TTL: 5 * time.Second, Wait: 30 * time.Second})
+	job, err := client.ClaimNext(ctx, "{jobs}/queue/", tenure.LockOptions{TTL: 5 * time.Second, Wait: 30 * time.Second},
+		tenure.WithDeadLetter(10, "{jobs}/dead/"))
 	if job == nil {
 		return err
 	}
@@ -42,7 +43,7 @@ func main() {
 		if tenure.HasCode(err, "not_authenticated", "not_authorized", "invalid_argument") {
 			log.Fatal(err)
 		} else if err != nil {
-			log.Print(err) // An unfinished job stays in the queue, and is claimed again.
+			log.Print(err) // An unfinished job is claimed again, until it moves to {jobs}/dead/.
 		}
 	}
 }

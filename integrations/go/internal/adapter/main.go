@@ -25,6 +25,9 @@ type command struct {
 	Timeout, TTL, Wait                                    float64
 	Version                                               *int64
 	Min, Max                                              *int64
+	DeadLetter                                            string `json:"dead_letter"`
+	MaxAttempts                                           int    `json:"max_attempts"`
+	Delay                                                 float64
 	Expected                                              string
 	Fenced, Finite, Reverse, Shared                       bool
 }
@@ -44,6 +47,7 @@ type adapter struct {
 	lock      *tenure.Lock
 	set       *tenure.LockSet
 	hold      hold
+	job       *tenure.Job
 	readBatch func() (tenure.Batch, error, bool)
 }
 
@@ -156,6 +160,14 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		}
 		a.lock, a.hold = job.Lock, job.Lock
 		return encodeEntry(job.Entry), nil
+	case "submit_job":
+		return a.client.Put(ctx, c.Key, value, tenure.WithDelay(toDuration(c.Delay)))
+	case "claim_job":
+		if a.job, err = a.client.ClaimNext(ctx, c.Key, lockOptions, tenure.WithDeadLetter(c.MaxAttempts, c.DeadLetter)); a.job != nil {
+			return []any{a.job.Key, a.job.Attempt}, nil
+		}
+	case "retry_later":
+		err = a.client.RetryLater(ctx, a.job, toDuration(c.Delay))
 	case "finish":
 		commit, err := a.client.BeginTransaction().IfVersion(a.lock.Name, *c.Version).IfHeld(a.lock).Delete(a.lock.Name).
 			Put(c.Key+"result", value).Increment(c.Key+"count", 1).Release(a.lock).Commit(a.lock.Context())

@@ -79,6 +79,15 @@ public interface LockOperations {
   CompletableFuture<Optional<ClaimedKey>> claimNextAsync(String prefix, LockOptions options);
 
   /**
+   * Like {@link #claimNext(String, LockOptions)}, but moves the jobs that have used their attempts,
+   * and continues with the next. A job stays moved if the claim then fails.
+   */
+  Optional<ClaimedKey> claimNext(String prefix, LockOptions options, DeadLetterPolicy deadLetter);
+
+  CompletableFuture<Optional<ClaimedKey>> claimNextAsync(
+      String prefix, LockOptions options, DeadLetterPolicy deadLetter);
+
+  /**
    * Releases a grant on behalf of its holder, who must have stopped using it. If another client has
    * acquired it, its lease is only revoked, and the lock is free once that holder has been told and
    * releases it, or at its deadline.

@@ -8,20 +8,22 @@ import org.jspecify.annotations.Nullable;
  * Immutable options of a put, such as {@code PutOptions.defaults().ifAbsent().ttl(ofSeconds(30))}.
  */
 public final class PutOptions {
-  private static final PutOptions DEFAULTS = new PutOptions(0, false, null, 0, null);
+  private static final PutOptions DEFAULTS = new PutOptions(0, false, null, 0, null, Duration.ZERO);
 
   private final long expectedVersion;
   private final boolean absenceRequired;
   private final @Nullable Duration ttl;
   private final long leaseId;
   private final @Nullable Fence fence;
+  private final Duration delay;
 
   private PutOptions(
       long expectedVersion,
       boolean absenceRequired,
       @Nullable Duration ttl,
       long leaseId,
-      @Nullable Fence fence) {
+      @Nullable Fence fence,
+      Duration delay) {
     if (expectedVersion != 0 && absenceRequired) {
       throw new IllegalArgumentException(
           "a put cannot require both version %d and absence".formatted(expectedVersion));
@@ -34,6 +36,7 @@ public final class PutOptions {
     this.ttl = ttl;
     this.leaseId = leaseId;
     this.fence = fence;
+    this.delay = delay;
   }
 
   /** Returns the options of an unconditional put of a key that does not expire. */
@@ -46,17 +49,22 @@ public final class PutOptions {
     Limits.checkRange("expected version", version, 0, Long.MAX_VALUE);
     return version == 0
         ? ifAbsent()
-        : new PutOptions(version, absenceRequired, ttl, leaseId, fence);
+        : new PutOptions(version, absenceRequired, ttl, leaseId, fence, delay);
   }
 
   public PutOptions ifAbsent() {
-    return new PutOptions(expectedVersion, true, ttl, leaseId, fence);
+    return new PutOptions(expectedVersion, true, ttl, leaseId, fence, delay);
   }
 
   /** Deletes the key after {@code ttl} unless it is written again. */
   public PutOptions ttl(Duration ttl) {
     Durations.checkRange("ttl", ttl, 1, Limits.MAX_KEY_TTL_MILLIS);
-    return new PutOptions(expectedVersion, absenceRequired, ttl, leaseId, fence);
+    return new PutOptions(expectedVersion, absenceRequired, ttl, leaseId, fence, delay);
+  }
+
+  /** Keeps claims from the key, which is a job, for {@code delay}. Other calls see it at once. */
+  public PutOptions delay(Duration delay) {
+    return new PutOptions(expectedVersion, absenceRequired, ttl, leaseId, fence, delay);
   }
 
   /** Deletes the key when {@code lease}, which belongs to the key's partition, ends. */
@@ -66,7 +74,7 @@ public final class PutOptions {
 
   public PutOptions lease(long leaseId) {
     Limits.checkRange("lease id", leaseId, 1, Long.MAX_VALUE);
-    return new PutOptions(expectedVersion, absenceRequired, ttl, leaseId, fence);
+    return new PutOptions(expectedVersion, absenceRequired, ttl, leaseId, fence, delay);
   }
 
   /**
@@ -83,7 +91,8 @@ public final class PutOptions {
         absenceRequired,
         ttl,
         leaseId,
-        new Fence(lockName, fencingToken).replaceFence(fence));
+        new Fence(lockName, fencingToken).replaceFence(fence),
+        delay);
   }
 
   /** Returns the required version, or 0 if there is none. */
@@ -106,5 +115,9 @@ public final class PutOptions {
 
   public @Nullable Fence getFence() {
     return fence;
+  }
+
+  public Duration getDelay() {
+    return delay;
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.client.internal.facade.Clients;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,23 @@ public interface TenureClient
 
   /** Starts to build a transaction. */
   Transaction transaction();
+
+  /**
+   * Releases {@code job}, which is not claimed again for {@code delay} and keeps its attempts.
+   *
+   * @throws StaleTokenException if its lock has ended
+   */
+  default void retryLater(ClaimedKey job, Duration delay) {
+    transaction().delay(job.entry().key(), delay).release(job.lock()).commit();
+  }
+
+  default CompletableFuture<Void> retryLaterAsync(ClaimedKey job, Duration delay) {
+    return transaction()
+        .delay(job.entry().key(), delay)
+        .release(job.lock())
+        .commitAsync()
+        .thenAccept(version -> {});
+  }
 
   /**
    * Opens a reader of the change feed.

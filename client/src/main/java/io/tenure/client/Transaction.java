@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.client.internal.support.Operations;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -64,6 +65,12 @@ public interface Transaction {
 
   /** Fails the transaction if the new value would be outside {@code bounds}. */
   Transaction increment(String key, long delta, Bounds bounds);
+
+  /**
+   * Keeps claims from the job {@code key} for {@code delay}, or until the key is written again.
+   * Zero ends a delay. It has no effect if the key is absent after this transaction.
+   */
+  Transaction delay(String key, Duration delay);
 
   /**
    * Acquires a free lock, which {@link #commitWithResult} returns. A transaction acquires at most

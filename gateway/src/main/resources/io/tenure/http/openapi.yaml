@@ -66,6 +66,7 @@ paths:
         - $ref: '#/components/parameters/FenceLock'
         - $ref: '#/components/parameters/FenceToken'
         - {name: ttl_ms, in: query, description: Deletes the key after this time., schema: {type: integer, format: int64, minimum: 1}}
+        - {name: delay_ms, in: query, schema: {$ref: '#/components/schemas/JobDelay'}}
         - {name: lease, in: query, description: Deletes the key when this lease ends., schema: {$ref: '#/components/schemas/LeaseId'}}
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/FirstAttempt'
@@ -131,6 +132,8 @@ paths:
               required: [prefix]
               properties:
                 prefix: {type: string, description: Contains a hash tag.}
+                max_attempts: {type: integer, minimum: 1, description: A job with this many claims is moved instead. Requires dead_letter.}
+                dead_letter: {type: string, description: 'The prefix to which it moves, with the same hash tag.'}
                 ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
                 wait_ms: {type: integer, minimum: 0, maximum: 3600000, default: 0}
                 holder: {type: string, maxLength: 256}
@@ -718,6 +721,7 @@ components:
     GeneratedSecret: {type: string, description: 'The release secret of a new lease whose request had no Tenure-Release-Secret.'}
     Revoked: {const: true, description: 'A release lacked the secret, so the lease ends at its deadline.'}
     CounterBound: {type: integer, format: int64, description: 'An inclusive bound on the new value, beyond which the request gets condition_failed.'}
+    JobDelay: {type: integer, format: int64, minimum: 0, description: 'For how many ms no claim gets the key, unless it is written again.'}
     FeedStart: {type: string, description: 'earliest, latest, snapshot, or an ISO 8601 time with its offset.', default: latest}
     Error:
       type: object
@@ -788,6 +792,7 @@ components:
         value_base64: {type: string, contentEncoding: base64}
         version: {type: integer, format: int64}
         time_left_ms: {type: integer, format: int64, description: Of the key's TTL.}
+        attempt: {type: integer, format: int64, minimum: 1, description: 'The claims since the key was last written. Absent below feature level 3.'}
         lock: {type: string}
         token: {type: integer, format: int64}
         lease: {$ref: '#/components/schemas/LeaseId'}
@@ -827,6 +832,7 @@ components:
                   value: {type: string}
                   value_base64: {type: string, contentEncoding: base64}
                   ttl_ms: {type: integer, format: int64, minimum: 1}
+                  delay_ms: {$ref: '#/components/schemas/JobDelay'}
                   lease: {$ref: '#/components/schemas/LeaseId'}
               - type: object
                 additionalProperties: false
@@ -848,6 +854,10 @@ components:
                 additionalProperties: false
                 required: [get]
                 properties: {get: {type: string}}
+              - type: object
+                additionalProperties: false
+                required: [delay, delay_ms]
+                properties: {delay: {type: string}, delay_ms: {$ref: '#/components/schemas/JobDelay'}}
               - type: object
                 additionalProperties: false
                 required: [acquire]

@@ -188,7 +188,7 @@ class HttpOutageTest {
             "{\"prefix\": \"{jobs}/\"}");
     ScanRow row = new ScanRow("{jobs}/1".getBytes(UTF_8), new byte[0], 1, LeaseIds.NONE, 0);
     node.sendResult(
-        node.takeAttempt(), new Result.Claimed(row, new Result.LockGranted(5, 32_768, 0)));
+        node.takeAttempt(), new Result.Claimed(row, new Result.LockGranted(5, 32_768, 0), 1));
 
     assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
         .contains("stale_token", "\"lease\":\"32768\"", "\"release_secret\"")

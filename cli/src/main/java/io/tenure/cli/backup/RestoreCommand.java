@@ -253,7 +253,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private static CompletableFuture<?> sendChange(TenureClient client, KeyChange change) {
     byte[] value = change.value();
     return value == null
-        ? client.deleteAsync(change.key())
+        ? Backups.deleteRestoredKey(client, change.key())
         : Backups.putRestoredKey(client, change.key(), value, change.ttlMillis(), change.origin());
   }
 }

@@ -85,6 +85,7 @@ record SnapshotWriter(ClusterConnector cluster, ClusterClock clock, PrintWriter 
     try (TenureClient client = cluster.connectClient(TenureClient::connect);
         ChangeFileWriter writer =
             new ChangeFileWriter(ChangeFile.getPartPath(directory, partIndex))) {
+      Backups.includeJobRows(client);
       List<Integer> partitions =
           IntStream.range(0, client.getPartitionCount())
               .filter(partition -> getPartIndex(partition, partCount) == partIndex)

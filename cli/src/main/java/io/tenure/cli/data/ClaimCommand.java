@@ -4,12 +4,17 @@ import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.ClaimedKey;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.KeyValue;
+import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,10 +25,30 @@ import picocli.CommandLine.Parameters;
     },
     footer =
         "%nFinish the job with: tenure txn --delete KEY --lock KEY --token N --release --secret"
-            + " TEXT")
+            + " TEXT%nTo retry it later, replace --delete KEY with --delay KEY DURATION.")
 public final class ClaimCommand extends ClientCommand {
+  /** The options that limit a job's attempts. */
+  static final class AttemptLimit {
+    @Option(
+        names = "--max-attempts",
+        required = true,
+        paramLabel = "N",
+        description = "Move a job that has been claimed this often, and take the next.")
+    int maxAttempts;
+
+    @Option(
+        names = "--dead-letter",
+        required = true,
+        paramLabel = "PREFIX",
+        description = "The job's new prefix, with the same hash tag.")
+    String prefix;
+  }
+
   @Parameters(paramLabel = "PREFIX", description = "Has a hash tag, as '{jobs}/queue/' does.")
   String prefix;
+
+  @ArgGroup(exclusive = false)
+  @Nullable AttemptLimit attemptLimit;
 
   @Mixin AcquireArguments acquisition;
 
@@ -31,11 +56,15 @@ public final class ClaimCommand extends ClientCommand {
 
   @Override
   int runCommand(TenureClient client) throws IOException {
+    LockOptions options =
+        acquisition.createOptions().withoutRenewal().releaseSecret(secret.getSecret());
     ClaimedKey claim =
-        client
-            .claimNext(
-                prefix,
-                acquisition.createOptions().withoutRenewal().releaseSecret(secret.getSecret()))
+        (attemptLimit == null
+                ? client.claimNext(prefix, options)
+                : client.claimNext(
+                    prefix,
+                    options,
+                    new DeadLetterPolicy(attemptLimit.maxAttempts, attemptLimit.prefix)))
             .orElseThrow(this::createNotFoundException);
     KeyValue entry = claim.entry();
     long token = claim.lock().fencingToken();
@@ -44,6 +73,7 @@ public final class ClaimCommand extends ClientCommand {
             .formatted(
                 token, PlainText.escapeText(entry.key()), PlainText.escapeBytes(entry.value())),
         toJson(entry, 0, entry.ttl().map(Duration::toMillis).orElse(0L))
+            .put("attempt", claim.attempt())
             .put("lock", entry.key())
             .put("token", token)
             .put("lease", Long.toString(claim.lock().leaseId()))

@@ -41,6 +41,12 @@ public final class PutCommand extends ClientCommand {
       description = "Delete the key when this lease ends.")
   @Nullable Long leaseId;
 
+  @Option(
+      names = "--delay",
+      paramLabel = "DURATION",
+      description = "Keep claims from this job for this time.")
+  Duration delay = Duration.ZERO;
+
   @ArgGroup(exclusive = false)
   @Nullable FenceArguments fence;
 
@@ -59,7 +65,7 @@ public final class PutCommand extends ClientCommand {
     if (fence != null) {
       options = options.fencedBy(fence.lockName, fence.token);
     }
-    long version = client.put(key, readValue(value), options);
+    long version = client.put(key, readValue(value), options.delay(delay));
     printResult(version, JsonLines.createObject().put("key", key).put("version", version));
     return ExitCodes.SUCCESS;
   }

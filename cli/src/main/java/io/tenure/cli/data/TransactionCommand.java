@@ -11,6 +11,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
 import io.tenure.client.TransactionResult;
+import io.tenure.runtime.Units;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -109,6 +110,14 @@ public final class TransactionCommand extends ClientCommand {
       description = "Fail if the preceding --increment ends above this.")
   List<Long> maximums = new ArrayList<>();
 
+  @Option(
+      names = "--delay",
+      arity = "2",
+      paramLabel = "KEY DURATION",
+      hideParamSyntax = true,
+      description = "Keep claims from a job for this time; 0s ends a delay. Repeatable.")
+  List<String> delayPairs = new ArrayList<>();
+
   @ArgGroup(exclusive = false)
   @Nullable Acquisition acquisition;
 
@@ -155,6 +164,9 @@ public final class TransactionCommand extends ClientCommand {
           new Bounds(
               minimumsByIncrement.getOrDefault(i / 2, Long.MIN_VALUE),
               maximumsByIncrement.getOrDefault(i / 2, Long.MAX_VALUE)));
+    }
+    for (int i = 0; i < delayPairs.size(); i += 2) {
+      transaction.delay(delayPairs.get(i), Units.parseDuration(delayPairs.get(i + 1)));
     }
     if (acquisition != null) {
       transaction.acquire(

@@ -9,6 +9,7 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
+import io.tenure.client.ClaimedKey;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedLag;
 import io.tenure.client.FeedOptions;
@@ -86,6 +87,12 @@ class ContinuousBackupTest {
     assertThat(directory.resolve("log")).content().contains("the backup to " + backup + " failed");
 
     client.delete("deleted");
+    for (String job : List.of("{queue}/finished", "{queue}/failed")) {
+      client.put(job, "");
+      client.claimNext(job, LockOptions.defaults()).orElseThrow().close();
+    }
+    client.delete("{queue}/finished");
+    client.put("{queue}/delayed", "", PutOptions.defaults().delay(Duration.ofHours(1)));
     writeJobs("done");
     Instant time = Instant.now();
     List<String> expectedEntries = listEntries(client);
@@ -110,6 +117,9 @@ class ContinuousBackupTest {
           .requireExitCode(0);
       try (TenureClient restored = TenureClient.connect(target.getEndpoints())) {
         assertThat(listEntries(restored)).isEqualTo(expectedEntries);
+        ClaimedKey job = restored.claimNext("{queue}/", LockOptions.defaults()).orElseThrow();
+        assertThat(job.entry().key()).isEqualTo("{queue}/failed");
+        assertThat(job.attempt()).isEqualTo(2);
         assertThat(restored.acquireLock("lock", LockOptions.defaults()).fencingToken())
             .isGreaterThan(lastToken);
       }

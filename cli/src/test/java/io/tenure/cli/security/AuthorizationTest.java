@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.client.Change;
 import io.tenure.client.Credentials;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.KeyValue;
@@ -159,6 +160,31 @@ class AuthorizationTest {
       shop.releaseLock("shop/shared", own.fencingToken());
       assertThat(admin.checkToken("shop/shared", foreign.fencingToken())).isTrue();
     }
+  }
+
+  @Test
+  void requiresWritePermissionOnBothPrefixesOfDeadLetter() throws Exception {
+    LockOptions options = LockOptions.defaults();
+    DeadLetterPolicy policy = new DeadLetterPolicy(1, "shop/{d}/dead/");
+    admin.put("shop/{d}/queue/1", "1");
+    var principal =
+        cluster.createPrincipal(
+            "dead-letter-writer",
+            role -> {
+              role.read = role.lock = SHOP;
+              role.write = List.of(policy.prefix());
+            });
+    try (TenureClient client = cluster.connect(cluster.loadToken(principal))) {
+      assertNotAuthorized(() -> client.claimNext("shop/{d}/queue/", options, policy));
+      client.retryLater(client.claimNext("shop/{d}/queue/", options).orElseThrow(), Duration.ZERO);
+    }
+    assertNotAuthorized(
+        () -> shop.claimNext("shop/{d}/queue/", options, new DeadLetterPolicy(1, "bank/{d}/")));
+    assertNotAuthorized(
+        () -> shop.transaction().delay("bank/{t}/balance", Duration.ofHours(1)).commit());
+    assertThat(shop.claimNext("shop/{d}/queue/", options, policy)).isEmpty();
+    assertThat(shop.scan("shop/{d}/").stream().map(KeyValue::key))
+        .containsExactly("shop/{d}/dead/1");
   }
 
   @Test

@@ -59,6 +59,11 @@ public final class Backups {
     return ((BufferedFeedReader) reader).takeProgress();
   }
 
+  /** Makes the later feed readers of {@code client} also get the attempts and delays of jobs. */
+  public static void includeJobRows(TenureClient client) {
+    Clients.getEngine(client).includeJobRows();
+  }
+
   /** Returns the highest index that {@code cursor} has passed in any partition. */
   public static long getHighestIndex(FeedCursor cursor) {
     return PositionCursor.of(cursor).getHighestIndex();
@@ -119,10 +124,20 @@ public final class Backups {
   /** Only the client of a restore may call this. */
   public static CompletableFuture<?> putRestoredKey(
       TenureClient client, String key, byte[] value, long ttlMillis, long origin) {
+    return restoreKey(
+        client, key, new Mutation.Put(Operations.encodeKey(key), value, ttlMillis, origin));
+  }
+
+  /** Like {@link #putRestoredKey}. The key may be an internal one. */
+  public static CompletableFuture<?> deleteRestoredKey(TenureClient client, String key) {
+    return restoreKey(client, key, new Mutation.Delete(Operations.encodeKey(key)));
+  }
+
+  private static CompletableFuture<?> restoreKey(
+      TenureClient client, String key, Mutation mutation) {
     ClientEngine engine = Clients.getEngine(client);
     int partition = client.getPartition(key);
-    Mutation.Put put = new Mutation.Put(Operations.encodeKey(key), value, ttlMillis, origin);
-    return CompletableFuture.completedFuture(put)
+    return CompletableFuture.completedFuture(mutation)
         .thenComposeAsync(operation -> engine.call(partition, operation), engine.getLoop())
         .thenApply(result -> Errors.requireResult(result, Result.Written.class));
   }

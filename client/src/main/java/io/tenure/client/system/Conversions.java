@@ -81,6 +81,13 @@ public final class Conversions {
     return LockMode.ofPermits(permits, weight == null ? 1 : weight);
   }
 
+  /**
+   * Returns a transaction with the conditions and mutations of {@code write}, and {@code mutation}.
+   */
+  public static Operation addMutation(Operation write, Mutation mutation) {
+    return Operations.addMutation(write, mutation);
+  }
+
   public static LockInfo toLockInfo(LockStatus lock) {
     return Results.toLockInfo(lock);
   }

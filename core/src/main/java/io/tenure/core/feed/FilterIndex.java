@@ -148,7 +148,9 @@ final class FilterIndex<T> {
       }
       for (Entry<T> entry : entries) {
         if (entry.filter.includesKind(effect.getKind())
-            && (entry.filter.exact() ? length == keyLength : !internal)) {
+            && (entry.filter.exact()
+                ? length == keyLength
+                : !internal || (entry.filter.includesJobRows() && effect.isJobRow()))) {
           listener.onMatch(entry.value, ordinal, effect);
           if (entry.lastLookup != lookupCount) {
             entry.lastLookup = lookupCount;

@@ -118,6 +118,7 @@ final class TrafficSampler {
       case Operation.CancelWait cancel -> countName(Kind.LOCK, cancel.name(), weight);
       case Operation.CheckToken check -> countName(Kind.LOCK, check.name(), weight);
       case Operation.ShowLock show -> countName(Kind.LOCK, show.name(), weight);
+      case Mutation.Delay delay -> countName(Kind.KEY, delay.key(), weight);
       case Operation.Scan scan -> countName(Kind.PREFIX, scan.prefix(), weight);
       case Operation.ListLocks list -> countName(Kind.PREFIX, list.prefix(), weight);
       case Operation.ClaimNext claim -> countName(Kind.PREFIX, claim.prefix(), weight);

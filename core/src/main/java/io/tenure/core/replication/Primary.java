@@ -195,6 +195,11 @@ public final class Primary implements PrimaryLog {
   }
 
   @Override
+  public boolean hasLevel3() {
+    return replica.hasLevel3();
+  }
+
+  @Override
   public int getPartitionCount() {
     return replica.getPartitionCount();
   }

@@ -320,6 +320,10 @@ public final class Replica implements ReplicaLog.Listener {
     return node.settings().recordAges && !log.getAges().isStarted() && map.getMode().hasLevel3();
   }
 
+  boolean hasLevel3() {
+    return map.getMode().hasLevel3();
+  }
+
   int getPartitionCount() {
     return map.getPartitionCount();
   }

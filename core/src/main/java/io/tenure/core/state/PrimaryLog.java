@@ -18,6 +18,9 @@ public interface PrimaryLog {
 
   int getPartitionCount();
 
+  /** Returns whether the formats of feature level 3 may be written. */
+  boolean hasLevel3();
+
   /**
    * Returns the base index (R7). A record up to it may conflict with an acknowledged record of a
    * lost history, and every record of this primary is above it.

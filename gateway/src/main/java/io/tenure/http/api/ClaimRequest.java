@@ -7,6 +7,7 @@ import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
+import io.tenure.http.server.Parameters;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.IdempotencyKey;
@@ -18,6 +19,7 @@ import io.tenure.server.process.BootClock;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One claim on behalf of an HTTP caller. All polls of its wait share the request's idempotency key,
@@ -37,6 +39,15 @@ final class ClaimRequest {
     this.exchange = exchange;
     this.client = client;
     this.claim = claim;
+  }
+
+  /** The two fields require each other. */
+  static Operation.ClaimNext.@Nullable DeadLetter findDeadLetter(Parameters body) {
+    return body.hasField("max_attempts") || body.hasField("dead_letter")
+        ? new Operation.ClaimNext.DeadLetter(
+            (int) body.getLong("max_attempts", 1, Integer.MAX_VALUE),
+            Conversions.encodeText("dead_letter", body.getText("dead_letter")))
+        : null;
   }
 
   /** Blocks until a key is claimed, and returns the response. */
@@ -95,14 +106,15 @@ final class ClaimRequest {
 
   /** Charges the value at the arrival of {@code result}, or drops it if there is no room. */
   private Result reserveValue(Result result) {
-    if (!(result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant))
+    if (!(result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant, long attempt))
         || exchange.tryReserveValue(
             row.value().length
                 + Json.countEscapeBytes(ResultJson.putValue(Json.createObject(), row.value())))) {
       return result;
     }
     valueDropped = true;
-    return new Result.Claimed(new ScanRow(row.key(), new byte[0], row.version(), 0, 0), grant);
+    return new Result.Claimed(
+        new ScanRow(row.key(), new byte[0], row.version(), 0, 0), grant, attempt);
   }
 
   private ObjectNode createResponse(Result.Claimed claimed, long elapsedMillis) {
@@ -136,6 +148,9 @@ final class ClaimRequest {
     ObjectNode json =
         ResultJson.createGrant(name, grant.token(), grant.leaseId())
             .put("valid_for_ms", Limits.discountSlew(elapsedMillis + grant.remainingMillis()));
+    if (claimed.attempt() > 0) {
+      json.put("attempt", claimed.attempt());
+    }
     return ResultJson.putEntry(json, name, row.value(), row.version(), row.remainingTtlMillis());
   }
 }

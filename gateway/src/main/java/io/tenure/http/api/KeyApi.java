@@ -46,7 +46,8 @@ public final class KeyApi {
             "lock",
             "token",
             "ttl_ms",
-            "lease"),
+            "lease",
+            "delay_ms"),
         Route.create("DELETE", "/v1/keys/{key}", this::deleteKey, "if_version", "lock", "token"),
         Route.create("POST", "/v1/counters/{key}", this::incrementKey),
         Route.create("POST", "/v1/transactions", this::commitTransaction));
@@ -101,10 +102,19 @@ public final class KeyApi {
             ? List.of(
                 new Condition.VersionEquals(key, query.getLong("if_version", 0, Long.MAX_VALUE)))
             : List.of();
+    Operation write = Conversions.createKeyWrite(mutation, conditions, findFence(query));
     return clients.runOperation(
         exchange,
-        Conversions.createKeyWrite(mutation, conditions, findFence(query)),
+        hasDelay(query) ? Conversions.addMutation(write, createDelay(key, query)) : write,
         Result.Written.class);
+  }
+
+  private static boolean hasDelay(Parameters putFields) {
+    return putFields.getLong("delay_ms", 0, Limits.MAX_KEY_TTL_MILLIS, 0) > 0;
+  }
+
+  private static Mutation createDelay(byte[] key, Parameters fields) {
+    return new Mutation.Delay(key, fields.getLong("delay_ms", 0, Limits.MAX_KEY_TTL_MILLIS));
   }
 
   private void incrementKey(Exchange exchange) {
@@ -146,7 +156,14 @@ public final class KeyApi {
             body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
             body.getObjects("operations").stream()
                 .filter(fields -> !fields.hasField("get"))
-                .map(fields -> parseMutation(fields, secret, newSecret.value()))
+                .<Mutation>mapMulti(
+                    (fields, mutations) -> {
+                      Mutation mutation = parseMutation(fields, secret, newSecret.value());
+                      mutations.accept(mutation);
+                      if (mutation instanceof Mutation.Put put && hasDelay(fields)) {
+                        mutations.accept(createDelay(put.key(), fields));
+                      }
+                    })
                 .toList(),
             body.getObjects("operations").stream()
                 .filter(fields -> fields.hasField("get"))
@@ -217,7 +234,7 @@ public final class KeyApi {
   private static Mutation parseMutation(
       Parameters fields, ReleaseSecret secret, ReleaseSecret newSecret) {
     if (fields.hasField("put")) {
-      fields.checkNames("put", getValueField(fields), "ttl_ms", "lease");
+      fields.checkNames("put", getValueField(fields), "ttl_ms", "lease", "delay_ms");
       return createPut(fields.getText("put"), parseValue(fields), fields);
     }
     if (fields.hasField("delete")) {
@@ -227,6 +244,11 @@ public final class KeyApi {
     if (fields.hasField("increment")) {
       return createIncrement(
           fields.checkNames("increment", "delta", "min", "max").getText("increment"), fields);
+    }
+    if (fields.hasField("delay")) {
+      return createDelay(
+          Conversions.encodeWrittenKey(fields.checkNames("delay", "delay_ms").getText("delay")),
+          fields);
     }
     if (fields.hasField("acquire")) {
       fields.checkNames("acquire", "ttl_ms", "lease", "holder", "shared", "permits", "weight");
@@ -243,7 +265,7 @@ public final class KeyApi {
           secret);
     }
     throw new IllegalArgumentException(
-        "each element of operations needs the field get, put, delete, increment, acquire or"
+        "each element of operations needs the field get, put, delete, increment, delay, acquire or"
             + " release");
   }
 

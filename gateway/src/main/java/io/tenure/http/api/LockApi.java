@@ -69,7 +69,8 @@ public final class LockApi {
   }
 
   private void claimNext(Exchange exchange) {
-    Parameters body = exchange.parseBody("prefix", "ttl_ms", "wait_ms", "holder");
+    Parameters body =
+        exchange.parseBody("prefix", "ttl_ms", "wait_ms", "holder", "max_attempts", "dead_letter");
     HoldSecret secret = HoldSecret.createForLease(exchange);
     Operation.ClaimNext claim =
         new Operation.ClaimNext(
@@ -77,7 +78,8 @@ public final class LockApi {
             LeaseApi.getPeriodMillis(body),
             body.getText("holder", ""),
             body.getLong("wait_ms", 0, MAX_WAIT_MILLIS, 0),
-            secret.value());
+            secret.value(),
+            ClaimRequest.findDeadLetter(body));
     if (claim.isLongPoll()) {
       exchange.beginLongRequest();
     }

@@ -39,7 +39,8 @@ class ArrivedResultsTest {
             fetchStatusLine(
                 new Result.Claimed(
                     new ScanRow(KEY, new byte[1 << 20], 1, 0, 0),
-                    new Result.LockGranted(1, LEASE_ID, 10_000)),
+                    new Result.LockGranted(1, LEASE_ID, 10_000),
+                    1),
                 (clients, exchange) ->
                     new ClaimRequest(exchange, clients.getOperationClient(exchange), claim)
                         .claimNext()))

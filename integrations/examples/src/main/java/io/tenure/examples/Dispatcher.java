@@ -1,12 +1,12 @@
 package io.tenure.examples;
 
 import io.tenure.client.ClaimedKey;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
 import io.tenure.client.LockSet;
 import io.tenure.client.TenureClient;
-import io.tenure.client.TenureException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +22,7 @@ public final class Dispatcher {
   static final String DONE_PREFIX = "{orders}/done/";
   static final String FURNACE = "furnace";
   static final int FURNACE_SLOT_COUNT = 3;
+  static final DeadLetterPolicy DEAD_LETTER = new DeadLetterPolicy(3, "{orders}/dead/");
 
   private static final LockOptions CLAIM =
       LockOptions.ttl(Duration.ofSeconds(10)).waitUpTo(Duration.ofMillis(500));
@@ -51,13 +52,13 @@ public final class Dispatcher {
   }
 
   public void drainQueue() {
-    for (Optional<ClaimedKey> claim = client.claimNext(QUEUE_PREFIX, CLAIM);
+    for (Optional<ClaimedKey> claim = client.claimNext(QUEUE_PREFIX, CLAIM, DEAD_LETTER);
         claim.isPresent();
-        claim = client.claimNext(QUEUE_PREFIX, CLAIM)) {
+        claim = client.claimNext(QUEUE_PREFIX, CLAIM, DEAD_LETTER)) {
       try (ClaimedKey job = claim.get()) {
         runJob(job);
-      } catch (TenureException failure) {
-        // An unfinished job stays in the queue, and is claimed again.
+      } catch (RuntimeException failure) {
+        // An unfinished job is claimed again, until it moves to the dead-letter prefix.
         System.err.println(failure);
       }
     }

@@ -3,6 +3,7 @@ package io.tenure.examples;
 import io.tenure.client.ClaimedKey;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.KeyValue;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
@@ -18,6 +19,7 @@ import java.util.Locale;
 public final class QueueWorker {
   private static final LockOptions LOCK_OPTIONS =
       LockOptions.ttl(Duration.ofSeconds(5)).waitUpTo(Duration.ofSeconds(30));
+  private static final DeadLetterPolicy DEAD_LETTER = new DeadLetterPolicy(10, "{jobs}/dead/");
 
   private QueueWorker() {}
 
@@ -36,12 +38,14 @@ public final class QueueWorker {
         TenureClient.connect(ClientOptions.endpoints(arguments[0]).credentials(credentials))) {
       while (true) {
         try {
-          client.claimNext("{jobs}/queue/", LOCK_OPTIONS).ifPresent(job -> finishJob(client, job));
+          client
+              .claimNext("{jobs}/queue/", LOCK_OPTIONS, DEAD_LETTER)
+              .ifPresent(job -> finishJob(client, job));
         } catch (TenureException failure) {
           if (failure.getCode() == TenureException.Code.NOT_AUTHORIZED) {
             throw failure;
           }
-          // An unfinished job stays in the queue, and is claimed again.
+          // An unfinished job is claimed again, until it moves to {jobs}/dead/.
           System.err.println(failure);
         }
       }

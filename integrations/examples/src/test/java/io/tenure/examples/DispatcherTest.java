@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -35,6 +36,11 @@ final class DispatcherTest {
   @AutoClose("shutdownNow")
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
+  @BeforeEach
+  void deleteJobs() {
+    client.deletePrefix("{orders}/");
+  }
+
   @Test
   void sharesNoResourceAndOverfillsNoFurnace() throws Exception {
     IntStream.range(0, JOB_COUNT)
@@ -51,6 +57,22 @@ final class DispatcherTest {
     }
     assertThat(client.scan(Dispatcher.DONE_PREFIX).stream()).hasSize(JOB_COUNT);
     assertThat(client.listLocks("")).isEmpty();
+  }
+
+  @Test
+  void movesFailingJobAndRunsNext() {
+    client.put(Dispatcher.QUEUE_PREFIX + "a", "broken");
+    client.put(Dispatcher.QUEUE_PREFIX + "b", "r1");
+    new Dispatcher(
+            client,
+            (job, locks) -> {
+              if (job.valueAsString().equals("broken")) {
+                throw new IllegalStateException("the resource is broken");
+              }
+            })
+        .drainQueue();
+    assertThat(client.scan("{orders}/").stream().map(KeyValue::key))
+        .containsExactly(Dispatcher.DEAD_LETTER.prefix() + "a", Dispatcher.DONE_PREFIX + "b");
   }
 
   private void runJob(KeyValue job, LockSet locks) {

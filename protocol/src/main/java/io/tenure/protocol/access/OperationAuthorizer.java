@@ -35,7 +35,12 @@ public final class OperationAuthorizer {
     } else if (operation instanceof Mutation.Increment increment) {
       return checkReadableKey(Permission.WRITE, increment.key());
     } else if (operation instanceof Operation.ClaimNext claim) {
-      return checkReadableKey(Permission.LOCK, claim.prefix());
+      return checkClaim(claim);
+    } else if (operation instanceof Mutation.Delay delay) {
+      // Whoever may lock a job can keep claims from it anyway.
+      return principal.hasPermission(Permission.LOCK, delay.key())
+          ? null
+          : checkKey(Permission.WRITE, delay.key());
     } else if (operation instanceof Mutation.Acquire acquire) {
       return checkKey(Permission.LOCK, acquire.name());
     } else if (operation instanceof Mutation.Release release) {
@@ -83,6 +88,16 @@ public final class OperationAuthorizer {
       denial = findDenial(transaction.mutations().get(i));
     }
     return denial;
+  }
+
+  private @Nullable String checkClaim(Operation.ClaimNext claim) {
+    String denial = checkReadableKey(Permission.LOCK, claim.prefix());
+    Operation.ClaimNext.DeadLetter deadLetter = claim.deadLetter();
+    if (denial != null || deadLetter == null) {
+      return denial;
+    }
+    denial = checkKey(Permission.WRITE, claim.prefix());
+    return denial != null ? denial : checkKey(Permission.WRITE, deadLetter.prefix());
   }
 
   /** A feed reader loads its snapshot with listings. */

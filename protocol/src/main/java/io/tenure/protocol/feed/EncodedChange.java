@@ -120,7 +120,9 @@ public class EncodedChange {
       if (filter.includesKind(effect.getKind())
           && hasAnyPrefix(effect, prefixes)
           && (!filter.exact() || effect.getKeyLength() == prefixes[0].length)
-          && (filter.exact() || !effect.hasInternalKey())) {
+          && (filter.exact()
+              || !effect.hasInternalKey()
+              || (filter.includesJobRows() && effect.isJobRow()))) {
         writeEffect(writer, record, ordinal, effect);
         changeCount++;
       }

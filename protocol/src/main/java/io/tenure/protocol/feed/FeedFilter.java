@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Selects the changes that the node sends.
  *
  * @param prefix the start of the key or lock name; a change of a lease has an empty key
- * @param kindMask one bit per {@link EffectKind} ordinal
+ * @param kindMask one bit per {@link EffectKind} ordinal, and bit 30 for {@link #includesJobRows}
  * @param exact whether {@code prefix} is the whole key or lock name
  * @param alternatives none, or several prefixes instead of {@code prefix}, which is then empty.
  *     They are in byte order, and none starts with another
@@ -30,6 +30,7 @@ public record FeedFilter(String prefix, int kindMask, boolean exact, List<String
 
   public static final FeedFilter ALL = new FeedFilter("", toKindMask(List.of(EffectKind.values())));
 
+  private static final int JOB_ROWS_BIT = 1 << 30;
   private static final int LOCK_KIND_MASK =
       toKindMask(List.of(EffectKind.LOCK_GRANT, EffectKind.LOCK_RELEASE, EffectKind.LOCK_EXPIRE));
 
@@ -112,13 +113,25 @@ public record FeedFilter(String prefix, int kindMask, boolean exact, List<String
     return (kindMask & (1 << kind.ordinal())) != 0;
   }
 
+  /** Returns this filter with the keys of {@link io.tenure.protocol.JobRow}. */
+  public FeedFilter withJobRows() {
+    return new FeedFilter(prefix, kindMask | JOB_ROWS_BIT, exact, alternatives);
+  }
+
+  public boolean includesJobRows() {
+    return (kindMask & JOB_ROWS_BIT) != 0;
+  }
+
   public boolean hasOnlyLockKinds() {
     return (kindMask & ~LOCK_KIND_MASK) == 0;
   }
 
-  /** Returns whether every change that passes {@code other} passes this filter. */
+  /**
+   * Returns whether every change that passes {@code other} passes this filter. The rows of jobs do
+   * not count, so that a backup of release 0.2.0, which precedes all of them, can continue.
+   */
   public boolean includesFilter(FeedFilter other) {
-    return includesNames(other) && (other.kindMask & ~kindMask) == 0;
+    return includesNames(other) && (other.kindMask & ~(kindMask | JOB_ROWS_BIT)) == 0;
   }
 
   private boolean includesNames(FeedFilter other) {

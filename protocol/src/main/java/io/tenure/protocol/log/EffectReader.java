@@ -1,5 +1,6 @@
 package io.tenure.protocol.log;
 
+import io.tenure.protocol.JobRow;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LockShare;
 import io.tenure.runtime.ByteReader;
@@ -89,6 +90,10 @@ public final class EffectReader {
   /** Returns whether the key or lock name starts with {@link Keys#INTERNAL_PREFIX}. */
   public boolean hasInternalKey() {
     return Keys.isInternal(getArray(), keyOffset, keyLength);
+  }
+
+  public boolean isJobRow() {
+    return JobRow.isJobRow(getArray(), keyOffset, keyLength);
   }
 
   public int getKeyOffset() {

@@ -20,6 +20,7 @@ public sealed interface Mutation extends Operation {
       case Increment.BOUNDED_TYPE ->
           new Increment(
               reader.readBytes(), reader.readLong(), reader.readLong(), reader.readLong());
+      case Delay.TYPE -> new Delay(reader.readBytes(), reader.readVarLong());
       case Acquire.TYPE, Acquire.SHARED_TYPE ->
           new Acquire(
               reader.readBytes(),
@@ -102,6 +103,27 @@ public sealed interface Mutation extends Operation {
         writer.writeLong(minimum);
         writer.writeLong(maximum);
       }
+    }
+  }
+
+  /**
+   * Keeps claims from a job for {@code delayMillis}, or until its key is written again. 0 ends a
+   * delay. It takes effect after the transaction's write of the key, if any, and has no effect on
+   * an absent key. Gets {@link Result.Written}.
+   */
+  record Delay(byte[] key, long delayMillis) implements Mutation {
+    static final int TYPE = 27;
+
+    @Override
+    public String findLevel3Feature() {
+      return "the delay of a job";
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeBytes(key);
+      writer.writeVarLong(delayMillis);
     }
   }
 

@@ -97,13 +97,16 @@ public sealed interface Operation
               type == Transaction.TYPE
                   ? List.of()
                   : reader.readList(Limits.MAX_TRANSACTION_OPERATIONS, ByteReader::readBytes));
-      case ClaimNext.TYPE ->
+      case ClaimNext.TYPE, ClaimNext.DEAD_LETTER_TYPE ->
           new ClaimNext(
               reader.readBytes(),
               reader.readVarLong(),
               reader.readString(),
               reader.readVarLong(),
-              ReleaseSecret.decode(reader));
+              ReleaseSecret.decode(reader),
+              type == ClaimNext.TYPE
+                  ? null
+                  : new ClaimNext.DeadLetter(reader.readVarInt(), reader.readBytes()));
       case GrantLease.TYPE -> new GrantLease(reader.readVarLong(), ReleaseSecret.decode(reader));
       case RenewLease.TYPE -> new RenewLease(reader.readVarLong());
       case RevokeLease.TYPE ->
@@ -165,6 +168,7 @@ public sealed interface Operation
    *     names the next key. That can be its first
    * @param acceptsResumeKey whether a page may be empty and name a {@link
    *     Result.KeyPage#resumeKey}. Otherwise one call passes over all due keys before the next row
+   * @param includesJobRows whether the page has the keys of {@link io.tenure.protocol.JobRow}
    */
   record Scan(
       byte[] prefix,
@@ -175,9 +179,11 @@ public sealed interface Operation
       List<PartitionStart> otherPartitions,
       boolean skipsDueKeys,
       int maxValueBytes,
-      boolean acceptsResumeKey)
+      boolean acceptsResumeKey,
+      boolean includesJobRows)
       implements Operation {
     static final int TYPE = 5;
+    private static final int JOB_ROWS_TAG = 50;
 
     /** For the fields that an earlier release must refuse rather than skip. */
     static final int RANGE_TYPE = 18;
@@ -214,10 +220,25 @@ public sealed interface Operation
         boolean reverse,
         List<PartitionStart> otherPartitions,
         boolean skipsDueKeys) {
-      this(prefix, startAfter, limit, endBefore, reverse, otherPartitions, skipsDueKeys, 0, false);
+      this(
+          prefix,
+          startAfter,
+          limit,
+          endBefore,
+          reverse,
+          otherPartitions,
+          skipsDueKeys,
+          0,
+          false,
+          false);
     }
 
     public Scan withResumeKeyAccepted() {
+      return toSnapshotPage(includesJobRows);
+    }
+
+    /** Returns this scan as a feed's snapshot sends it, which accepts a resume key. */
+    public Scan toSnapshotPage(boolean withJobRows) {
       return new Scan(
           prefix,
           startAfter,
@@ -227,7 +248,8 @@ public sealed interface Operation
           otherPartitions,
           skipsDueKeys,
           maxValueBytes,
-          /* acceptsResumeKey= */ true);
+          /* acceptsResumeKey= */ true,
+          withJobRows);
     }
 
     public Scan withLimits(int newLimit, int newMaxValueBytes) {
@@ -240,7 +262,8 @@ public sealed interface Operation
           otherPartitions,
           skipsDueKeys,
           newMaxValueBytes,
-          acceptsResumeKey);
+          acceptsResumeKey,
+          includesJobRows);
     }
 
     public Scan withStarts(byte[] newStartAfter, List<PartitionStart> newOtherPartitions) {
@@ -253,7 +276,8 @@ public sealed interface Operation
           newOtherPartitions,
           skipsDueKeys,
           maxValueBytes,
-          acceptsResumeKey);
+          acceptsResumeKey,
+          includesJobRows);
     }
 
     @Override
@@ -282,6 +306,7 @@ public sealed interface Operation
       }
       if (acceptsResumeKey) {
         writer.writeBoolean(true);
+        Extensions.writeVarLong(writer, JOB_ROWS_TAG, includesJobRows ? 1 : 0);
       }
     }
 
@@ -300,7 +325,8 @@ public sealed interface Operation
                   source -> new PartitionStart(source.readVarInt(), source.readBytes())),
               reader.getRemaining() > 0 && reader.readBoolean(),
               reader.getRemaining() > 0 ? reader.readVarInt() : 0,
-              reader.getRemaining() > 0 && reader.readBoolean());
+              reader.getRemaining() > 0 && reader.readBoolean(),
+              Extensions.decode(reader).getVarLong(JOB_ROWS_TAG) != 0);
     }
   }
 
@@ -368,10 +394,32 @@ public sealed interface Operation
    * that all polls of a longer wait can share the key.
    */
   record ClaimNext(
-      byte[] prefix, long periodMillis, String holder, long waitMillis, ReleaseSecret secret)
+      byte[] prefix,
+      long periodMillis,
+      String holder,
+      long waitMillis,
+      ReleaseSecret secret,
+      @Nullable DeadLetter deadLetter)
       implements Operation {
     static final int TYPE = 16;
+    static final int DEAD_LETTER_TYPE = 26;
     private static final long MAX_POLL_MILLIS = 1_000;
+
+    /**
+     * A job with {@code maxAttempts} claims is not claimed. A record of its own moves it to {@code
+     * prefix}, whatever the claim's result is.
+     */
+    public record DeadLetter(int maxAttempts, byte[] prefix) {}
+
+    public ClaimNext(
+        byte[] prefix, long periodMillis, String holder, long waitMillis, ReleaseSecret secret) {
+      this(prefix, periodMillis, holder, waitMillis, secret, null);
+    }
+
+    @Override
+    public @Nullable String findLevel3Feature() {
+      return deadLetter == null ? null : "a dead-letter prefix";
+    }
 
     /**
      * Returns the next poll of a wait. The holder counts its lease from the poll's start (R13), so
@@ -379,7 +427,8 @@ public sealed interface Operation
      */
     public ClaimNext createPoll(long remainingWaitMillis) {
       long pollMillis = Math.min(remainingWaitMillis, Math.min(MAX_POLL_MILLIS, periodMillis / 5));
-      return new ClaimNext(prefix, periodMillis, holder, Math.max(0, pollMillis), secret);
+      return new ClaimNext(
+          prefix, periodMillis, holder, Math.max(0, pollMillis), secret, deadLetter);
     }
 
     public Mutation.Acquire createAcquire(byte[] key) {
@@ -389,12 +438,16 @@ public sealed interface Operation
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TYPE);
+      writer.writeByte(deadLetter == null ? TYPE : DEAD_LETTER_TYPE);
       writer.writeBytes(prefix);
       writer.writeVarLong(periodMillis);
       writer.writeString(holder);
       writer.writeVarLong(waitMillis);
       secret.encode(writer);
+      if (deadLetter != null) {
+        writer.writeVarInt(deadLetter.maxAttempts());
+        writer.writeBytes(deadLetter.prefix());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.protocol.request;
 
+import io.tenure.protocol.JobRow;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
@@ -60,6 +61,8 @@ public final class OperationValidator {
                 .formatted(
                     Keys.formatKey(increment.key()), increment.minimum(), increment.maximum()));
       }
+    } else if (operation instanceof Mutation.Delay delay) {
+      checkDelay(delay);
     } else if (operation instanceof Operation.ClaimNext claim) {
       checkClaim(claim);
     } else if (operation instanceof Operation.Transaction transaction) {
@@ -123,6 +126,34 @@ public final class OperationValidator {
     }
     checkAcquire(claim.createAcquire(claim.prefix()));
     Limits.checkRange("wait in ms", claim.waitMillis(), 0, Limits.MAX_CALL_TIMEOUT_MILLIS);
+    if (claim.deadLetter() != null) {
+      checkDeadLetter(claim.prefix(), claim.deadLetter());
+    }
+  }
+
+  private void checkDeadLetter(byte[] queuePrefix, Operation.ClaimNext.DeadLetter deadLetter) {
+    byte[] prefix = deadLetter.prefix();
+    Limits.checkRange("max attempts", deadLetter.maxAttempts(), 1, Integer.MAX_VALUE);
+    checkKeySize("dead-letter prefix", prefix);
+    if (!Slots.hasHashTag(prefix)
+        || Keys.isInternal(prefix)
+        || Slots.getSlot(prefix) != Slots.getSlot(queuePrefix)
+        || Keys.hasPrefix(prefix, 0, prefix.length, queuePrefix)
+        || Keys.hasPrefix(queuePrefix, 0, queuePrefix.length, prefix)) {
+      throw new IllegalArgumentException(
+          "dead-letter prefix %s must have the hash tag of prefix %s, and neither may start with the other, as with '{jobs}/dead/' and '{jobs}/queue/'"
+              .formatted(Keys.formatKey(prefix), Keys.formatKey(queuePrefix)));
+    }
+  }
+
+  private void checkDelay(Mutation.Delay delay) {
+    checkKey("key", delay.key());
+    Limits.checkRange("delay in ms", delay.delayMillis(), 0, Limits.MAX_KEY_TTL_MILLIS);
+    if (!Slots.hasHashTag(delay.key()) || Keys.isInternal(delay.key())) {
+      throw new IllegalArgumentException(
+          "key %s cannot be delayed; a job's key has a hash tag, as '{jobs}/queue/17' does"
+              .formatted(Keys.formatKey(delay.key())));
+    }
   }
 
   private void checkAcquire(Mutation.Acquire acquire) {
@@ -154,6 +185,7 @@ public final class OperationValidator {
     transaction.readKeys().forEach(key -> checkKey("key", key));
     Set<byte[]> keys = new TreeSet<>(Arrays::compare);
     Set<byte[]> lockNames = new TreeSet<>(Arrays::compare);
+    Set<byte[]> delayedKeys = new TreeSet<>(Arrays::compare);
     long periodMillis = 0;
     for (Mutation mutation : transaction.mutations()) {
       checkOperation(mutation);
@@ -163,6 +195,8 @@ public final class OperationValidator {
         checkUnique("key", delete.key(), keys);
       } else if (mutation instanceof Mutation.Increment increment) {
         checkUnique("key", increment.key(), keys);
+      } else if (mutation instanceof Mutation.Delay delay) {
+        checkUnique("the delay of key", delay.key(), delayedKeys);
       } else if (mutation instanceof Mutation.Release release) {
         checkUnique("lock", release.name(), lockNames);
       } else if (mutation instanceof Mutation.Acquire acquire) {
@@ -219,7 +253,7 @@ public final class OperationValidator {
 
   private void checkPage(byte[] prefix, byte[] startAfter, int limit) {
     Limits.checkRange("prefix size in bytes", prefix.length, 0, Limits.MAX_KEY_BYTES);
-    Limits.checkRange("startAfter size in bytes", startAfter.length, 0, Limits.MAX_KEY_BYTES);
+    Limits.checkRange("startAfter size in bytes", startAfter.length, 0, getMaxKeyBytes(startAfter));
     Limits.checkRange("limit", limit, 1, Integer.MAX_VALUE);
     if (Slots.hasHashTag(prefix)) {
       partition = Slots.getPartition(prefix, partitionCount);
@@ -234,9 +268,14 @@ public final class OperationValidator {
   private void checkKeySize(String parameter, byte[] key) {
     if (key.length == 0
         || key.length > Limits.MAX_KEY_BYTES) { // Avoids the concatenation for a valid key.
-      Limits.checkRange(parameter + " size in bytes", key.length, 1, Limits.MAX_KEY_BYTES);
+      Limits.checkRange(parameter + " size in bytes", key.length, 1, getMaxKeyBytes(key));
     }
     byteCount += key.length;
+  }
+
+  /** A backup and a restore name the rows of jobs. */
+  private static int getMaxKeyBytes(byte[] key) {
+    return Limits.MAX_KEY_BYTES + (JobRow.isJobRow(key) ? JobRow.PREFIX_BYTES : 0);
   }
 
   private void checkKey(String parameter, byte[] key) {

@@ -50,7 +50,8 @@ public sealed interface Result {
       case Claimed.TYPE ->
           new Claimed(
               ScanRow.decode(reader.readStructure()),
-              new LockGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
+              new LockGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()),
+              Extensions.decode(reader).getVarLong(Claimed.ATTEMPT_TAG));
       case Conflict.TYPE ->
           new Conflict(
               ErrorCode.decode(reader),
@@ -313,9 +314,14 @@ public sealed interface Result {
     }
   }
 
-  /** A key with the grant of the lock of the same name. Only the grant is stored for retries. */
-  record Claimed(ScanRow row, LockGranted grant) implements Result {
+  /**
+   * A key with the grant of the lock of the same name. Only the grant is stored for retries.
+   *
+   * @param attempt the claims of the key's present version, with this one; 0 below feature level 3
+   */
+  record Claimed(ScanRow row, LockGranted grant, long attempt) implements Result {
     static final int TYPE = 13;
+    private static final int ATTEMPT_TAG = 50;
 
     @Override
     public void encode(ByteWriter writer) {
@@ -324,6 +330,7 @@ public sealed interface Result {
       writer.writeVarLong(grant.token());
       writer.writeVarLong(grant.leaseId());
       writer.writeVarLong(grant.remainingMillis());
+      Extensions.writeVarLong(writer, ATTEMPT_TAG, attempt);
     }
   }
 

@@ -40,7 +40,8 @@ final class HistoryCodec {
     CLOCK_LAG,
     VALUE_CONDITION,
     INCREMENT,
-    GRANT_HELD
+    GRANT_HELD,
+    JOB_CLAIM
   }
 
   private HistoryCodec() {}
@@ -147,6 +148,15 @@ final class HistoryCodec {
         out.writeLong(increment.min());
         out.writeLong(increment.max());
         out.writeLong(increment.value());
+      }
+      case HistoryEvent.JobClaim claim -> {
+        out.writeEnum(Tag.JOB_CLAIM);
+        out.writeVarInt(claim.clientId());
+        out.writeString(claim.key());
+        out.writeVarLong(claim.version());
+        out.writeVarLong(claim.token());
+        out.writeVarLong(claim.attempt());
+        out.writeVarInt(claim.maxAttempts());
       }
       case FeedCaughtUp caughtUp -> {
         out.writeEnum(Tag.FEED_CAUGHT_UP);
@@ -275,6 +285,14 @@ final class HistoryCodec {
       case INCREMENT ->
           new HistoryEvent.Increment(
               in.readVarInt(), in.readString(), in.readLong(), in.readLong(), in.readLong());
+      case JOB_CLAIM ->
+          new HistoryEvent.JobClaim(
+              in.readVarInt(),
+              in.readString(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarInt());
       case FEED_CAUGHT_UP -> new FeedCaughtUp(in.readVarInt(), in.readLong());
       case FEED_DIGEST ->
           new FeedDigest(

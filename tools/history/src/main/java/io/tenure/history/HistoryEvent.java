@@ -134,6 +134,10 @@ public sealed interface HistoryEvent {
   record Increment(int clientId, String key, long min, long max, long value)
       implements HistoryEvent {}
 
+  /** A claim that allowed {@code maxAttempts}, or any number if that is 0, got a job. */
+  record JobClaim(int clientId, String key, long version, long token, long attempt, int maxAttempts)
+      implements HistoryEvent {}
+
   /** The client library reported the loss of a hold. */
   record LockLost(int clientId, String lock, long token, long timeNanos) implements HistoryEvent {}
 

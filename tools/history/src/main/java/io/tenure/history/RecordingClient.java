@@ -2,6 +2,8 @@ package io.tenure.history;
 
 import static io.tenure.history.HistoryEvent.ABSENT;
 
+import io.tenure.client.ClaimedKey;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
 import io.tenure.client.KeyValue;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous client calls that a history can describe. Each behaves as in {@link
@@ -156,6 +159,27 @@ public final class RecordingClient {
                 lease == null ? 0 : clock.convertClientNanos(lease.deadlineNanos()),
                 lease == null ? 0 : lease.id()),
         lease -> new RecordingLease(this, lease));
+  }
+
+  /** Records only the job's attempt, so the recorder's filter must exclude {@code prefix}. */
+  public CompletableFuture<Optional<ClaimedKey>> claimNextAsync(
+      String prefix, LockOptions options, @Nullable DeadLetterPolicy deadLetter) {
+    return recorder.recordCall(
+        deadLetter == null
+            ? client.claimNextAsync(prefix, options)
+            : client.claimNextAsync(prefix, options, deadLetter),
+        (_, result) -> {
+          ClaimedKey job = result == null ? null : result.orElse(null);
+          return job == null
+              ? null
+              : new HistoryEvent.JobClaim(
+                  clientId,
+                  job.entry().key(),
+                  job.entry().version(),
+                  job.lock().fencingToken(),
+                  job.attempt(),
+                  deadLetter == null ? 0 : deadLetter.maxAttempts());
+        });
   }
 
   /** Call this before closing the client, which releases each hold after reporting its loss. */

@@ -13,6 +13,7 @@ import io.tenure.client.Transaction;
 import io.tenure.client.TransactionResult;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -215,6 +216,12 @@ final class RecordingTransaction implements Transaction {
     }
     transaction.increment(key, delta, bounds);
     boundsByKey.put(key, bounds);
+    return this;
+  }
+
+  @Override
+  public Transaction delay(String key, Duration delay) {
+    transaction.delay(key, delay);
     return this;
   }
 

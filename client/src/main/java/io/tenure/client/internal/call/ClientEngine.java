@@ -69,6 +69,7 @@ public final class ClientEngine {
   private boolean stopped;
 
   private volatile boolean slowStart;
+  private volatile boolean jobRowsIncluded;
 
   public ClientEngine(ClientRuntime runtime, ClientOptions options) {
     this(runtime, options, null);
@@ -300,6 +301,15 @@ public final class ClientEngine {
       }
       getDispatcher().startCall(call);
     }
+  }
+
+  /** See {@link io.tenure.client.system.Backups#includeJobRows}. */
+  public void includeJobRows() {
+    jobRowsIncluded = true;
+  }
+
+  public boolean includesJobRows() {
+    return jobRowsIncluded;
   }
 
   /** See {@link io.tenure.client.system.Backups#enableSlowStart}. */

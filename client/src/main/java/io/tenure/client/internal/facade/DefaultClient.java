@@ -7,6 +7,7 @@ import static io.tenure.client.internal.support.Futures.await;
 import io.tenure.client.Bounds;
 import io.tenure.client.ClaimedKey;
 import io.tenure.client.ClientStatistics;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.DeleteResult;
 import io.tenure.client.FeedCursor;
@@ -67,6 +68,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Offers each call of the engine in a blocking and an asynchronous form. */
 final class DefaultClient implements TenureClient {
@@ -225,14 +227,31 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public Optional<ClaimedKey> claimNext(String prefix, LockOptions options) {
-    return await(submitClaim(prefix, options));
+    return await(submitClaim(prefix, options, null));
+  }
+
+  @Override
+  public Optional<ClaimedKey> claimNext(
+      String prefix, LockOptions options, DeadLetterPolicy deadLetter) {
+    return await(submitClaim(prefix, options, deadLetter));
   }
 
   @Override
   public CompletableFuture<Optional<ClaimedKey>> claimNextAsync(
       String prefix, LockOptions options) {
+    return publishClaim(submitClaim(prefix, options, null));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ClaimedKey>> claimNextAsync(
+      String prefix, LockOptions options, DeadLetterPolicy deadLetter) {
+    return publishClaim(submitClaim(prefix, options, deadLetter));
+  }
+
+  private CompletableFuture<Optional<ClaimedKey>> publishClaim(
+      CompletableFuture<Optional<ClaimedKey>> claimed) {
     return engine.publish(
-        submitClaim(prefix, options),
+        claimed,
         claim ->
             claim
                 .map(ClaimedKey::lock)
@@ -474,8 +493,9 @@ final class DefaultClient implements TenureClient {
         read, result -> Results.toTransactionResult(read, result, null).values(), caller);
   }
 
-  private CompletableFuture<Optional<ClaimedKey>> submitClaim(String prefix, LockOptions options) {
-    KeyClaim claim = new KeyClaim(engine, partitionCount, heldLocks, prefix, options);
+  private CompletableFuture<Optional<ClaimedKey>> submitClaim(
+      String prefix, LockOptions options, @Nullable DeadLetterPolicy deadLetter) {
+    KeyClaim claim = new KeyClaim(engine, partitionCount, heldLocks, prefix, options, deadLetter);
     return invoker.submitTask(0, claim.getFuture(), claim::start);
   }
 

@@ -89,7 +89,10 @@ public final class FeedEngine implements FollowerHost {
    */
   public static CompletableFuture<FeedReader> openReader(ClientEngine client, FeedOptions options) {
     PositionCursor saved = options.getCursor().map(PositionCursor::of).orElse(null);
-    FeedFilter filter = Filters.toFilter(options);
+    FeedFilter filter =
+        client.includesJobRows()
+            ? Filters.toFilter(options).withJobRows()
+            : Filters.toFilter(options);
     if (saved != null && !saved.getFilter().includesFilter(filter)) {
       return refuseWiderFilter(client, saved, filter);
     }

@@ -125,7 +125,7 @@ final class SnapshotLoader {
               ? createKeyScan(prefix)
               : new Operation.Scan(
                       prefix, bound.locksComplete() ? bound.lastName() : new byte[0], rowLimit)
-                  .withResumeKeyAccepted();
+                  .toSnapshotPage(filter.includesJobRows());
     } else {
       scan =
           filter.exact()

@@ -1,5 +1,6 @@
 package io.tenure.client.internal.feed;
 
+import io.tenure.protocol.JobRow;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LockShare;
 import io.tenure.protocol.feed.EncodedChange;
@@ -89,7 +90,10 @@ record SnapshotPage(
     ByteWriter writer = new ByteWriter();
     int rowCount = 0;
     for (Row row : rows) {
-      if (filter.includesKind(row.kind) && (filter.exact() || !Keys.isInternal(row.key))) {
+      if (filter.includesKind(row.kind)
+          && (filter.exact()
+              || !Keys.isInternal(row.key)
+              || (filter.includesJobRows() && JobRow.isJobRow(row.key)))) {
         long token = row.kind == EffectKind.LOCK_GRANT ? row.index : 0;
         EncodedChange.writeHeader(
             writer, row.index, 0, row.kind, row.leaseId, token, row.ttlMillis, row.share);

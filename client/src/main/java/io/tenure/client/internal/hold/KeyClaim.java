@@ -1,6 +1,7 @@
 package io.tenure.client.internal.hold;
 
 import io.tenure.client.ClaimedKey;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.Fence;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lease;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One claim: its series of polls, and the release of a grant that nobody waits for (R13). Runs on
@@ -34,6 +36,7 @@ public final class KeyClaim {
   private final Map<Fence, LockHold> heldLocks;
   private final byte[] prefix;
   private final LockOptions options;
+  private final Operation.ClaimNext.@Nullable DeadLetter deadLetter;
   private final int partition;
   private final CompletableFuture<Optional<ClaimedKey>> future = new CompletableFuture<>();
   private long startNanos;
@@ -44,7 +47,8 @@ public final class KeyClaim {
       int partitionCount,
       Map<Fence, LockHold> heldLocks,
       String prefix,
-      LockOptions options) {
+      LockOptions options,
+      @Nullable DeadLetterPolicy deadLetter) {
     Lease lease = options.getLease();
     if (lease != null) {
       throw new IllegalArgumentException(
@@ -59,6 +63,12 @@ public final class KeyClaim {
     this.heldLocks = heldLocks;
     this.prefix = Operations.encodeText("prefix", prefix);
     this.options = options;
+    this.deadLetter =
+        deadLetter == null
+            ? null
+            : new Operation.ClaimNext.DeadLetter(
+                deadLetter.maxAttempts(),
+                Operations.encodeText("dead-letter prefix", deadLetter.prefix()));
     this.partition =
         OperationValidator.validateOperation(createOperation(ReleaseSecret.NONE), partitionCount);
   }
@@ -81,7 +91,12 @@ public final class KeyClaim {
 
   private Operation.ClaimNext createOperation(ReleaseSecret secret) {
     return new Operation.ClaimNext(
-        prefix, options.getLeaseOptions().getTtl().toMillis(), options.getHolder(), 0, secret);
+        prefix,
+        options.getLeaseOptions().getTtl().toMillis(),
+        options.getHolder(),
+        0,
+        secret,
+        deadLetter);
   }
 
   private long getRemainingWaitMillis() {
@@ -156,6 +171,8 @@ public final class KeyClaim {
   private void deliverClaim(LeaseRenewer renewer, Result.Claimed claimed) {
     KeyValue entry = Results.toEntry(claimed.row());
     new LockHold(engine, renewer, new Fence(entry.key(), claimed.grant().token()), null, heldLocks)
-        .deliverHold(options, lock -> future.complete(Optional.of(new ClaimedKey(entry, lock))));
+        .deliverHold(
+            options,
+            lock -> future.complete(Optional.of(new ClaimedKey(entry, lock, claimed.attempt()))));
   }
 }

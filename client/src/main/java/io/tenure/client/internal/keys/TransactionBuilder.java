@@ -17,6 +17,7 @@ import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,9 @@ public final class TransactionBuilder implements Transaction {
     conditions.addAll(
         Operations.createConditions(
             put.key(), options.getExpectedVersion(), options.isAbsenceRequired()));
+    if (!options.getDelay().isZero()) {
+      delay(key, options.getDelay());
+    }
     return addMutation(put, put.key().length + value.length);
   }
 
@@ -102,6 +106,12 @@ public final class TransactionBuilder implements Transaction {
     byte[] keyBytes = Operations.encodeWrittenKey(key);
     return addMutation(
         new Mutation.Increment(keyBytes, delta, bounds.min(), bounds.max()), keyBytes.length);
+  }
+
+  @Override
+  public Transaction delay(String key, Duration delay) {
+    Mutation.Delay mutation = Operations.createDelay(key, delay);
+    return addMutation(mutation, mutation.key().length);
   }
 
   @Override

@@ -23,7 +23,6 @@ import io.tenure.protocol.request.Result;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses how each put, delete, transaction and release by token is run. Thread-safe. */
 public final class Writes {
@@ -46,13 +45,11 @@ public final class Writes {
     List<Condition> conditions =
         Operations.createConditions(
             put.key(), options.getExpectedVersion(), options.isAbsenceRequired());
-    return submitKeyWrite(
-        put,
-        conditions,
-        put.key().length + value.length,
-        options.getFence(),
-        Results::toVersion,
-        caller);
+    Operation write = Operations.createKeyWrite(put, conditions, options.getFence());
+    if (!options.getDelay().isZero()) {
+      write = Operations.addMutation(write, Operations.createDelay(key, options.getDelay()));
+    }
+    return invoker.submitCall(write, put.key().length + value.length, Results::toVersion, caller);
   }
 
   public CompletableFuture<DeleteResult> submitDelete(
@@ -60,11 +57,9 @@ public final class Writes {
     byte[] keyBytes = Operations.encodeWrittenKey(key);
     List<Condition> conditions =
         Operations.createConditions(keyBytes, options.getExpectedVersion(), false);
-    return submitKeyWrite(
-        new Mutation.Delete(keyBytes),
-        conditions,
+    return invoker.submitCall(
+        Operations.createKeyWrite(new Mutation.Delete(keyBytes), conditions, options.getFence()),
         keyBytes.length,
-        options.getFence(),
         Results::toDeleteResult,
         caller);
   }
@@ -116,16 +111,5 @@ public final class Writes {
                     Call.Priority.URGENT,
                     result -> Futures.completeWithResult(future, result, Results::toVoid)));
     return future;
-  }
-
-  private <T> CompletableFuture<T> submitKeyWrite(
-      Mutation mutation,
-      List<Condition> conditions,
-      int byteCount,
-      @Nullable Fence fence,
-      Function<Result, T> decoder,
-      Invoker.Caller caller) {
-    return invoker.submitCall(
-        Operations.createKeyWrite(mutation, conditions, fence), byteCount, decoder, caller);
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.LockShare;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the arguments of the public API to operations. */
@@ -71,6 +73,29 @@ public final class Operations {
         value.clone(),
         ttl == null ? 0 : ttl.toMillis(),
         options.getLeaseId());
+  }
+
+  /** Rounds {@code delay} up, so that a job is never claimed early. */
+  public static Mutation.Delay createDelay(String key, Duration delay) {
+    long delayMillis =
+        delay.isNegative()
+            ? Math.min(-1, TimeUnit.MILLISECONDS.convert(delay))
+            : TimeUnit.MILLISECONDS.convert(delay);
+    Limits.checkRange("delay in ms", delayMillis, 0, Limits.MAX_KEY_TTL_MILLIS);
+    return new Mutation.Delay(encodeWrittenKey(key), delay.plusNanos(999_999).toMillis());
+  }
+
+  /**
+   * Returns a transaction with the conditions and mutations of {@code write}, and {@code mutation}.
+   */
+  public static Operation addMutation(Operation write, Mutation mutation) {
+    Operation.Transaction transaction =
+        write instanceof Operation.Transaction existing
+            ? existing
+            : new Operation.Transaction(List.of(), List.of((Mutation) write));
+    List<Mutation> mutations = new ArrayList<>(transaction.mutations());
+    mutations.add(mutation);
+    return transaction.withMutations(mutations);
   }
 
   public static List<Condition> createConditions(

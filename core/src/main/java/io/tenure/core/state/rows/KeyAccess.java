@@ -21,11 +21,6 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames, int valueCount
     this(readKeys, otherNames, readsValues ? readKeys.size() : 0);
   }
 
-  /** Returns the access of a task that returns the value of {@code key}. */
-  public static KeyAccess fromValueRead(Key key) {
-    return new KeyAccess(List.of(key), List.of(), /* readsValues= */ true);
-  }
-
   public static KeyAccess fromOperation(Operation operation) {
     List<Key> readKeys = new ArrayList<>(2);
     if (operation instanceof Operation.Transaction transaction) {
@@ -56,7 +51,11 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames, int valueCount
   /** Returns false if {@link #fromOperation} would have no {@link #readKeys}. */
   public static boolean readsRows(Operation operation) {
     return switch (operation) {
-      case Operation.Get _, Mutation.Delete _, Mutation.Increment _, Operation.Transaction _ ->
+      case Operation.Get _,
+          Mutation.Delete _,
+          Mutation.Increment _,
+          Mutation.Delay _,
+          Operation.Transaction _ ->
           true;
       case Mutation.Put _,
           Operation.ClaimNext _,
@@ -82,6 +81,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames, int valueCount
       case Operation.Get get -> readKeys.add(new Key(get.key()));
       case Mutation.Delete delete -> readKeys.add(new Key(delete.key()));
       case Mutation.Increment increment -> readKeys.add(new Key(increment.key()));
+      case Mutation.Delay delay -> readKeys.add(new Key(delay.key()));
       case Mutation.Put put -> otherNames.add(new Key(put.key()));
       case Mutation.Acquire acquire -> otherNames.add(new Key(acquire.name()));
       case Mutation.Release release -> otherNames.add(new Key(release.name()));

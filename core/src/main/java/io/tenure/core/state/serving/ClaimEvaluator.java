@@ -4,13 +4,14 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
-import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -20,6 +21,7 @@ final class ClaimEvaluator {
   private final WriteAdmission admission;
   private final WriteEvaluator evaluator;
   private final Responder responder;
+  private final JobStates jobs;
 
   /** Expires the due leases and loaded keys that an operation can observe. */
   private final BiConsumer<Operation, List<Key>> expiry;
@@ -29,17 +31,21 @@ final class ClaimEvaluator {
       WriteAdmission admission,
       WriteEvaluator evaluator,
       Responder responder,
+      JobStates jobs,
       BiConsumer<Operation, List<Key>> expiry) {
     this.state = state;
     this.admission = admission;
     this.evaluator = evaluator;
     this.responder = responder;
+    this.jobs = jobs;
     this.expiry = expiry;
   }
 
-  /** Returns whether the loaded {@code key} exists and its lock is free. */
+  /** Returns whether the loaded {@code key} exists, is not delayed, and has a free lock. */
   boolean isClaimable(Key key) {
-    return readRow(key).isPresent() && state.leases.findGrant(key.bytes) == null;
+    return readRow(key).isPresent()
+        && state.leases.findGrant(key.bytes) == null
+        && !jobs.isDelayed(key);
   }
 
   /** Returns true if {@code call} can be evaluated now, and otherwise answers it. */
@@ -62,8 +68,39 @@ final class ClaimEvaluator {
     return false;
   }
 
-  /** Answers an admitted call with the claimable {@code key}. */
-  void claimKey(ClientCall call, Key key) {
+  /**
+   * Answers an admitted call with the claimable {@code key} and returns true, or moves that key to
+   * the call's dead-letter prefix and returns false.
+   */
+  boolean takeKey(ClientCall call, Key key) {
+    Operation.ClaimNext claim = (Operation.ClaimNext) call.getRequest().operation();
+    Operation.ClaimNext.DeadLetter deadLetter = claim.deadLetter();
+    if (deadLetter == null || jobs.getAttemptCount(key) < deadLetter.maxAttempts()) {
+      claimKey(call, key);
+      return true;
+    }
+    int suffixLength = key.bytes.length - claim.prefix().length;
+    byte[] target = Arrays.copyOf(deadLetter.prefix(), deadLetter.prefix().length + suffixLength);
+    System.arraycopy(
+        key.bytes, claim.prefix().length, target, deadLetter.prefix().length, suffixLength);
+    if (target.length > Limits.MAX_KEY_BYTES) {
+      admission.finishWithoutEffects(
+          call,
+          new Result.Failure(
+              ErrorCode.INVALID_ARGUMENT,
+              "job %s would have a key of %d bytes under the dead-letter prefix; the limit is %d, so use a shorter prefix"
+                  .formatted(key, target.length, Limits.MAX_KEY_BYTES)));
+      return true;
+    }
+    jobs.moveJob(key, target, call.getPrincipal());
+    return false;
+  }
+
+  void deleteOrphans(List<Key> jobRowKeys) {
+    jobs.deleteOrphans(jobRowKeys);
+  }
+
+  private void claimKey(ClientCall call, Key key) {
     Row row = state.getLatestRow(key);
     if (!call.reserveResponse(row.valueLength())) {
       call.sendResult(call.getCaller().buffers().createRefusal("a claimed value"));
@@ -72,7 +109,7 @@ final class ClaimEvaluator {
     Operation.ClaimNext claim = (Operation.ClaimNext) call.getRequest().operation();
     Result result = evaluateOperation(call, claim.createAcquire(key.bytes));
     if (result instanceof Result.LockGranted grant) {
-      state.appendCallRecord(call, createResult(key, row, grant));
+      state.appendCallRecord(call, createResult(key, row, grant, jobs.countAttempt(key)));
     } else {
       admission.finishWithoutEffects(call, result);
     }
@@ -113,7 +150,7 @@ final class ClaimEvaluator {
         }
         Key key = new Key(claim.name);
         state.committed.loads.addTask(
-            KeyAccess.fromValueRead(key),
+            JobStates.createAccess(key),
             responder.createContinuation(
                 call,
                 () -> {
@@ -121,7 +158,9 @@ final class ClaimEvaluator {
                   responder.sendObservedResult(
                       call,
                       state.getLastIndex(),
-                      row.isPresent() ? createResult(key, row, grant) : createEndedResult(grant));
+                      row.isPresent()
+                          ? createResult(key, row, grant, jobs.getCurrentAttempt(key))
+                          : createEndedResult(grant));
                 }));
         return;
       }
@@ -130,11 +169,11 @@ final class ClaimEvaluator {
   }
 
   private Row readRow(Key key) {
-    expiry.accept(new Operation.ShowLock(key.bytes), List.of(key));
+    expiry.accept(new Operation.ShowLock(key.bytes), JobStates.listKeys(key));
     return state.getLatestRow(key);
   }
 
-  private Result createResult(Key key, Row row, Result.LockGranted grant) {
+  private Result createResult(Key key, Row row, Result.LockGranted grant, long attempt) {
     return new Result.Claimed(
         new ScanRow(
             key.bytes,
@@ -142,7 +181,8 @@ final class ClaimEvaluator {
             row.getVersion(),
             row.leaseId(),
             row.getRemainingTtlMillis(state.getTtlTimeMicros(row))),
-        grant);
+        grant,
+        attempt);
   }
 
   private static Result createEndedResult(Result.LockGranted grant) {

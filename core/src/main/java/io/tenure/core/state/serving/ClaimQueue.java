@@ -11,10 +11,6 @@ import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.ScheduledTask;
-import io.tenure.runtime.StateStore;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,25 +27,28 @@ import org.jspecify.annotations.Nullable;
  * Matches the claims of one prefix, in arrival order, with its claimable keys, in key order.
  *
  * <p>Every claimable key below {@link #unreadKey} is a candidate. Effects maintain that, so a claim
- * passes over no finished or locked key, and the store is read only when no candidate is left.
+ * passes over no finished, locked or delayed key, and the store is read only when no candidate is
+ * left.
  */
 final class ClaimQueue {
   /** The most heap that a queue takes without its candidates. */
   static final int OVERHEAD_BYTES = 512 + 2 * Limits.MAX_KEY_BYTES;
 
   private static final int CANDIDATE_BYTES = 80;
-  private static final int MAX_CANDIDATES = 1024;
-  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MIN_CANDIDATE_LIMIT = 1024;
+
+  /**
+   * Reading past delayed jobs is the only cost that grows with a queue. So for this many of them,
+   * the queue may have one more candidate, and for 512 times as many it survives one more idle
+   * check.
+   */
+  private static final int DELAYED_JOBS_PER_CANDIDATE = 16;
+
+  private static final int DELAYED_JOBS_PER_IDLE_CHECK = 512 * DELAYED_JOBS_PER_CANDIDATE;
+  private static final int MAX_COUNTED_DELAYED_JOBS = 1 << 20;
 
   /** Limits how long one turn occupies the event loop. */
   private static final int MAX_TURN_STEPS = 64;
-
-  /** A page that a scan thread fills and the event loop then reads. */
-  private static final class StoredPage {
-    final List<Key> keys = new ArrayList<>();
-    @Nullable Key nextKey;
-    long byteCount;
-  }
 
   private final StateResources resources;
   private final SpeculativeState state;
@@ -73,7 +72,13 @@ final class ClaimQueue {
   /** Whether a turn is scheduled or running, or waits for a read. */
   private boolean busy;
 
-  private boolean used;
+  private int idleCheckCount;
+
+  /**
+   * The delayed jobs that pages and effects have shown, up to {@link #MAX_COUNTED_DELAYED_JOBS}.
+   */
+  private int delayedJobCount;
+
   private boolean closed;
 
   ClaimQueue(
@@ -92,7 +97,7 @@ final class ClaimQueue {
   }
 
   void addCall(ClientCall call, long waitMillis) {
-    used = true;
+    idleCheckCount = 0;
     if (waitMillis == 0) {
       calls.put(call, Optional.empty());
       dueCalls.add(call);
@@ -118,7 +123,8 @@ final class ClaimQueue {
         && state.leases.findGrant(key.bytes) == null
         && candidates.add(key)) {
       owner.retained().charge(CANDIDATE_BYTES + (long) key.bytes.length);
-      if (candidates.size() > (owner.retained().canCharge(CANDIDATE_BYTES) ? MAX_CANDIDATES : 1)) {
+      if (candidates.size()
+          > (owner.retained().canCharge(CANDIDATE_BYTES) ? getCandidateLimit() : 1)) {
         dropKeysFrom(candidates.last());
       }
       scheduleTurn();
@@ -131,11 +137,24 @@ final class ClaimQueue {
     }
   }
 
-  /** Returns whether the queue has had a call since the last poll. */
+  /** Notes that {@code key} has been delayed. */
+  void delayKey(Key key) {
+    removeKey(key);
+    countDelayedJobs(1);
+  }
+
+  /** Counts an idle check, and returns whether the queue is still worth its memory. */
   boolean pollUsage() {
-    boolean wasUsed = used || !calls.isEmpty();
-    used = false;
-    return wasUsed;
+    idleCheckCount = calls.isEmpty() ? idleCheckCount + 1 : 1;
+    return idleCheckCount <= 1 + delayedJobCount / DELAYED_JOBS_PER_IDLE_CHECK;
+  }
+
+  private int getCandidateLimit() {
+    return MIN_CANDIDATE_LIMIT + delayedJobCount / DELAYED_JOBS_PER_CANDIDATE;
+  }
+
+  private void countDelayedJobs(long count) {
+    delayedJobCount = (int) Math.min(MAX_COUNTED_DELAYED_JOBS, delayedJobCount + count);
   }
 
   /** Releases the memory, and returns the unanswered calls. */
@@ -177,7 +196,7 @@ final class ClaimQueue {
         return;
       } else if (!candidates.isEmpty()) {
         Key key = candidates.first();
-        KeyAccess access = KeyAccess.fromValueRead(key);
+        KeyAccess access = JobStates.createAccess(key);
         if (!loads.isReady(access)) {
           loads.addTask(
               access,
@@ -208,9 +227,9 @@ final class ClaimQueue {
     if (!evaluator.isClaimable(key)) {
       removeKey(key);
     } else if (!calls.isEmpty() && key.equals(candidates.ceiling(prefix))) {
-      ClientCall call = removeCall(calls.sequencedKeySet().getFirst());
-      if (evaluator.admitCall(call)) {
-        evaluator.claimKey(call, key);
+      ClientCall call = calls.sequencedKeySet().getFirst();
+      if (!evaluator.admitCall(call) || evaluator.takeKey(call, key)) {
+        removeCall(call);
       }
     }
   }
@@ -226,43 +245,27 @@ final class ClaimQueue {
             return;
           }
           long appliedTimeMicros = state.committed.header.appliedTimeMicros;
+          int maxJobCount = getCandidateLimit();
           state.committed.readStoredState(
               scanner,
-              view -> readPage(view, keyspace, firstKey, appliedTimeMicros),
+              view ->
+                  new JobPage(keyspace, prefix, firstKey)
+                      .readJobs(view, maxJobCount, appliedTimeMicros),
               page -> {
                 onTurnEnded.accept(page.byteCount);
                 if (page.nextKey != null) {
                   dropKeysFrom(page.nextKey);
                 }
-                page.keys.forEach(this::offerKey);
+                countDelayedJobs(page.countDelayedJobs());
+                page.listReadyKeys().forEach(this::offerKey);
+                if (!closed && !page.orphanKeys.isEmpty()) {
+                  evaluator.deleteOrphans(page.orphanKeys);
+                }
                 runTurn();
               },
               // The calls wait for the handover.
               () -> onTurnEnded.accept(0));
         };
     state.runAfterCommit(() -> resources.scans.addTask(owner, keyspace.partition(), task));
-  }
-
-  /**
-   * Runs on a scan thread. It skips the keys that were due at {@code appliedTimeMicros}, which no
-   * later primary returns, and leaves their expiry to the sweeper.
-   */
-  private StoredPage readPage(
-      StateStore.View view, Keyspace keyspace, Key firstKey, long appliedTimeMicros)
-      throws IOException {
-    StoredPage page = new StoredPage();
-    view.scanRows(
-        keyspace.createKey(Keyspace.KEYS, firstKey.bytes),
-        Keyspace.getPrefixEnd(keyspace.createKey(Keyspace.KEYS, prefix.bytes)),
-        (storeKey, value) -> {
-          Key key = new Key(Arrays.copyOfRange(storeKey, Keyspace.SUFFIX_OFFSET, storeKey.length));
-          if (page.keys.size() == MAX_CANDIDATES || page.byteCount >= MAX_PAGE_BYTES) {
-            page.nextKey = key;
-            return false;
-          }
-          page.byteCount += storeKey.length + value.length;
-          return Row.decode(value).isTtlExpired(appliedTimeMicros) || page.keys.add(key);
-        });
-    return page;
   }
 }

@@ -3,9 +3,12 @@ package io.tenure.core.state.serving;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.Key;
+import io.tenure.protocol.JobRow;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -56,11 +59,29 @@ final class ClaimQueues {
     if (queuesByPrefix.isEmpty()) {
       return;
     }
+    if (JobRow.DELAY.isKindOf(effect.key())) {
+      visitQueues(
+          JobRow.toJobKey(effect.key()),
+          effect.kind() == EffectKind.PUT ? ClaimQueue::delayKey : ClaimQueue::offerKey);
+    }
+    if (JobRow.isJobRow(effect.key())) {
+      return;
+    }
     switch (effect.kind()) {
       case PUT, LOCK_RELEASE, LOCK_EXPIRE -> visitQueues(effect.key(), ClaimQueue::offerKey);
       case DELETE, KEY_EXPIRE, LOCK_GRANT -> visitQueues(effect.key(), ClaimQueue::removeKey);
       default -> {}
     }
+  }
+
+  /** Returns whether {@code key} is under a prefix with recent claims. */
+  boolean isJob(byte[] key) {
+    if (queuesByPrefix.isEmpty()) {
+      return false;
+    }
+    List<ClaimQueue> queues = new ArrayList<>(1);
+    visitQueues(key, (queue, _) -> queues.add(queue));
+    return !queues.isEmpty();
   }
 
   void drainCalls(List<ClientCall> unansweredCalls) {

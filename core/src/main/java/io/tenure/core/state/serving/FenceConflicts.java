@@ -84,8 +84,11 @@ final class FenceConflicts {
           coversQueuedName(transaction.conditions(), transaction.mutations())
               || transaction.readKeys().stream().anyMatch(this::isUsed);
       case Mutation.Increment increment -> isUsed(increment.key());
+      case Mutation.Delay delay -> isUsed(delay.key());
       case Operation.Scan scan -> isPrefixUsed(scan.prefix());
-      case Operation.ClaimNext claim -> isPrefixUsed(claim.prefix());
+      case Operation.ClaimNext claim ->
+          isPrefixUsed(claim.prefix())
+              || (claim.deadLetter() != null && isPrefixUsed(claim.deadLetter().prefix()));
       // These list or remove a lease's keys, and any put or delete can change that set.
       case Operation.ShowLease _, Operation.RevokeLease _, Operation.CancelWait _ -> true;
       case Operation.GrantLease _,
@@ -141,7 +144,8 @@ final class FenceConflicts {
   private static boolean changesLock(Operation part) {
     return !(part instanceof Mutation.Put
         || part instanceof Mutation.Delete
-        || part instanceof Mutation.Increment);
+        || part instanceof Mutation.Increment
+        || part instanceof Mutation.Delay);
   }
 
   private static void addCount(Map<Key, Integer> counts, Key key, int delta) {

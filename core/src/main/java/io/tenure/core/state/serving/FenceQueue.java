@@ -130,7 +130,8 @@ final class FenceQueue {
         }
       }
     }
-    return operation instanceof Mutation.Put put && put.ttlMillis() > 0;
+    return operation instanceof Mutation.Delay
+        || (operation instanceof Mutation.Put put && put.ttlMillis() > 0);
   }
 
   /** Voids the answers of all checks, and adds the calls to {@code unansweredCalls}. */

@@ -52,11 +52,12 @@ final class HoldAnnouncer {
           ? announceGrants(transaction, written)
           : written;
     }
-    if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant)) {
+    if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant, long attempt)) {
       return new Result.Claimed(
           row,
           new Result.LockGranted(
-              grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())));
+              grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())),
+          attempt);
     }
     if (result instanceof Result.LeaseGranted lease) {
       return new Result.LeaseGranted(

@@ -9,6 +9,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.JobRow;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
@@ -209,10 +210,30 @@ final class KeyScanner {
     if (upperBound.length > 0 && Arrays.compareUnsigned(upperKey, toKey) < 0) {
       toKey = upperKey;
     }
-    if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
-      view.scanRows(fromKey, toKey, scan.reverse(), new PageReader(scanCall, timeMicros, page));
+    List<KeyRange> ranges = List.of(new KeyRange(fromKey, toKey));
+    if (!scan.includesJobRows() && !Keys.isInternal(scan.prefix())) {
+      // There can be millions of these hidden rows.
+      byte[] jobRowsKey = keyspace.createKey(Keyspace.KEYS, JobRow.getCommonPrefix());
+      ranges = ranges.getFirst().subtractRange(jobRowsKey, Keyspace.getPrefixEnd(jobRowsKey));
+    }
+    for (KeyRange range : scan.reverse() ? ranges.reversed() : ranges) {
+      if (!page.hasMore && Arrays.compareUnsigned(range.fromKey, range.toKey) < 0) {
+        view.scanRows(
+            range.fromKey, range.toKey, scan.reverse(), new PageReader(scanCall, timeMicros, page));
+      }
     }
     return page;
+  }
+
+  /** It is empty unless {@code fromKey} precedes {@code toKey}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record KeyRange(byte[] fromKey, byte[] toKey) {
+    List<KeyRange> subtractRange(byte[] startKey, byte[] endKey) {
+      return Arrays.compareUnsigned(fromKey, endKey) >= 0
+              || Arrays.compareUnsigned(toKey, startKey) <= 0
+          ? List.of(this)
+          : List.of(new KeyRange(fromKey, startKey), new KeyRange(endKey, toKey));
+    }
   }
 
   private record PageReader(ScanCall scanCall, long timeMicros, StoredPage page)
@@ -303,7 +324,9 @@ final class KeyScanner {
     }
 
     private boolean isHidden(byte[] key) {
-      return Keys.isInternal(key) && !Keys.isInternal(scanCall.scan.prefix());
+      return Keys.isInternal(key)
+          && !Keys.isInternal(scanCall.scan.prefix())
+          && !(scanCall.scan.includesJobRows() && JobRow.isJobRow(key));
     }
 
     private static byte[] copyKey(byte[] storeKey) {

@@ -86,6 +86,7 @@ final class LeaseLifecycle {
           Operation.GrantLease _,
           Operation.ClaimNext _,
           Mutation.Increment _,
+          Mutation.Delay _,
           Mutation.Delete _ -> {}
       case Mutation.Put put -> expireIfDue(put.leaseId());
       case Mutation.Release release -> lockNames.add(release.name());

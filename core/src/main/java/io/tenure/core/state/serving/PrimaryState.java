@@ -62,7 +62,8 @@ public final class PrimaryState {
     fenceQueue =
         new FenceQueue(state, log, admission, resources.getGrantChecker(), this::evaluateCall);
 
-    evaluator = new WriteEvaluator(state, lifecycle, resources.sha256);
+    JobStates jobs = new JobStates(state, log);
+    evaluator = new WriteEvaluator(state, lifecycle, jobs, this::isJob, resources.sha256);
     sweeper = new KeySweeper(resources, state, log);
     leaseSweeper = new LeaseSweeper(resources, state, lifecycle, log);
     missedTimeSweeper = new MissedTimeSweeper(resources, state, lifecycle, log);
@@ -79,7 +80,8 @@ public final class PrimaryState {
         new ClaimQueues(
             resources,
             state,
-            new ClaimEvaluator(state, admission, evaluator, responder, this::expireObservedState));
+            new ClaimEvaluator(
+                state, admission, evaluator, responder, jobs, this::expireObservedState));
     state.setEffectListener(this::onEffect);
     lifecycle.setWaiterPresence(polls::isWaiterPresent);
     unclaimedGrants.startWatching();
@@ -235,6 +237,10 @@ public final class PrimaryState {
   private void expireObservedState(Operation operation, List<Key> readKeys) {
     lifecycle.expireObservedLeases(operation, readKeys);
     sweeper.expireDueKeys(readKeys);
+  }
+
+  private boolean isJob(byte[] key) {
+    return claimQueues.isJob(key);
   }
 
   private void onEffect(Effect effect) {

@@ -22,6 +22,7 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -235,6 +236,14 @@ final class SpeculativeState {
     leases.applyEffect(effect, getNextIndex(), account);
   }
 
+  /** Returns the put or removal of {@code key} in the record being built. */
+  @Nullable Effect findKeyEffect(Key key) {
+    return effects.stream()
+        .filter(effect -> Row.isKeyEffect(effect.kind()) && Arrays.equals(effect.key(), key.bytes))
+        .findFirst()
+        .orElse(null);
+  }
+
   long getAddedEffectCount() {
     return addedEffectCount;
   }
@@ -304,7 +313,15 @@ final class SpeculativeState {
 
   /** Appends the added effects with the cause {@link RecordBody.Expiry}. */
   void appendExpiryRecord(long sweptMicros) {
-    LogRecord record = appendRecord(new RecordBody.Expiry(sweptMicros), "");
+    addRecordWithoutCall(appendRecord(new RecordBody.Expiry(sweptMicros), ""));
+  }
+
+  /** Appends effects that a call of {@code principal} has caused, but that are not its result. */
+  void appendPrimaryRecord(String principal) {
+    addRecordWithoutCall(appendRecord(new RecordBody.Expiry(0), principal));
+  }
+
+  private void addRecordWithoutCall(LogRecord record) {
     pendingRecords.add(
         new PendingRecord(record, null, null, new Result.Written(record.getIndex(), 0), 0));
   }

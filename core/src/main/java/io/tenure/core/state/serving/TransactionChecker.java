@@ -50,7 +50,7 @@ final class TransactionChecker {
           switch (mutations.get(i)) {
             case Mutation.Put put ->
                 checkLease(Origins.toLeaseId(put.leaseId()), mutations, principal);
-            case Mutation.Delete _ -> null;
+            case Mutation.Delete _, Mutation.Delay _ -> null;
             case Mutation.Increment increment -> checkIncrement(increment, conditions.size() + i);
             case Mutation.Release release -> checkRelease(release, principal);
             case Mutation.Acquire acquire -> {

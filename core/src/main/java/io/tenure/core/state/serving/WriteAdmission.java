@@ -278,6 +278,7 @@ final class WriteAdmission {
       case Mutation.Put _,
           Mutation.Delete _,
           Mutation.Increment _,
+          Mutation.Delay _,
           Mutation.Acquire _,
           Operation.ClaimNext _,
           Operation.GrantLease _ ->
@@ -306,6 +307,7 @@ final class WriteAdmission {
       case Mutation.Put put -> put.leaseId() > LeaseIds.NONE;
       case Mutation.Delete _,
           Mutation.Increment _,
+          Mutation.Delay _,
           Mutation.Release _,
           Operation.RenewLease _,
           Operation.RevokeLease _,

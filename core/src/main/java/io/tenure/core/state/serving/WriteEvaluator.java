@@ -22,6 +22,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +39,18 @@ final class WriteEvaluator {
   private final LeaseLifecycle lifecycle;
   private final TransactionChecker checker;
   private final TransactionReader reader;
+  private final JobStates jobs;
+  private final Predicate<byte[]> isJob;
   private final MessageDigest sha256;
 
-  WriteEvaluator(SpeculativeState state, LeaseLifecycle lifecycle, MessageDigest sha256) {
+  WriteEvaluator(
+      SpeculativeState state,
+      LeaseLifecycle lifecycle,
+      JobStates jobs,
+      Predicate<byte[]> isJob,
+      MessageDigest sha256) {
+    this.jobs = jobs;
+    this.isJob = isJob;
     this.sha256 = sha256;
     this.state = state;
     this.lifecycle = lifecycle;
@@ -114,7 +124,12 @@ final class WriteEvaluator {
           counters.add(incrementKey(increment));
         }
         case Mutation.Acquire acquire -> acquireLock(acquire, call);
-        case Mutation.Release _ -> {}
+        case Mutation.Delay _, Mutation.Release _ -> {}
+      }
+    }
+    for (int i = 0; i < mutations.size(); i++) {
+      if (mutations.get(i) instanceof Mutation.Delay(byte[] key, long delayMillis)) {
+        jobs.delayJob(new Key(key), delayMillis, computeDeadline(delayMillis));
       }
     }
     boolean revoked = false;
@@ -170,6 +185,9 @@ final class WriteEvaluator {
     boolean present = state.getLatestRow(new Key(key)).isPresent();
     if (present) {
       state.addEffect(new Effect.KeyRemoval(EffectKind.DELETE, key, LeaseIds.NONE));
+      if (isJob.test(key)) {
+        jobs.deleteAttempts(new Key(key));
+      }
     }
     return present;
   }

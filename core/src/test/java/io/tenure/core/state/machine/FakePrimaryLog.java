@@ -54,6 +54,11 @@ final class FakePrimaryLog implements PrimaryLog {
   }
 
   @Override
+  public boolean hasLevel3() {
+    return true;
+  }
+
+  @Override
   public int getPartitionCount() {
     return partitionCount;
   }

@@ -203,7 +203,7 @@ final class ReferenceModel {
       return EXPIRY_DUE;
     }
     return switch (operation) {
-      case Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
+      case Mutation.Delay _, Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
           throw new AssertionError("the model generates no such operation");
       case Operation.Get get -> readKey(toText(get.key()));
       case Operation.Scan scan ->
@@ -258,7 +258,7 @@ final class ReferenceModel {
    */
   private Stream<Long> listObservedLeases(Operation operation) {
     return switch (operation) {
-      case Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
+      case Mutation.Delay _, Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
           throw new AssertionError("the model generates no such operation");
       case Operation.Get _,
           Operation.Scan _,
@@ -342,7 +342,7 @@ final class ReferenceModel {
             .sorted(Comparator.comparing(next -> next instanceof Mutation.Release))
             .toList()) {
       switch (mutation) {
-        case Mutation.Increment _ ->
+        case Mutation.Delay _, Mutation.Increment _ ->
             throw new AssertionError("the model generates no such operation");
         case Mutation.Put put -> {
           removeKey(toText(put.key()));
@@ -381,7 +381,7 @@ final class ReferenceModel {
 
   private String checkMutation(Mutation mutation) {
     return switch (mutation) {
-      case Mutation.Increment _ ->
+      case Mutation.Delay _, Mutation.Increment _ ->
           throw new AssertionError("the model generates no such operation");
       case Mutation.Put put -> checkLease(put.leaseId());
       case Mutation.Delete delete -> isKeyDue(toText(delete.key())) ? EXPIRY_DUE : null;

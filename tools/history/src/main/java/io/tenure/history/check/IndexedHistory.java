@@ -38,6 +38,7 @@ final class IndexedHistory {
   final Map<Integer, ReaderHistory> readers = new TreeMap<>();
   final List<HistoryEvent.ValueCondition> valueConditions = new ArrayList<>();
   final List<HistoryEvent.Increment> increments = new ArrayList<>();
+  final List<HistoryEvent.JobClaim> jobClaims = new ArrayList<>();
   private final List<PowerOutage> outages = new ArrayList<>();
   final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
   final List<HistoryEvent.PrimaryLag> primaryLags = new ArrayList<>();
@@ -192,6 +193,7 @@ final class IndexedHistory {
       case WritesEnded ended -> writesEndNanos = Math.max(writesEndNanos, ended.timeNanos());
       case HistoryEvent.ValueCondition condition -> valueConditions.add(condition);
       case HistoryEvent.Increment increment -> increments.add(increment);
+      case HistoryEvent.JobClaim claim -> jobClaims.add(claim);
       case PowerOutage outage -> outages.add(outage);
       case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);
       case HistoryEvent.PrimaryLag lag -> primaryLags.add(lag);

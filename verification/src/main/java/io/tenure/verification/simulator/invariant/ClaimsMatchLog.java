@@ -2,7 +2,9 @@ package io.tenure.verification.simulator.invariant;
 
 import io.tenure.client.ClaimedKey;
 import io.tenure.client.KeyValue;
+import io.tenure.protocol.JobRow;
 import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.Arrays;
@@ -16,9 +18,10 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * A claim locks the first existing key whose lock is free, at most one however often it is retried,
- * and finds none only if no key was claimable throughout the call. A key exists no longer once a
- * record with a time at or after its deadline has committed, because no later primary returns it.
+ * A claim locks the first existing key that is not delayed and whose lock is free, at most one
+ * however often it is retried, and finds none only if no key was claimable throughout the call. A
+ * key exists no longer once a record with a time at or after its deadline has committed, because no
+ * later primary returns it.
  */
 public final class ClaimsMatchLog extends Invariant {
   public static final String HASH_TAG = "{queue}";
@@ -26,6 +29,7 @@ public final class ClaimsMatchLog extends Invariant {
 
   private final Set<String> existingKeys = new HashSet<>();
   private final Set<String> lockedKeys = new HashSet<>();
+  private final Set<String> delayedKeys = new HashSet<>();
 
   /** For each claimable key, the index of the record since which it is. */
   private final NavigableMap<String, Long> claimableIndexes = new TreeMap<>();
@@ -86,23 +90,31 @@ public final class ClaimsMatchLog extends Invariant {
   @Override
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     for (Effect effect : effects) {
-      String key = CommittedModel.decodeKey(effect);
+      boolean isDelay = JobRow.DELAY.isKindOf(effect.key());
+      String key = CommittedModel.decodeKey(effect).substring(isDelay ? JobRow.PREFIX_BYTES : 0);
+      if (key.startsWith(JobAttemptsAreCounted.POLICY.prefix())
+          && effect.kind() == EffectKind.PUT) {
+        String job = PREFIX + key.substring(JobAttemptsAreCounted.POLICY.prefix().length());
+        checkCondition(
+            job.equals(claimableIndexes.ceilingKey("")),
+            "%s moves %s; the claimable keys are %s",
+            record,
+            job,
+            claimableIndexes.keySet());
+      }
       if (!key.startsWith(PREFIX)) {
         continue;
       }
       lastIndex = record.getIndex();
       queuePartition = partition;
-      switch (effect.kind()) {
-        case PUT -> {
-          existingKeys.add(key);
-          deadlinesByKey.put(key, ((Effect.Put) effect).deadlineMicros());
-        }
-        case DELETE, KEY_EXPIRE -> existingKeys.remove(key);
-        case LOCK_GRANT -> addGrant(key, (Effect.LockChange) effect);
-        case LOCK_RELEASE, LOCK_EXPIRE -> lockedKeys.remove(key);
-        default -> {}
+      if (!isDelay) {
+        applyJobEffect(key, effect);
+      } else if (effect.kind() == EffectKind.PUT) {
+        delayedKeys.add(key);
+      } else {
+        delayedKeys.remove(key);
       }
-      if (existingKeys.contains(key) && !lockedKeys.contains(key)) {
+      if (existingKeys.contains(key) && !lockedKeys.contains(key) && !delayedKeys.contains(key)) {
         claimableIndexes.putIfAbsent(key, lastIndex);
       } else {
         claimableIndexes.remove(key);
@@ -110,6 +122,20 @@ public final class ClaimsMatchLog extends Invariant {
     }
     if (partition == queuePartition) {
       removeDueKeys(record.getTimeMicros());
+    }
+  }
+
+  private void applyJobEffect(String key, Effect effect) {
+    switch (effect.kind()) {
+      case PUT -> {
+        existingKeys.add(key);
+        delayedKeys.remove(key);
+        deadlinesByKey.put(key, ((Effect.Put) effect).deadlineMicros());
+      }
+      case DELETE, KEY_EXPIRE -> existingKeys.remove(key);
+      case LOCK_GRANT -> addGrant(key, (Effect.LockChange) effect);
+      case LOCK_RELEASE, LOCK_EXPIRE -> lockedKeys.remove(key);
+      default -> {}
     }
   }
 

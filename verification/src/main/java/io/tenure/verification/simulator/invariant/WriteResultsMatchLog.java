@@ -66,7 +66,10 @@ public final class WriteResultsMatchLog extends Invariant {
   @Override
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     for (Effect effect : effects) {
-      if (effect instanceof Effect.Put put && !Keys.isInternal(put.key())) {
+      // A dead letter repeats its job's value, once, which JobAttemptsAreCounted checks.
+      if (effect instanceof Effect.Put put
+          && !Keys.isInternal(put.key())
+          && !CommittedModel.decodeKey(put).startsWith(JobAttemptsAreCounted.POLICY.prefix())) {
         long valueId = getValueId(put.value());
         Long earlierIndex = indexesByValueId.put(valueId, record.getIndex());
         Throwable refusal = refusalsByValueId.get(valueId);

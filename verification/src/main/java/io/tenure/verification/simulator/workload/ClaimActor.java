@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.workload;
 
+import io.tenure.client.ClaimedKey;
 import io.tenure.client.IncrementResult;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
@@ -9,6 +10,7 @@ import io.tenure.client.TransactionResult;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.invariant.ClaimsMatchLog;
 import io.tenure.verification.simulator.invariant.CountersAreExact;
+import io.tenure.verification.simulator.invariant.JobAttemptsAreCounted;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,7 @@ final class ClaimActor extends Actor {
   @Override
   CompletableFuture<?> runStep() {
     String key = ClaimsMatchLog.PREFIX + choices.drawInt(0, 20);
-    return switch (choices.drawInt(0, 9)) {
+    return switch (choices.drawInt(0, 13)) {
       case 0, 1 -> client.putAsync(key, context.createValue());
       case 2 ->
           client.putAsync(
@@ -32,6 +34,13 @@ final class ClaimActor extends Actor {
         var firstIncrement = incrementCounter();
         yield CompletableFuture.allOf(firstIncrement, incrementCounter());
       }
+      case 5 -> {
+        Duration delay = choices.drawMillis(1, 2_000);
+        yield client
+            .putAsync(key, context.createValue(), PutOptions.defaults().delay(delay))
+            .thenAccept(version -> context.attempts.checkDelay(version, delay));
+      }
+      case 6 -> client.transaction().delay(key, drawRetryDelay()).commitAsync();
       default -> claimJob();
     };
   }
@@ -46,23 +55,38 @@ final class ClaimActor extends Actor {
     ClaimsMatchLog.TrackedClaim call = context.claims.beginClaim(!waitTime.isZero());
     LockOptions options =
         LockOptions.ttl(context.drawLeasePeriod()).waitUpTo(waitTime).holder(call.holder());
-    return client
-        .claimNextAsync(ClaimsMatchLog.PREFIX, options)
+    boolean limited = choices.drawBoolean(0.6);
+    return recordingClient
+        .claimNextAsync(
+            ClaimsMatchLog.PREFIX, options, limited ? JobAttemptsAreCounted.POLICY : null)
         .thenCompose(
             result -> {
               context.claims.checkResult(call, result);
+              result.ifPresent(job -> context.attempts.checkClaim(job, limited));
               return result.isEmpty()
                   ? CompletableFuture.allOf()
-                  : CompletableFuture.allOf(runJob(result.get().lock()));
+                  : CompletableFuture.allOf(runJob(result.get()));
             });
   }
 
-  private CompletableFuture<?> runJob(Lock lock) {
+  private CompletableFuture<?> runJob(ClaimedKey job) {
+    Lock lock = job.lock();
     trackLock(lock);
     return awaitHoldTime()
-        .thenCompose(
-            _ -> ignoreFailure(choices.drawBoolean(0.7) ? finishJob(lock) : releaseHold(lock)))
+        .thenCompose(_ -> ignoreFailure(choices.drawBoolean(0.4) ? finishJob(lock) : failJob(job)))
         .thenCompose(_ -> releaseHold(lock));
+  }
+
+  private CompletableFuture<?> failJob(ClaimedKey job) {
+    if (choices.drawBoolean(0.5)) {
+      return releaseHold(job.lock());
+    }
+    context.losses.recordRelease(job.lock());
+    return client.retryLaterAsync(job, drawRetryDelay());
+  }
+
+  private Duration drawRetryDelay() {
+    return choices.drawBoolean(0.2) ? Duration.ZERO : choices.drawMillis(1, 1_000);
   }
 
   private CompletableFuture<?> finishJob(Lock lock) {

@@ -10,6 +10,7 @@ import io.tenure.verification.simulator.invariant.CommittedModel;
 import io.tenure.verification.simulator.invariant.CountersAreExact;
 import io.tenure.verification.simulator.invariant.HoldersAreToldFirst;
 import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
+import io.tenure.verification.simulator.invariant.JobAttemptsAreCounted;
 import io.tenure.verification.simulator.invariant.LockSetsAreWhole;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
 import io.tenure.verification.simulator.invariant.TransactionsReadOneState;
@@ -33,6 +34,7 @@ final class WorkloadContext {
   final WritesCommitInOrder order;
   final UpdatesAreNotLost updates;
   final ClaimsMatchLog claims;
+  final JobAttemptsAreCounted attempts;
   final CountersAreExact counters;
   final LockSetsAreWhole sets;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
@@ -74,6 +76,7 @@ final class WorkloadContext {
     order = cluster.getMonitor().addObserver(new WritesCommitInOrder(cluster));
     updates = cluster.getMonitor().addObserver(new UpdatesAreNotLost(cluster, model));
     claims = cluster.getMonitor().addObserver(new ClaimsMatchLog(cluster, model));
+    attempts = cluster.getMonitor().addObserver(new JobAttemptsAreCounted(cluster));
     counters = cluster.getMonitor().addObserver(new CountersAreExact(cluster));
     sets = new LockSetsAreWhole(cluster, model);
     shared =

@@ -67,6 +67,39 @@ final class RandomSeedVariants {
                     "sum.getAsLong() > increment.maximum()",
                     "sum.getAsLong() - 1 > increment.maximum()"),
             "CountersAreExact"),
+        new Case(
+            createVariant("A job keeps its attempts when it is written again")
+                .replaceSource(
+                    "core.state.serving.JobStates",
+                    "return value.getLong() == writeId ? value.getLong() : 0;",
+                    "return value.getLong() == writeId || jobRow.deadlineMicros() == 0 ?"
+                        + " value.getLong() : 0;"),
+            "JobAttemptsAreCounted"),
+        new Case(
+            createVariant("A job gets one attempt beyond its limit")
+                .replaceSource(
+                    "core.state.serving.ClaimEvaluator",
+                    "< deadLetter.maxAttempts()",
+                    "<= deadLetter.maxAttempts()"),
+            "JobAttemptsAreCounted"),
+        new Case(
+            createVariant("A dead letter is written before its job is deleted")
+                .replaceSource(
+                    "core.state.serving.JobStates",
+                    "deleteKey(job);",
+                    "state.appendPrimaryRecord(principal); deleteKey(job);"),
+            "JobAttemptsAreCounted"),
+        new Case(
+            createVariant("A delayed job is claimed")
+                .replaceSource("core.state.serving.ClaimEvaluator", "&& !jobs.isDelayed(key)", ""),
+            "ClaimsMatchLog"),
+        new Case(
+            createVariant("A job is not claimed after its delay")
+                .replaceSource(
+                    "core.state.serving.ClaimQueues",
+                    ": ClaimQueue::offerKey",
+                    ": ClaimQueue::removeKey"),
+            "ClaimsMatchLog"),
         new Case(findVariant("A token releases any hold"), "HoldsAreExclusive"),
         new Case(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
         new Case(
