@@ -37,3 +37,20 @@ Deleted: `OutlierDetector`, `Suppressor`, the nodes' median, the false-alarm and
 
 **Cost.** A second stuck disk in a cluster of up to ten nodes stalls its partitions for up to 3 s, if the first was evicted less than 2 s before.
 A node that restarts behind a slow link takes that delay for distance. A starved node stays in sync with up to five times the ordinary delay.
+
+## Simulated
+
+`CpuShortageTest.main 11 12 13`, as evictions and promotions of each seed. In the first case, six nodes and the managers share one CPU that bursts saturate.
+In the second, 12 machines lose 3% of their CPU, and for a quarter of the time 25 to 60%, for four minutes. That model is an assumption, and has far fewer evictions than the fleet had.
+
+| Build | Shared CPU | Stolen time |
+| --- | --- | --- |
+| The earlier rules | 46 to 57; 17 to 40 | 0 to 11; 17 to 59 |
+| With heartbeats | 0; 0 to 7 | 0 to 8; 17 to 69 |
+| With heartbeats and the classifier | 0; 0 | 0; 0 |
+
+A round of the classifier takes 0.5 ms for 150 nodes with 16 peers each, and 2.2 ms for 1,000. A report has 400 bytes, and is sent four times a second at most while nothing stalls.
+
+One mistake: nodes got the tolerated delay rounded down, while the classifier compared with the exact one. It then refused the first report of a stall, which added 50 ms. Both now use the rounded value.
+
+With real processes of 0.2.0, once as the manager and once as two of three nodes, each node was paused in turn. The longest put took 0.51 to 0.73 s, on a busy machine.

@@ -23,7 +23,9 @@ public record Classification(ClusterCondition condition, List<Decision> nodes) {
    * The decision about one node.
    *
    * @param failing whether a peer may evict it now, because it holds up commits
+   * @param delayNanos the median of its peers' measurements
    * @param verdict what the node is told about its peers
    */
-  public record Decision(NodeState state, Cause cause, boolean failing, HealthVerdict verdict) {}
+  public record Decision(
+      NodeState state, Cause cause, boolean failing, long delayNanos, HealthVerdict verdict) {}
 }

@@ -115,7 +115,9 @@ public final class NodeClassifier {
       this.nodes = nodes;
       this.nowNanos = nowNanos;
       delays = new NodeDelays(nodes);
-      condition = ClusterCondition.assessNodes(nodes, delays.computeToleratedNanos());
+      condition =
+          ClusterCondition.assessNodes(
+              nodes, roundDown(delays.computeToleratedNanos(), TOLERANCE_STEP_NANOS));
       budget = ClusterCondition.computeBudget(nodes);
       mostAreImpaired =
           isMajority(nodes.stream().filter(node -> node.hasFact(Fact.IMPAIRED)).count());
@@ -282,7 +284,11 @@ public final class NodeClassifier {
         }
         decisions.add(
             new Decision(
-                states.get(nodeId), causes.get(nodeId), failing, createVerdict(nodeId, states)));
+                states.get(nodeId),
+                causes.get(nodeId),
+                failing,
+                delays.getDelayNanos(nodeId),
+                createVerdict(nodeId, states)));
       }
       return new Classification(condition, decisions);
     }
@@ -321,7 +327,7 @@ public final class NodeClassifier {
     private HealthVerdict createVerdict(int nodeId, List<NodeState> states) {
       HealthVerdict.Builder verdict =
           HealthVerdict.newBuilder()
-              .setToleratedDelayNanos(roundDown(condition.toleratedNanos(), TOLERANCE_STEP_NANOS))
+              .setToleratedDelayNanos(condition.toleratedNanos())
               .setOrdinaryDelayNanos(roundDown(delays.getOrdinaryNanos(), DELAY_STEP_NANOS));
       for (int failedId : memories.get(nodeId).verdictEndNanosByNodeId.keySet()) {
         verdict.addFailedMembers(

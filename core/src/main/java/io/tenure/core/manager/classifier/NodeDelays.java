@@ -81,6 +81,10 @@ final class NodeDelays {
         : null;
   }
 
+  long getDelayNanos(int nodeId) {
+    return delayNanos[nodeId];
+  }
+
   /** Returns the delay up to which no node is slow. */
   long getOrdinaryNanos() {
     return ordinaryNanos;

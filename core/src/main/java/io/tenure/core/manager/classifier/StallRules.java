@@ -32,7 +32,7 @@ final class StallRules {
 
   Judgement judgeJournal(NodeObservation node) {
     long stallNanos = node.measurements().getJournalStallNanos();
-    if (stallNanos <= 2 * toleratedNanos || isExcused(node.hasFact(Fact.BUSY), stallNanos)) {
+    if (stallNanos < 2 * toleratedNanos || isExcused(node.hasFact(Fact.BUSY), stallNanos)) {
       return Judgement.WAIT;
     }
     return stallNanos >= MAX_STALL_NANOS ? Judgement.EVICT : Judgement.EVICT_WITHIN_BUDGET;
@@ -40,7 +40,7 @@ final class StallRules {
 
   Judgement judgeLink(NodeObservation reporter, LinkMeasurement link, NodeObservation peer) {
     long stallNanos = link.getStallNanos();
-    if (stallNanos <= toleratedNanos
+    if (stallNanos < toleratedNanos
         || isExcused(link.getBusy() || peer.hasFact(Fact.BUSY), stallNanos)) {
       return Judgement.WAIT;
     }

@@ -35,8 +35,8 @@ final class HealthController {
   /** The least interval between rounds, per node, which bounds their share of the CPU. */
   private static final long MIN_INTERVAL_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(20);
 
-  /** The interval between rounds, per node, while no stall is reported. */
-  private static final long IDLE_INTERVAL_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(400);
+  /** The interval between rounds while no stall is reported. */
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A node repeats a lasting stall, so an older report may be of one that has ended. */
   private static final long MAX_STALL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -83,8 +83,9 @@ final class HealthController {
   }
 
   void evaluateNodesIfDue(long nowNanos) {
-    long intervalNanos = stallReported ? MIN_INTERVAL_NANOS_PER_NODE : IDLE_INTERVAL_NANOS_PER_NODE;
-    if (nowNanos - lastRoundNanos < intervalNanos * state.getNodeCount()) {
+    long intervalNanos =
+        stallReported ? MIN_INTERVAL_NANOS_PER_NODE * state.getNodeCount() : IDLE_INTERVAL_NANOS;
+    if (nowNanos - lastRoundNanos < intervalNanos) {
       return;
     }
     lastRoundNanos = nowNanos;
@@ -106,7 +107,7 @@ final class HealthController {
       }
     }
     if (!changePending && !links.isInGracePeriod()) {
-      submitSuppressions(classification);
+      submitSuppressions(nodes, classification);
     }
   }
 
@@ -161,7 +162,7 @@ final class HealthController {
   }
 
   /** A node that is down stays suppressed or not, so that its return changes nothing. */
-  private void submitSuppressions(Classification classification) {
+  private void submitSuppressions(List<NodeObservation> nodes, Classification classification) {
     List<Change> changes = new ArrayList<>();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       Classification.Decision decision = classification.nodes().get(nodeId);
@@ -170,11 +171,14 @@ final class HealthController {
         continue;
       }
       logger.info(
-          "Node {} is {}",
+          "Node {} is {}: its delay is {} ms, {} ms is ordinary, and its loop is {} ms late",
           state.getNodeName(nodeId),
           suppressed
               ? "suppressed as " + decision.cause().name().toLowerCase(Locale.ROOT)
-              : "no longer suppressed");
+              : "no longer suppressed",
+          TimeUnit.NANOSECONDS.toMillis(decision.delayNanos()),
+          TimeUnit.NANOSECONDS.toMillis(decision.verdict().getOrdinaryDelayNanos()),
+          TimeUnit.NANOSECONDS.toMillis(nodes.get(nodeId).measurements().getLoopDelayNanos()));
       MemberId member = ManagerMessages.toMemberId(state.getMember(nodeId));
       changes.add(
           Change.newBuilder()
