@@ -55,3 +55,15 @@ The Java client already did so. An HTTP wait that could not renew now states 0, 
 
 On the shared clock a reply cannot state the whole period. I tried to add the commit's latency back to the time left, which the holder otherwise pays twice. A member that is 5 s ahead, and whose acknowledgement
 takes 5 s, causes no visible jump: the reply would state the whole period, and that member would end the lease 5 s early once promoted. On ages a reply states the whole period.
+
+My first version stated the whole period to every request. An HTTP caller that counted from a repetition, against the documentation, would then have been wrong without any freeze, so a repeated idempotency key gets the time left.
+
+## Results
+
+| Check | Result |
+| --- | --- |
+| 1,500 new seeds, nine in ten on ages | All pass. 535 had a commit with a sample, and 175 moved live deadlines to ages |
+| 1,500 seeds of a copy with dense freezes, pauses and delays, half of which upgrade | No failure about time. 1,178 had samples, and 746 moved deadlines |
+| The script in which a lock ends 15 s late after a freeze and a failover | It is granted at the first attempt, a second after its period |
+| The script in which a TTL ends 15 s late after four freezes | 0.1 s late |
+| The script in which a learner is paused as it joins | It joins in 3 of 3 attempts, and the lock is 0.16 s late. On the shared clock it joins in 2 of 6, because a queued commit index could lower its time |

@@ -8,6 +8,7 @@ import io.tenure.gateway.GatewayProcess;
 import io.tenure.http.ScriptedNode.Attempt;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -144,6 +145,45 @@ class HttpOutageTest {
     Socket caller = startLockWait();
     node.sendResult(takeAttempt(Operation.AwaitGrant.class), new Result.Failure(code, "refused"));
     assertThat(readStatusLine(caller)).contains("504");
+  }
+
+  /** The request no longer renews 3 s after its wait, and the poll's time left is an estimate. */
+  @Test
+  void statesNoValidityForAGrantThatItCouldNotRenew() throws Exception {
+    Socket caller =
+        sendRequest(
+            "POST /v1/locks/name",
+            "Connection: close\r\n",
+            "{\"ttl_ms\": 600000, \"wait_ms\": 1000, \"keep_queued\": true}");
+    node.sendResult(node.takeAttempt(), new Result.Queued(WAITER_LEASE_ID, 1, 600_000));
+    Attempt poll = takeAttempt(Operation.AwaitGrant.class);
+    Thread.sleep(4_100);
+    node.sendResult(poll, new Result.LockGranted(5, WAITER_LEASE_ID, 600_000));
+
+    assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
+        .contains("\"valid_for_ms\":0");
+  }
+
+  /** Another copy of the request may have claimed the key while the first poll's reply was late. */
+  @Test
+  void creditsAKeyedClaimOnlyUpToItsLastEmptyPoll() throws Exception {
+    long startNanos = System.nanoTime();
+    Socket caller =
+        sendRequest(
+            "POST /v1/claims",
+            "Idempotency-Key: a\r\nTenure-First-Attempt-Ms: 0\r\nConnection: close\r\n",
+            "{\"prefix\": \"{jobs}/\", \"wait_ms\": 600000}");
+    Attempt emptyPoll = node.takeAttempt();
+    long maxCreditMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + 1;
+    Thread.sleep(maxCreditMillis + 100);
+    node.sendResult(emptyPoll, new Result.Written(0, 0));
+    ScanRow row = new ScanRow("{jobs}/1".getBytes(UTF_8), new byte[0], 1, LeaseIds.NONE, 0);
+    node.sendResult(
+        node.takeAttempt(), new Result.Claimed(row, new Result.LockGranted(5, 32_768, 1_000), 1));
+
+    String response = new String(caller.getInputStream().readAllBytes(), UTF_8);
+    assertThat(Long.parseLong(response.replaceAll("(?s).*\"valid_for_ms\":(\\d+).*", "$1")))
+        .isBetween(880L, Limits.discountSlew(1_000 + maxCreditMillis));
   }
 
   private Attempt takeAttempt(Class<?> operationType) throws InterruptedException {

@@ -2,6 +2,7 @@ package io.tenure.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.store.AgeSample;
 import io.tenure.core.store.ClockSample;
 import io.tenure.core.store.RecoveredLog;
 import io.tenure.protocol.log.LogPosition;
@@ -80,7 +81,7 @@ final class LogStoreModelTest {
       return withMarks(
           commitIndex,
           checkpointedIndex,
-          new ClockSample(sample.timeMicros() + gainMicros, firstNanos));
+          new ClockSample(sample.timeMicros() + gainMicros, firstNanos, sample.ageSamples()));
     }
   }
 
@@ -198,7 +199,12 @@ final class LogStoreModelTest {
       node.store.markCheckpointed(partition, log.commitIndex);
       setLog(partition, log.withMarks(log.commitIndex, log.commitIndex, log.sample));
     } else if (choice < 96) {
-      ClockSample sample = new ClockSample(random.nextLong(1L << 50), node.machine.getNanos());
+      long timeMicros = random.nextLong(1L << 50);
+      List<AgeSample> ageSamples =
+          timeMicros % 2 == 0
+              ? List.of()
+              : List.of(new AgeSample(log.commitIndex, timeMicros / 3, AgeSample.NO_LIMIT));
+      ClockSample sample = new ClockSample(timeMicros, node.machine.getNanos(), ageSamples);
       node.store.saveClockSample(partition, sample);
       setLog(partition, log.withMarks(log.commitIndex, log.checkpointedIndex, sample));
     } else if (choice < 97) {

@@ -42,29 +42,38 @@ final class HoldAnnouncer {
   Result completeRecordedResult(ClientCall call, Result result) {
     return result instanceof Result.LockGranted grant
             && call.getRequest().operation() instanceof Mutation.Acquire
-        ? addTimeLeft(grant)
-        : completeResult(call, result);
+        ? addTimeLeft(grant, /* statesPeriod= */ true)
+        : completeResult(call, result, /* statesPeriod= */ true);
   }
 
+  /**
+   * A repeated HTTP request gets only the time left, in case its caller counts from the repetition.
+   */
   Result completeResult(ClientCall call, Result result) {
+    return completeResult(call, result, /* statesPeriod= */ !call.getRequest().hasIdempotencyKey());
+  }
+
+  private Result completeResult(ClientCall call, Result result, boolean statesPeriod) {
     if (result instanceof Result.Written written) {
       return call.getRequest().operation() instanceof Operation.Transaction transaction
-          ? announceGrants(transaction, written)
+          ? announceGrants(transaction, written, statesPeriod)
           : written;
     }
     if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant, long attempt)) {
       return new Result.Claimed(
           row,
           new Result.LockGranted(
-              grant.token(), grant.leaseId(), getGrantMillis(row.key(), grant.token())),
+              grant.token(),
+              grant.leaseId(),
+              getGrantMillis(row.key(), grant.token(), statesPeriod)),
           attempt);
     }
     if (result instanceof Result.LeaseGranted lease) {
       return new Result.LeaseGranted(
-          lease.leaseId(), lease.periodMillis(), getRemainingMillis(lease.leaseId()));
+          lease.leaseId(), lease.periodMillis(), getRemainingMillis(lease.leaseId(), statesPeriod));
     }
     if (result instanceof Result.LockGranted grant && isForHolder(call)) {
-      return announceGrant(call, grant);
+      return announceGrant(call, grant, statesPeriod);
     }
     if (result instanceof Result.Queued queued) {
       // Release 0.1.0 stored no claim id, so a poll could get another request's grant.
@@ -82,7 +91,7 @@ final class HoldAnnouncer {
         unclaimedGrants.recordContact(claim);
       }
       return new Result.Queued(
-          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId()));
+          queued.leaseId(), queued.claimId(), getRemainingMillis(queued.leaseId(), statesPeriod));
     }
     return result;
   }
@@ -168,7 +177,7 @@ final class HoldAnnouncer {
     return new Result.Conflict(ErrorCode.OUTCOME_UNKNOWN, message, -1, 0, lock);
   }
 
-  private Result announceGrant(ClientCall call, Result.LockGranted grant) {
+  private Result announceGrant(ClientCall call, Result.LockGranted grant, boolean statesPeriod) {
     Claim claim = state.leases.findGrant(getLockName(call), grant.token());
     if (claim == null) {
       return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
@@ -177,19 +186,21 @@ final class HoldAnnouncer {
       claim.unannouncedPeriod = 0;
     }
     if (unclaimedGrants.mayBeAnnounced(claim)) {
-      return addTimeLeft(grant);
+      return addTimeLeft(grant, statesPeriod);
     }
     unclaimedGrants.recordContact(claim);
     unclaimedGrants.watchGrant(claim.name, claim.index);
     return new Result.LockGranted(grant.token(), grant.leaseId(), 0);
   }
 
-  private Result announceGrants(Operation.Transaction transaction, Result.Written written) {
+  private Result announceGrants(
+      Operation.Transaction transaction, Result.Written written, boolean statesPeriod) {
     long remainingMillis = Long.MAX_VALUE;
     for (int i = 0; i < transaction.mutations().size(); i++) {
       if (transaction.mutations().get(i) instanceof Mutation.Acquire acquire) {
         remainingMillis =
-            Math.min(remainingMillis, getGrantMillis(acquire.name(), written.index()));
+            Math.min(
+                remainingMillis, getGrantMillis(acquire.name(), written.index(), statesPeriod));
       }
     }
     return remainingMillis == Long.MAX_VALUE
@@ -204,18 +215,20 @@ final class HoldAnnouncer {
   }
 
   /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */
-  private long getGrantMillis(byte[] name, long token) {
+  private long getGrantMillis(byte[] name, long token, boolean statesPeriod) {
     Claim claim = state.leases.findGrant(name, token);
-    return claim == null || token <= log.getBaseIndex() ? 0 : getRemainingMillis(claim.lease.id);
+    return claim == null || token <= log.getBaseIndex()
+        ? 0
+        : getRemainingMillis(claim.lease.id, statesPeriod);
   }
 
-  private Result addTimeLeft(Result.LockGranted grant) {
+  private Result addTimeLeft(Result.LockGranted grant, boolean statesPeriod) {
     return new Result.LockGranted(
-        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId()));
+        grant.token(), grant.leaseId(), getRemainingMillis(grant.leaseId(), statesPeriod));
   }
 
   /** Reads the clock anew, because an acknowledgement may have raised it since the evaluation. */
-  private long getRemainingMillis(long leaseId) {
+  private long getRemainingMillis(long leaseId, boolean statesPeriod) {
     Lease lease = state.leases.findLease(leaseId);
     if (lease == null) {
       return 0;
@@ -225,7 +238,7 @@ final class HoldAnnouncer {
         Math.max(0, (state.leases.getCommittedDueMicros(lease) - latestMicros) / 1000);
     // A lease on record ages lasts its period from its record, which followed the request's send.
     boolean onAges = log.getAgesIndex() != 0 && lease.committedDeadlineIndex > log.getAgesIndex();
-    return onAges && leftMillis > 0 ? lease.periodMillis : leftMillis;
+    return statesPeriod && onAges && leftMillis > 0 ? lease.periodMillis : leftMillis;
   }
 
   private static boolean isForHolder(ClientCall call) {

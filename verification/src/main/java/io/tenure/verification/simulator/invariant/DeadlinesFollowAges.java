@@ -145,6 +145,9 @@ public final class DeadlinesFollowAges extends Invariant {
       checkNotEarly(partition, record, name, periods.get(name));
     } else if (effect instanceof Effect.Put put) {
       if (put.deadlineIndex() != 0) {
+        // A deadline that was copied from another key is checked on that key.
+        periods.computeIfPresent(
+            name, (_, kept) -> kept.deadlineMicros == put.deadlineMicros() ? kept : null);
         return;
       }
       deadlineMicros = put.deadlineMicros();

@@ -2,6 +2,7 @@ package io.tenure.verification.simulator.scenario;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
+import io.tenure.verification.simulator.ClusterSpec;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -32,5 +33,10 @@ class FrozenPrimaryRejoinTest extends ScriptedPartition {
 
     cluster.runUntil(() -> !timeline.getExpiredLeaseIds().isEmpty(), PERIOD.multipliedBy(2));
     timeline.assertExpiredOnTime(lock, PERIOD.plus(FREEZE));
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

@@ -19,6 +19,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.runtime.EventLoop;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedHost;
@@ -162,7 +163,12 @@ class HoldRulesTest extends ScriptedPartition {
     nodeA.unfreeze();
     // The primary sets the deadline before the acknowledgements tell it that 600 ms have passed.
     Lock lock = startMachine(LockOptions.ttl(ofSeconds(2)).withoutRenewal());
-    assertThat(getLockInfo().orElseThrow().timeLeft()).isLessThan(ofMillis(1_410));
+    Duration timeLeft = getLockInfo().orElseThrow().timeLeft();
+    if (cluster.getSpec().nodeSettings.recordAges) {
+      assertThat(timeLeft).isGreaterThan(ofMillis(1_990));
+    } else {
+      assertThat(timeLeft).isLessThan(ofMillis(1_410));
+    }
 
     assertStoppedBeforeGrant(enqueueWaiter(client, WAITING), () -> lock.isHeld() || machineRunning);
   }
@@ -411,5 +417,10 @@ class HoldRulesTest extends ScriptedPartition {
 
   private Optional<LockInfo> getLockInfo() {
     return cluster.awaitResult(client.getLockInfoAsync("lock"));
+  }
+
+  @Override
+  void configureCluster(ClusterSpec spec) {
+    spec.nodeSettings.recordAges = false;
   }
 }

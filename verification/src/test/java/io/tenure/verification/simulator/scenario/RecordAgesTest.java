@@ -11,6 +11,7 @@ import io.tenure.client.system.OperationClient;
 import io.tenure.core.Counters;
 import io.tenure.core.store.AgeSample;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.verification.simulator.FrameRules;
@@ -143,6 +144,23 @@ class RecordAgesTest extends AgesScenario {
 
     replaceNodeA(nodeB);
 
+    assertPeriodsEndOnTime();
+  }
+
+  @Test
+  void dropsSampleThatAddsLeastBeyondMaximumCount() {
+    startPeriods("old");
+    for (int step = 1; step <= 80; step++) {
+      // The first sample adds a second, and each later one 60 ms.
+      cluster
+          .getNetwork()
+          .setExtraDelay(nodeA.getMachine(), nodeB.getMachine(), ofMillis(1_000 + 60L * step));
+      startWrite(nodeA);
+    }
+    awaitSync(nodeB, nodeA.getLog(0).getLastIndex());
+
+    assertThat(listSamples(nodeB)).hasSize(AgeSample.MAX_COUNT);
+    replaceNodeA(nodeB);
     assertPeriodsEndOnTime();
   }
 
@@ -340,6 +358,19 @@ class RecordAgesTest extends AgesScenario {
 
     assertThat(((Result.LeaseGranted) cluster.awaitResult(renewal)).remainingMillis())
         .isEqualTo(PERIOD.toMillis());
+  }
+
+  @Test
+  void statesOnlyTimeLeftToRepeatedRequestWithIdempotencyKey() {
+    Operation renewal = new Operation.RenewLease(startPeriods("old").leaseId());
+    IdempotencyKey key = IdempotencyKey.fromHash(new byte[32], Long.MAX_VALUE / 2);
+    Result first = cluster.awaitResult(OperationClient.of(client).submitOperation(renewal, key));
+    cluster.runFor(FREEZE);
+
+    Result repeated = cluster.awaitResult(OperationClient.of(client).submitOperation(renewal, key));
+
+    assertThat(((Result.LeaseGranted) first).remainingMillis()).isEqualTo(PERIOD.toMillis());
+    assertThat(((Result.LeaseGranted) repeated).remainingMillis()).isBetween(29_900L, 30_100L);
   }
 
   @Test

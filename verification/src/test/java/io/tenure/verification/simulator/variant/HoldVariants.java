@@ -20,7 +20,7 @@ final class HoldVariants {
         new BrokenVariant(
                 "A duplicate with an idempotency key replaces the token",
                 "AcquireDuringRestartTest.keepsTheGrantOfADuplicatedRequest")
-            .replaceSource(ANNOUNCER, "call.getRequest().hasIdempotencyKey()", "false"),
+            .replaceSource(ANNOUNCER, "(call.getRequest().hasIdempotencyKey()", "(false"),
         new BrokenVariant(
                 "A grant that ended across a restart is a transient failure",
                 "AcquireDuringRestartTest.failsWithoutDelayIfTheGrantHasEnded")
@@ -112,7 +112,10 @@ final class HoldVariants {
             .replaceSource(ANNOUNCER, "if (unclaimedGrants.mayBeAnnounced(claim))", "if (true)"),
         new BrokenVariant(
                 "An announced grant is withdrawn", "HoldRulesTest.keepsAGrantThatWasPolledLate")
-            .replaceSource(ANNOUNCER, "claim.unannouncedPeriod = 0;", "return addTimeLeft(grant);"),
+            .replaceSource(
+                ANNOUNCER,
+                "claim.unannouncedPeriod = 0;",
+                "return addTimeLeft(grant, statesPeriod);"),
         new BrokenVariant(
                 "A grant below the base index is announced",
                 "HoldRulesTest.announcesNoGrantFromBeforeARestartOfEveryReplica")
