@@ -52,7 +52,12 @@ class RecordAgesTest extends AgesScenario {
 
     replaceNodeA(nodeB);
 
-    assertThat(listSamples(nodeB)).hasSize(6);
+    // C states its last sample first for its commit index, and then for its whole log.
+    assertThat(
+            listSamples(nodeB).stream()
+                .map(sample -> Math.round(sample.leadMicros() / 1e6))
+                .distinct())
+        .containsExactly(12L, 10L, 8L, 6L, 4L, 2L);
     assertPeriodsEndOnTime();
     cluster.runFor(ofSeconds(13));
     commitWrite();
