@@ -64,8 +64,7 @@ class Adapter:
                 return self.lock.token
             case "acquire_all":
                 self.lost = threading.Event()
-                names = dict.fromkeys(command["keys"], tenure.LockMode(**mode)) if mode else command["keys"]
-                self.lock = self.client.acquire_all(names, on_lost=self.lost.set, **lock_options)
+                self.lock = self.client.acquire_all(command["keys"], on_lost=self.lost.set, **lock_options, **mode)
                 return self.lock.tokens
             case "put_under_set":
                 return self.client.begin_transaction().if_held(self.lock).put(key, value).commit().version

@@ -5,6 +5,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import tenure
 from cluster import wait_until
 from tenure._transport import build_path
 from test_clients import count_waiters, expect_error
@@ -100,6 +101,12 @@ def test_set_takes_permits(client, observer, names):
     observer.acquire_lock(names[0], permits=2)
     with expect_error("lock_held"):
         observer.acquire_lock(names[0], permits=2)
+
+
+def test_python_set_takes_a_mode_for_each_lock(observer, names):
+    modes = {names[0]: tenure.LockMode(), names[1]: tenure.LockMode(shared=True)}
+    with observer.acquire_all(modes), observer.acquire_lock(names[1], shared=True), expect_error("lock_held"):
+        observer.acquire_lock(names[0], shared=True)
 
 
 def test_invalid_set_is_rejected(client, names):

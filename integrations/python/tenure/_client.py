@@ -220,11 +220,20 @@ class Client:
         wait: float = 0,
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
+        shared: bool = False,
+        permits: int | None = None,
+        weight: int | None = None,
     ) -> LockSet:
-        """Acquires all locks or none, without deadlock. They are exclusive unless `names` maps each to its mode."""
+        """Acquires all locks or none, without deadlock.
+
+        The options are those of `acquire_lock`, and apply to every lock. Instead, `names` may map each to its mode.
+        """
         if isinstance(names, str):
             raise TypeError(f"names must be a collection of lock names, but is the string {names!r}")
-        modes = names.items() if isinstance(names, Mapping) else [(name, LockMode()) for name in names]
+        common_mode = LockMode(shared, permits, weight)
+        if isinstance(names, Mapping) and common_mode != LockMode():
+            raise ValueError(f"names has a mode for each lock, which excludes {common_mode}")
+        modes = names.items() if isinstance(names, Mapping) else [(name, common_mode) for name in names]
         locks = [{"lock": name} | mode._encode() for name, mode in modes]
         lock_set = request_lock_set(
             self._transport, locks, ttl=ttl, wait=wait, timeout=self._timeout, holder=holder, on_lost=on_lost

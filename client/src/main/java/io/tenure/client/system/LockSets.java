@@ -37,6 +37,6 @@ public final class LockSets {
 
   /** Frees the client's memory and timers of {@code locks}, which stay held by the caller. */
   public static void discardLocalState(TenureClient client, LockSet locks) {
-    Clients.getEngine(client).getLoop().execute(((LockSetHold) locks)::endLeases);
+    Clients.getEngine(client).getLoop().execute(((LockSetHold) locks)::discardLeases);
   }
 }

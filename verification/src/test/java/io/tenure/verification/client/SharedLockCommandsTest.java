@@ -1,6 +1,8 @@
 package io.tenure.verification.client;
 
+import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -76,6 +78,19 @@ class SharedLockCommandsTest {
         .map(LockInfo::name)
         .containsExactly("set/machine", "set/tool", "set/{a}2");
     assertThat(commands.runCommand(2, "lock acquire twice twice")).contains("more than once");
+  }
+
+  @Test
+  void releasesAWaitingSetWhenItIsTerminated() throws Exception {
+    client.acquireLock("{stop}/b");
+    Process waiter = commands.startCommand("lock acquire {stop}/a {stop}/b --ttl 1h --wait 1h");
+    waitUntil(() -> client.getLockInfo("{stop}/b").orElseThrow().waiterCount() == 1);
+    assertThat(client.getLockInfo("{stop}/a")).isPresent();
+    waiter.destroy();
+    waiter.waitFor();
+    assertThat(client.listLocks("{stop}/"))
+        .map(LockInfo::name, LockInfo::waiterCount)
+        .containsExactly(tuple("{stop}/b", 0));
   }
 
   @Test

@@ -35,8 +35,13 @@ public final class LockSetHold implements LockSet, TimedHold {
     }
   }
 
-  /** Ends the local state without a release. Runs on the event loop. */
-  public void endLeases() {
+  /** Frees the local state without a release or a loss. Runs on the event loop. */
+  public void discardLeases() {
+    leases.forEach(LeaseHold::markReleased);
+    endLeases();
+  }
+
+  private void endLeases() {
     leases.forEach(lease -> lease.setLossListener(null));
     leases.forEach(lease -> lease.renewer.endLease());
   }

@@ -16,7 +16,10 @@ import io.tenure.client.LockSet;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
+import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.runtime.EventLoop;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -183,6 +187,33 @@ class LockSetTest {
     cluster.runUntil(() -> !locks.isHeld(), ofSeconds(1));
     cluster.runFor(ofSeconds(3));
     assertThat(lossCount).hasValue(1);
+    assertThat(listHeldLocks()).isEmpty();
+  }
+
+  @Test
+  void releasesNoLockWhileTheLossCallbackRuns() {
+    EventLoop loop = host.getProcess().getEventLoop();
+    ClientRuntime runtime =
+        new ClientRuntime(
+            loop,
+            host.getProcess().getNetwork(),
+            loop,
+            callback -> loop.schedule(ofSeconds(2).toNanos(), callback),
+            () -> 0);
+    TenureClient holder =
+        cluster.awaitResult(Clients.connectAsync(runtime, cluster.createClientOptions()));
+    LockSet locks =
+        cluster.awaitResult(holder.acquireAllAsync(names, LockOptions.ttl(ofSeconds(10))));
+    AtomicBoolean stopped = new AtomicBoolean();
+    locks.onLost(() -> stopped.set(true));
+    cluster.awaitResult(rival.releaseLockAsync(furnace, locks.fencingToken(furnace)));
+    cluster.runUntil(() -> !locks.isHeld());
+    cluster.awaitResult(locks.releaseAsync());
+    cluster.runFor(ofSeconds(1));
+    assertThat(listHeldLocks()).hasSameSizeAs(names);
+
+    cluster.runUntil(stopped::get);
+    cluster.runFor(ofMillis(100));
     assertThat(listHeldLocks()).isEmpty();
   }
 

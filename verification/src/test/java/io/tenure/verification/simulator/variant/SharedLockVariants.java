@@ -83,6 +83,13 @@ final class SharedLockVariants {
                 "lease.setLossListener(() -> restartOrFail(createLossFailure(group)));",
                 ""),
         new BrokenVariant(
+                "Only the first lease of a set waits for the loss callback",
+                "LockSetTest.releasesNoLockWhileTheLossCallbackRuns")
+            .replaceSource(
+                "client.internal.hold.LockSetHold",
+                "lease.renewer.shareLossCallbacks(firstLease.renewer);",
+                ""),
+        new BrokenVariant(
                 "A set outlives the loss of one lease", "LockSetTest.losesTheWholeSetWithOneLock")
             .replaceSource(
                 "client.internal.hold.LockSetHold",
