@@ -58,17 +58,11 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     started.execute(loop::getCpuNanos); // Loads its classes before the first overload.
     return new HeartbeatThread(
         started,
-        security == null
-            ? started.getNetwork()
-            : security.createNetwork(started, name -> createWorker(name, started)));
+        security == null ? started.getNetwork() : security.createHeartbeatNetwork(started));
   }
 
   @Override
   public Worker createWorker(String name) {
-    return createWorker(name, loop);
-  }
-
-  private Worker createWorker(String name, NettyEventLoop callbackLoop) {
     // Linux keeps 15 characters of a thread's name, from which ThreadPriority selects.
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
@@ -83,7 +77,7 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     return new Worker() {
       @Override
       public <T> void submit(Callable<T> task, Consumer<T> callback) {
-        executor.execute(() -> runWorkerTask(task, callback, callbackLoop));
+        executor.execute(() -> runWorkerTask(task, callback));
       }
     };
   }
@@ -116,14 +110,13 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     }
   }
 
-  private <T> void runWorkerTask(
-      Callable<T> task, Consumer<T> callback, NettyEventLoop callbackLoop) {
+  private <T> void runWorkerTask(Callable<T> task, Consumer<T> callback) {
     if (stopped) {
       return;
     }
     try {
       T result = task.call();
-      callbackLoop.execute(() -> callback.accept(result));
+      loop.execute(() -> callback.accept(result));
     } catch (Throwable exception) {
       stopWithFailure(exception);
     }

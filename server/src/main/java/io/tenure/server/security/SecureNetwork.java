@@ -48,15 +48,13 @@ final class SecureNetwork implements AuthenticatingNetwork {
   private final ServerSecurity security;
   private final EventLoop loop;
   private final Network tlsNetwork;
-  private final Worker worker;
   private final Set<SecureConnection> openConnections = new HashSet<>();
   private final Set<String> recentWarnings = new HashSet<>();
   private long logIntervalStartNanos;
 
-  SecureNetwork(ServerSecurity security, NettyEventLoop loop, Worker worker) {
+  SecureNetwork(ServerSecurity security, NettyEventLoop loop) {
     this.security = security;
     this.loop = loop;
-    this.worker = worker;
     this.tlsNetwork = loop.createTlsNetwork(security.getTlsContexts(), this::findServerRejection);
   }
 
@@ -106,15 +104,15 @@ final class SecureNetwork implements AuthenticatingNetwork {
         });
   }
 
-  void scheduleReload() {
+  void scheduleReload(Worker worker) {
     loop.schedule(
         RELOAD_INTERVAL_NANOS,
-        () -> worker.run(security::reloadFiles, this::closeOutdatedConnections));
+        () -> worker.run(security::reloadFiles, () -> closeOutdatedConnections(worker)));
   }
 
-  private void closeOutdatedConnections() {
+  private void closeOutdatedConnections(Worker worker) {
     checkConnections(List.copyOf(openConnections));
-    scheduleReload();
+    scheduleReload(worker);
   }
 
   /** Works in steps, because the checks of thousands of connections would pause every call. */

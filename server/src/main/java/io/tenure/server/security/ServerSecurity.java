@@ -178,9 +178,18 @@ public final class ServerSecurity {
    * {@code loop} runs.
    */
   public Network createNetwork(NettyEventLoop loop, Worker.Factory workers) {
-    SecureNetwork network = new SecureNetwork(this, loop, workers.createWorker("security"));
-    loop.execute(network::scheduleReload);
+    SecureNetwork network = new SecureNetwork(this, loop);
+    Worker worker = workers.createWorker("security");
+    loop.execute(() -> network.scheduleReload(worker));
     return network;
+  }
+
+  /**
+   * Creates a further network, for connections that only send heartbeats. It reloads no file, and
+   * the receivers close its connections once this process's credential is invalid.
+   */
+  public Network createHeartbeatNetwork(NettyEventLoop loop) {
+    return new SecureNetwork(this, loop);
   }
 
   void reloadFiles() {

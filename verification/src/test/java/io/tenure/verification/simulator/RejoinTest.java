@@ -81,20 +81,42 @@ class RejoinTest {
 
   private void assertDistantReplicaJoins(int probationMillis) {
     startCluster(spec -> spec.nodeSettings.joinProbation = Duration.ofMillis(probationMillis));
+    restartAtDistance();
+    writeSteadily(5000);
+
+    assertThat(isInSync(cluster.getConfig(0))).isTrue();
+  }
+
+  private void restartAtDistance() {
     restarted.kill();
     for (SimulatedNode node : cluster.getNodes()) {
       Duration delay = Duration.ofMillis(75);
       cluster.getNetwork().setExtraDelay(node.getMachine(), restarted.getMachine(), delay);
       cluster.getNetwork().setExtraDelay(restarted.getMachine(), node.getMachine(), delay);
     }
-
     restarted.start();
-    for (int count = 0; count < 1000; count++) {
+  }
+
+  private void writeSteadily(int durationMillis) {
+    for (int count = 0; count < durationMillis / 5; count++) {
       var _ = client.putAsync("key", "value");
       cluster.runFor(Duration.ofMillis(5));
     }
+  }
 
-    assertThat(isInSync(cluster.getConfig(0))).isTrue();
+  /** The writes end while commits wait for the learner, which then gets no commit index. */
+  @Test
+  void sendsLastCommitIndexToDistantReplicaOfIdlePartition() {
+    for (int writeMillis = 1360; writeMillis < 1500; writeMillis += 20) {
+      startCluster(spec -> spec.nodeSettings.joinProbation = Duration.ofMillis(1375));
+      restartAtDistance();
+      writeSteadily(writeMillis);
+      cluster.runFor(Duration.ofSeconds(3));
+
+      assertThat(restarted.getLog(0).getCommitIndex())
+          .as("commit index after writes for %d ms", writeMillis)
+          .isEqualTo(cluster.getPrimary(0).getLog(0).getCommitIndex());
+    }
   }
 
   private void startCluster(Consumer<ClusterSpec> customizer) {
