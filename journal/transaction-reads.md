@@ -24,6 +24,8 @@ then use it too. It reads the latest rows and waits for their commit only, not f
 | All changed sessions were one row, and a snapshot sends a row in one frame of at most 16 MiB. 256 clients with 64 KiB each would have blocked every rebuild | The row ends after 1 MiB. One client's stored values are limited to about 4 MiB, beyond which it is told to retry |
 | The node keeps 4,096 results without a record, uncharged | A write that read a value always gets a record |
 
+That refusal first named no limit, so the Java client did not repeat it: of 2,000 pipelined transactions that each got 64 KiB, 64 committed. It is now `buffer_memory`.
+
 ## The key of a failed condition
 
 The result already had the condition's index, also in its stored form. An increment now gets an index after the conditions, and the client looks the key up

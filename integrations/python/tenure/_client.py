@@ -390,7 +390,9 @@ class Client:
 
 
 def decode_job(lock: Lock, grant: Json) -> Job:
-    return Job(grant["key"], decode_value(grant), grant["version"], lock, grant.get("attempt", 0), ttl=decode_ttl(grant))
+    return Job(
+        grant["key"], decode_value(grant), grant["version"], lock, grant.get("attempt", 0), ttl=decode_ttl(grant)
+    )
 
 
 def adapt_batch_limits(parameters: Json, changes: Sequence[Json], processing_time: float) -> Json:
