@@ -4,6 +4,7 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.TenureClient;
+import io.tenure.client.system.Backups;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.BackupStart;
 import io.tenure.protocol.Limits;
@@ -77,6 +78,7 @@ public final class BackupCommand implements Callable<Integer> {
         DataDirectory _ = DataDirectory.lockDirectory(directory)) {
       // Another backup may have completed before the lock was taken.
       checkDirectoryReusable();
+      Backups.includeJobRows(client); // For the log. A snapshot has clients of its own.
       ClusterConnector cluster = new ClusterConnector(arguments);
       cluster.fetchMap(); // A continuous backup may take its first snapshot much later.
       sendAuditEvent(cluster);

@@ -8,7 +8,6 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
-import io.tenure.client.system.Backups;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -105,7 +104,6 @@ final class LogFollower {
       file.verifySize();
     }
     clock.fetchMillis();
-    Backups.includeJobRows(client);
     Checkpoint start = Objects.requireNonNull(chain.checkpoint());
     try (LogWriter log = new LogWriter(chain.directory(), start.segments(), start.undatedMillis());
         FeedReader reader =

@@ -1,9 +1,9 @@
 package io.tenure.core.state.serving;
 
-import io.tenure.core.admission.Admission;
-import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.Counters;
+import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.committed.StateResources;
@@ -231,7 +231,9 @@ final class WriteAdmission {
       if (keptBytes + state.getPendingReadBytes() > MAX_SESSION_READ_BYTES) {
         return new Result.Failure(
             ErrorCode.OVERLOADED,
-            "the transactions in flight have read over %d bytes".formatted(MAX_SESSION_READ_BYTES), MemoryBudget.BUFFER_LIMIT_NAME, Admission.RETRY_DELAY_MILLIS);
+            "the transactions in flight have read over %d bytes".formatted(MAX_SESSION_READ_BYTES),
+            MemoryBudget.BUFFER_LIMIT_NAME,
+            Admission.RETRY_DELAY_MILLIS);
       }
     } else if (!operation.hasPart(WriteAdmission::isBulkWrite)) {
       return account.canChargeReserve(WRITE_BYTES) || !growsRequestTable(call.getRequest(), session)

@@ -19,11 +19,18 @@ class TransactionPipelineTest {
     TenureClient client = cluster.connectClient().getApi();
     cluster.awaitResult(client.putAsync("{t}/large", new byte[Limits.MAX_STORED_READ_BYTES]));
     List<CompletableFuture<TransactionResult>> calls =
-        Stream.generate(() -> client.transaction().get("{t}/large").increment("{t}/count", 1).commitWithResultAsync())
+        Stream.generate(
+                () ->
+                    client
+                        .transaction()
+                        .get("{t}/large")
+                        .increment("{t}/count", 1)
+                        .commitWithResultAsync())
             .limit(300)
             .toList();
     for (int index = 0; index < calls.size(); index++) {
-      assertThat(cluster.awaitResult(calls.get(index)).counters()).containsEntry("{t}/count", index + 1L);
+      assertThat(cluster.awaitResult(calls.get(index)).counters())
+          .containsEntry("{t}/count", index + 1L);
     }
   }
 }
