@@ -14,6 +14,9 @@ final class RandomSeedVariants {
     return List.of(
         new Case(findVariant("Writes have no order"), "WritesCommitInOrder"),
         new Case(
+            findVariant("A grant counts as one permit, whatever its weight"), "SharesFitCapacity"),
+        new Case(findVariant("A failed set keeps its earlier locks"), "LockSetsAreWhole"),
+        new Case(
             createVariant("A delete misses an uncommitted put")
                 .replaceSource(
                     "core.state.serving.WriteEvaluator",
