@@ -7,6 +7,7 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Checksums;
 import io.tenure.runtime.DiskFile;
 import io.tenure.storage.FileHeader;
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,7 @@ final class ArchiveWriter {
     if (recordCount == 0) {
       return;
     }
+    YieldPoints.yieldIfDue();
     int rawBytes = rawBlock.getSize();
     int storedBytes = compressBlock();
     byte[] payload = storedBytes < rawBytes ? compressedBlock : rawBlock.getArray();

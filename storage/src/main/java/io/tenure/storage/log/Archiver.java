@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Worker;
 import io.tenure.storage.FileHeader;
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -201,6 +202,7 @@ final class Archiver {
         segment.getUsedBytes());
     List<RecordRun> runs = new ArrayList<>();
     for (SegmentPart part : parts) {
+      YieldPoints.yieldIfDue();
       int[] offsets = new int[part.records.getCount()];
       for (int index = 0; index < offsets.length; index++) {
         offsets[index] =

@@ -3,6 +3,7 @@ package io.tenure.storage.valuelog;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.log.DiskFullException;
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -96,6 +97,7 @@ final class BatchWriter implements StateStore.Batch {
 
   @Override
   public void put(byte[] key, byte[] value, int valueOffset, int valueLength) {
+    YieldPoints.yieldIfDue();
     checkKey(key);
     KeyHash hash = Keyspace.isKeyRow(key) ? index.hasher.computeHash(key) : null;
     if (hash == null || !selectLog(key, hash, valueLength)) {

@@ -3,6 +3,7 @@ package io.tenure.storage.valuelog;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.UnreadableDataException;
 import io.tenure.storage.log.DiskFullException;
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -191,6 +192,7 @@ final class GarbageCollector {
   }
 
   private void searchNextGroup() {
+    YieldPoints.yieldIfDue();
     BitSet segmentIds = new BitSet();
     selectedSegments.forEach(segment -> segmentIds.set(segment.id));
     RowGroup group = unsearchedGroups.element();
@@ -229,6 +231,7 @@ final class GarbageCollector {
     records.clear();
     long[] targets = new long[moves.size()];
     for (int start = 0, end; start < targets.length; start = end) {
+      YieldPoints.yieldIfDue();
       long first = moves.get(start).source();
       end = start + 1;
       while (end < targets.length
