@@ -70,3 +70,25 @@ A temporary switch then changed the policy every 4 s, in the production shape on
 - With equal weights, a checkpoint's four threads could leave the feed less than the fifth of a CPU that it needs, and a late feed lowers the commit limit. Feed lag p99 was 561 ms
   in the first run, and in another, gets and puts waited 870 ms for three seconds while no loop stalled. The feed now has nice 7, and may be 40 ms late instead of 15. That this was the
   cause is an inference, and the two changes were not measured apart.
+
+## Priority inversion
+
+A safepoint waits for every thread that runs Java. With six cold nodes on one CPU, threads at nice 13 and 19 blocked the loops for 12 to 19% of the time, and one run spent 17.6 s in reaching
+306 safepoints. A cap of nice 5 left 1%. But on a host that took 0.1 to 0.4 of the six CPUs, that cap raised the production shape's put p99 at 25,000 per core from 48 and 78 ms to 391 and 643 ms.
+
+The way out is to be descheduled only where no safepoint waits: in a sleep or in `sched_yield`. Bulk loops now have yield points. A temporary switch changed the policy every 4 s within one run
+of 240 s, in the production shape at 25,000 per core on an idle machine. Figures are the p99 of all operations in ms, over about 30 single seconds each.
+
+| Java background; feed; RocksDB | At a yield point, after 250 µs | Median second | Third quartile | Ninth decile | Worst |
+| --- | --- | --- | --- | --- | --- |
+| Nice 13 and 19; 7; 13 and 19 (0.2.0) | | 7.3 | 9.3 | 10.7 | 89 |
+| 5; 5; 5 (the cap) | | 7.8 | 8.9 | 15.5 | 29 |
+| 5; 5; 13 and 19 | | 7.6 | 9.3 | 16.5 | 75 |
+| 5; 5; 13 and 19 | Sleep for 200 µs | 6.5 | 7.6 | 9.4 | 29 |
+| **5; 5; 13 and 19** | **Yield** | 6.4 | 7.6 | 11.5 | 39 |
+| 5; 0; 13 and 19 | Yield | 6.9 | 7.8 | 12.7 | 28 |
+
+- Yielding and sleeping are equal, and both beat the low priorities. Yielding was chosen because it uses an idle CPU fully, while the sleep halves a bulk load's archive and write-back rates.
+- On the idle machine the cap cost far less than on the busy host, and lowering only the native threads gained nothing by itself.
+- The rule for the loop's CPU is unchanged: at these rates the loop runs for over 60% of the time, so no other thread may use it.
+- This was Linux 7.3. How far a yield moves a thread back differs between kernels, and older ones were not measured.

@@ -1,44 +1,49 @@
 package io.tenure.server.process;
 
 import io.tenure.transport.NettyEventLoop;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * How a node's thread ranks when it competes for a CPU. An unprivileged process cannot raise a
  * priority again, so each one keeps a share that suffices for progress beside a busy process.
+ *
+ * <p>A safepoint stops the event loop until every thread that runs Java has had a CPU, so such a
+ * thread has at least a third of the normal weight. Only native threads rank lower.
  */
 enum ThreadPriority {
   /** Requests wait for the thread. */
   NORMAL(0, 0.4),
 
   /**
-   * The collector and the optimizing compiler, whose backlog slows every thread. Its weight is a
-   * third of a normal thread's.
+   * The collector and the optimizing compiler, whose backlog slows every thread, and the live feed,
+   * whose backlog slows the writers.
    */
-  JVM(5, 0.5),
+  REDUCED(5, 0.5, "ZWorker", "C2 Compiler", "feed-live", NettyEventLoop.OFFLOAD_THREAD_NAME),
+
+  /** The thread has a backlog of seconds or minutes, and is limited by {@link CpuYielder}. */
+  BACKGROUND(
+      5,
+      0.5,
+      "feed-",
+      "archive-",
+      "state-writer",
+      "state-flusher",
+      "state-collector",
+      "state-digester",
+      "huge-pages"),
 
   /**
-   * Feed readers wait for the thread, and its backlog slows the writers. It outweighs all lower
-   * threads together, because a checkpoint runs them at once.
+   * A native thread with a backlog of seconds. The heavier it is, the more often a waking normal
+   * thread has to wait for the next scheduler tick.
    */
-  FEED(7, 0.5),
+  NATIVE_LOW(13, 0.5, "rocksdb:high"),
 
   /**
-   * The thread has a backlog of seconds. Its weight is a twentieth of a normal thread's. The
-   * heavier it is, the more often a waking normal thread has to wait for the next scheduler tick.
+   * A native thread with a backlog of minutes. It gets what the others leave, and its backlog slows
+   * the writers.
    */
-  LOW(13, 0.5),
-
-  /**
-   * The thread has a backlog of minutes. It gets what the others leave, and its backlog slows the
-   * writers.
-   */
-  LOWEST(19, 0.5);
-
-  private static final List<String> LOW_PREFIXES =
-      List.of("rocksdb:high", "feed-", "archive-", "state-writer", "state-flusher");
-  private static final List<String> LOWEST_PREFIXES =
-      List.of("rocksdb:low", "rocksdb:bottom", "state-collector", "state-digester", "huge-pages");
+  NATIVE_LOWEST(19, 0.5, "rocksdb:low", "rocksdb:bottom");
 
   /** Added to the nice value with which the process started. */
   final int niceIncrement;
@@ -46,23 +51,20 @@ enum ThreadPriority {
   /** A thread that waits for a CPU for a larger fraction of the time is starving. */
   final double maxQueueFraction;
 
-  ThreadPriority(int niceIncrement, double maxQueueFraction) {
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<String> namePrefixes;
+
+  ThreadPriority(int niceIncrement, double maxQueueFraction, String... namePrefixes) {
     this.niceIncrement = niceIncrement;
     this.maxQueueFraction = maxQueueFraction;
+    this.namePrefixes = List.of(namePrefixes);
   }
 
-  /** Returns the priority of the thread that the kernel knows as {@code threadName}. */
+  /** Returns the first priority that lists a prefix of {@code threadName}, or {@link #NORMAL}. */
   static ThreadPriority selectForThread(String threadName) {
-    if (LOWEST_PREFIXES.stream().anyMatch(threadName::startsWith)) {
-      return LOWEST;
-    }
-    if (threadName.startsWith("ZWorker") || threadName.startsWith("C2 Compiler")) {
-      return JVM;
-    }
-    if (threadName.equals(NettyEventLoop.OFFLOAD_THREAD_NAME)
-        || threadName.startsWith("feed-live")) {
-      return FEED;
-    }
-    return LOW_PREFIXES.stream().anyMatch(threadName::startsWith) ? LOW : NORMAL;
+    return Arrays.stream(values())
+        .filter(priority -> priority.namePrefixes.stream().anyMatch(threadName::startsWith))
+        .findFirst()
+        .orElse(NORMAL);
   }
 }

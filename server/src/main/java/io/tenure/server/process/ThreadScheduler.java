@@ -1,5 +1,6 @@
 package io.tenure.server.process;
 
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class ThreadScheduler {
 
   /** Starts a thread that schedules the others until {@code process} terminates. */
   public static void startScheduling(NodeProcess process) {
+    YieldPoints.setHandler(CpuYielder::yieldIfDue);
     Thread.ofPlatform().name("scheduler").daemon().start(() -> runUpdates(process));
   }
 

@@ -30,9 +30,11 @@ class ThreadSchedulerTest {
     "journal-sync, 0",
     "state-reader-0, 0",
     "ZWorkerYoung, 5",
-    "feed-live, 7",
-    "archive-write, 13",
-    "state-digester, 19"
+    "feed-live, 5",
+    "archive-write, 5",
+    "state-digester, 5",
+    "rocksdb:high, 13",
+    "rocksdb:low, 19"
   })
   void lowersOnlyThePriorityOfBackgroundWorkers(String workerName, int expectedIncrement)
       throws IOException {
@@ -42,6 +44,14 @@ class ThreadSchedulerTest {
     scheduler.updateThreads(null, List.of(reference, worker));
     scheduler.updateThreads(null, List.of(reference, worker));
     assertThat(readNice(worker)).isEqualTo(Math.min(19, readNice(reference) + expectedIncrement));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"archive-write@node-0, true", "feed-live@node-0, false", "node-0-loop, false"})
+  void yieldsOnlyOnBackgroundThreadsThatHaveRunForTheirInterval(String name, boolean expectedDue) {
+    CpuYielder yielder = new CpuYielder(name, 0);
+    assertThat(yielder.isDue(CpuYielder.MAX_RUN_NANOS - 1)).isFalse();
+    assertThat(yielder.isDue(CpuYielder.MAX_RUN_NANOS)).isEqualTo(expectedDue);
   }
 
   @Test

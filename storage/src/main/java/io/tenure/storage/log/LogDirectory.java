@@ -1,5 +1,6 @@
 package io.tenure.storage.log;
 
+import io.tenure.runtime.YieldPoints;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Directory;
@@ -89,6 +90,7 @@ record LogDirectory(Directory directory, UUID clusterId) {
       throws IOException {
     try {
       for (int start = 0; start < length; start += MAX_TRANSFER_BYTES) {
+        YieldPoints.yieldIfDue();
         file.read(
             offset + start,
             ByteBuffer.wrap(target, start, Math.min(MAX_TRANSFER_BYTES, length - start)));

@@ -1,5 +1,6 @@
 package io.tenure.core.state.machine;
 
+import io.tenure.runtime.YieldPoints;
 import io.tenure.core.state.committed.CommittedState;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.Keyspace;
@@ -62,6 +63,7 @@ final class StateDigest {
         fromKey,
         toKey,
         (key, value) -> {
+          YieldPoints.yieldIfDue();
           digest.update(lengths.clear().putInt(key.length).putInt(value.length).flip());
           digest.update(key, Keyspace.SECTION_OFFSET, key.length - Keyspace.SECTION_OFFSET);
           digest.update(value);
