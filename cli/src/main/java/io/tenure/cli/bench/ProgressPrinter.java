@@ -1,5 +1,6 @@
 package io.tenure.cli.bench;
 
+import java.time.Duration;
 import io.tenure.bench.load.ProgressListener;
 import io.tenure.bench.measure.Latencies;
 import io.tenure.bench.measure.Metric;
@@ -31,7 +32,7 @@ final class ProgressPrinter implements ProgressListener {
 
   /**
    * One second's figures. {@code p99Ms} covers all operation types except queued acquires, and is
-   * null if it is infinite.
+   * null if it is infinite. {@code answerP99Ms} and {@code slowAnswers}, which took over 1 s, leave out the failed ones.
    */
   record Second(
       int second,
@@ -42,7 +43,9 @@ final class ProgressPrinter implements ProgressListener {
       @Nullable Double feedLagP99Ms,
       @Nullable Double generatorLatenessP99Ms,
       long leasesLost,
-      long connectionsReopened) {
+      long connectionsReopened,
+      double answerP99Ms,
+      long slowAnswers) {
     static Second summarize(TimelineRow row) {
       Latencies operations = row.sumMetrics(Metric::isOperation);
       Latencies service = row.sumMetrics(Metric::isServiceLatency);
@@ -55,7 +58,9 @@ final class ProgressPrinter implements ProgressListener {
           RunSummary.findPercentileMillis(row.sumMetrics(Metric.FEED_LAG::equals), 99),
           RunSummary.findPercentileMillis(row.sumMetrics(Metric.GENERATOR_LATENESS::equals), 99),
           row.losses().leaseCount(),
-          row.losses().connectionCount());
+          row.losses().connectionCount(),
+          service.getAnswerPercentileMillis(99),
+          service.countAnswersOver(Duration.ofSeconds(1)));
     }
   }
 

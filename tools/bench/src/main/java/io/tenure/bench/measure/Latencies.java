@@ -1,5 +1,6 @@
 package io.tenure.bench.measure;
 
+import java.time.Duration;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.DataFormatException;
@@ -55,6 +56,15 @@ public final class Latencies {
 
   public long getAnswerCount() {
     return micros.getTotalCount();
+  }
+
+  /** Returns a percentile of the answered requests alone. */
+  public double getAnswerPercentileMillis(double percentile) {
+    return micros.getValueAtPercentile(percentile) / 1000.0;
+  }
+
+  public long countAnswersOver(Duration latency) {
+    return getAnswerCount() - micros.getCountBetweenValues(0, latency.toNanos() / 1000);
   }
 
   public long getFailureCount() {
