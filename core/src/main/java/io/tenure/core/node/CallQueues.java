@@ -21,6 +21,9 @@ import java.util.function.Consumer;
  * of call, and those take equal turns. See journal/admission.md.
  */
 final class CallQueues {
+  /** About a hundred small calls. */
+  private static final int LONG_QUEUE_BYTES = 64 << 10;
+
   final EventLoop loop;
   final Admission admission;
   final Counters counters;
@@ -80,6 +83,11 @@ final class CallQueues {
    */
   boolean isCongested() {
     return queuedBytes > CommitWindow.BURST_BYTES;
+  }
+
+  /** Returns whether the queues can explain a delay, which otherwise is a stall of the loop. */
+  boolean hasLongQueue() {
+    return queuedBytes > LONG_QUEUE_BYTES;
   }
 
   /** Gives {@code buffer} the next tick. */

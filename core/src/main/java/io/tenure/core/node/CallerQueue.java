@@ -189,12 +189,8 @@ final class CallerQueue {
       }
     }
     flow.removeFirst(call);
-    CreditWindow window = getWindow(call);
-    if (flow != holdCalls
-        && flow.isEmpty()
-        && window.mayBeLimiting()
-        && memory.canCharge(call.memoryBytes)) {
-      window.increaseWindow();
+    if (flow != holdCalls) {
+      adjustWindow(flow, call);
     }
     if (refused) {
       queues.counters.increment(Counters.Event.OVERLOAD_REFUSALS);
@@ -205,6 +201,14 @@ final class CallerQueue {
       queues.router.accept(call);
     }
     return call.memoryBytes + Math.max(call.reservedBytes, call.knownResponseBytes);
+  }
+
+  private void adjustWindow(CallFlow flow, PendingCall call) {
+    CreditWindow window = getWindow(call);
+    window.recordDelay(call.queuedNanos, queues.getTickNanos(), queues.hasLongQueue());
+    if (flow.isEmpty() && window.mayBeLimiting() && memory.canCharge(call.memoryBytes)) {
+      window.increaseWindow(queues.getTickNanos() - call.queuedNanos);
+    }
   }
 
   /**

@@ -1,16 +1,28 @@
 package io.tenure.core.node;
 
+import java.util.concurrent.TimeUnit;
 import io.tenure.protocol.request.Credit;
 import io.tenure.runtime.Connection;
 
 /**
- * The {@link Credit} of one caller's reads or writes. It halves while they queue, so that the
- * excess waits at the caller, where it costs the node nothing, and doubles while the queue runs
- * empty.
+ * The {@link Credit} of one caller's reads or writes. It falls while they queue for too long or take
+ * too much memory, so that the excess waits at the caller, where it costs the node nothing. It
+ * doubles while the queue runs empty.
  */
 final class CreditWindow {
   static final int MIN_WINDOW_BYTES = 16 << 10;
   private static final int MAX_WINDOW_BYTES = 64 << 20;
+
+  /**
+   * The longest lasting wait in the caller's queue. Beyond it the window may fall to a single call,
+   * since thousands of small callers can overload a node too.
+   */
+  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The calls that a stall has held up are served in less than this. */
+  private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long NOT_LATE = Long.MAX_VALUE;
 
   private final Connection connection;
   private final boolean forWrites;
@@ -18,6 +30,7 @@ final class CreditWindow {
   private long pendingBytes;
   private long answeredBytesSinceChange;
   private long lastDecreaseNanos = -1;
+  private long firstLateNanos = NOT_LATE;
   private int peakWindowBytes = Credit.INITIAL_WINDOW_BYTES;
 
   CreditWindow(Connection connection, boolean forWrites) {
@@ -42,7 +55,21 @@ final class CreditWindow {
   void decreaseWindow(long causeNanos, long nowNanos) {
     if (causeNanos > lastDecreaseNanos) {
       lastDecreaseNanos = nowNanos;
-      setWindow(Math.min(windowBytes, pendingBytes) / 2);
+      setWindow(Math.min(windowBytes, Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, pendingBytes) / 2)));
+    }
+  }
+
+  /**
+   * Accounts for a call that leaves the queue, which it entered at {@code queuedNanos}.
+   *
+   * @param mayDecrease whether the node has enough queued calls to stay busy with smaller windows
+   */
+  void recordDelay(long queuedNanos, long nowNanos, boolean mayDecrease) {
+    long delayNanos = nowNanos - queuedNanos;
+    firstLateNanos = delayNanos > MAX_DELAY_NANOS ? Math.min(firstLateNanos, nowNanos) : NOT_LATE;
+    if (mayDecrease && firstLateNanos <= nowNanos - MIN_LATE_NANOS && queuedNanos > lastDecreaseNanos) {
+      lastDecreaseNanos = nowNanos;
+      setWindow(Math.min(windowBytes, pendingBytes) * (MAX_DELAY_NANOS * 3 / 4) / delayNanos);
     }
   }
 
@@ -57,12 +84,17 @@ final class CreditWindow {
             && answeredBytesSinceChange > windowBytes / 2);
   }
 
-  void increaseWindow() {
-    setWindow(2L * windowBytes);
+  /** Raises the window after a call that waited for {@code delayNanos} has emptied the queue. */
+  void increaseWindow(long delayNanos) {
+    if (delayNanos == 0) {
+      setWindow(Math.max(MIN_WINDOW_BYTES, 2L * windowBytes));
+    } else if (delayNanos <= MAX_DELAY_NANOS / 2) {
+      setWindow(2L * windowBytes);
+    }
   }
 
   private void setWindow(long byteCount) {
-    int newWindowBytes = Math.clamp(byteCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    int newWindowBytes = Math.clamp(byteCount, Credit.CALL_OVERHEAD_BYTES, MAX_WINDOW_BYTES);
     if (newWindowBytes != windowBytes) {
       windowBytes = newWindowBytes;
       peakWindowBytes = Math.max(peakWindowBytes, windowBytes);

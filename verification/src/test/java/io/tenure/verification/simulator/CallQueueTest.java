@@ -121,6 +121,31 @@ class CallQueueTest {
   }
 
   @Test
+  void keepsTheExcessOfManySmallCallersInTheirClients() {
+    Lock lock = acquireShortLock();
+    List<TenureClient> clients =
+        Stream.generate(() -> cluster.connectClient().getApi()).limit(40).toList();
+    clients.forEach(client -> cluster.awaitResult(client.putAsync("key", "value")));
+    backlog = 0.99; // One write commits at a time.
+    primary.getDisk().setSyncLatency(ofMillis(10), ofMillis(10));
+    long idleBytes = buffers.getUsedBytes();
+    List<CompletableFuture<Long>> puts = new ArrayList<>();
+
+    for (int count = 0; count < 300; count++) {
+      clients.forEach(client -> puts.add(client.putAsync("key", "value")));
+      cluster.runFor(ofMillis(100));
+    }
+
+    assertThat(buffers.getUsedBytes() - idleBytes).isLessThan(100_000);
+    assertThat(puts.stream().filter(put -> !put.isDone()).count()).isLessThan(clients.size() * 20L);
+    assertThat(cluster.getCount(Counters.Event.OVERLOAD_REFUSALS)).isZero();
+    assertThat(lock.isHeld()).isTrue();
+    backlog = 0;
+    cluster.runFor(ofSeconds(1));
+    assertThat(measureLatency(clients.getFirst().putAsync("key", "value"))).isLessThan(ofMillis(50));
+  }
+
+  @Test
   void refusesOnlyTheCallerThatIgnoresItsCredit() {
     Lock lock = acquireShortLock();
     backlog = 0.9;

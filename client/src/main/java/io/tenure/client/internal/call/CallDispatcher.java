@@ -1,5 +1,6 @@
 package io.tenure.client.internal.call;
 
+import io.tenure.client.internal.link.ClientLoad;
 import io.tenure.client.internal.link.Backoff;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.link.NodeLink;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * epoch or a failed connection is handled at once, and everything that depends on time by {@link
  * CallMonitor}.
  */
-final class CallDispatcher {
+final class CallDispatcher implements ClientLoad {
   private final EventLoop loop;
   private final RouteTable routes;
   private final NodeLinks links;
@@ -134,7 +135,7 @@ final class CallDispatcher {
       rerouteCalls();
     }
     long nowNanos = loop.getNanos();
-    if (call.priority == Call.Priority.NORMAL && tryRefuseForBacklog(call, nowNanos)) {
+    if (call.priority == Call.Priority.NORMAL && !tryMakeRoom(call, nowNanos)) {
       return;
     }
     call.startNanos = nowNanos;
@@ -150,23 +151,49 @@ final class CallDispatcher {
     monitor.scheduleTick();
   }
 
-  /** Refusing new calls ends the backlog together with the overload. */
-  private boolean tryRefuseForBacklog(Call call, long nowNanos) {
-    NodeLink link = getLinks(call).findLink(routes.getPrimary(call.partition));
-    if (link == null || !link.tryRefuse(call, nowNanos)) {
-      return false;
+  /** Sheds old calls of an overloaded link, and returns false if it refuses {@code newCall}. */
+  private boolean tryMakeRoom(Call newCall, long nowNanos) {
+    NodeLink link = getLinks(newCall).findLink(routes.getPrimary(newCall.partition));
+    for (int shedCount = 0; link != null; shedCount++) {
+      Call call = link.selectShedCall(newCall, shedCount, this, nowNanos);
+      if (call == null) {
+        break;
+      }
+      counters.overloadRefusals.incrementAndGet();
+      Result refusal =
+          new Result.Failure(
+              ErrorCode.OVERLOADED,
+              "this client starts "
+                  + (call.write ? "writes" : "reads")
+                  + " faster than "
+                  + link.getAddress()
+                  + " accepts them");
+      loop.execute(() -> call.listener.onResult(refusal, call.firstSendNanos));
+      if (call.equals(newCall)) {
+        return false;
+      }
+      // The later writes name their predecessors when they are sent, so they skip this one (R22).
+      if (call.successor != null && call.successor.state == Call.State.SENT) {
+        WriteChains.expectRefusalsAfter(call);
+      }
+      removeCall(call, refusal, /* refusedByNode= */ false);
     }
-    counters.overloadRefusals.incrementAndGet();
-    Result refusal =
-        new Result.Failure(
-            ErrorCode.OVERLOADED,
-            "this client starts "
-                + (call.write ? "writes" : "reads")
-                + " faster than "
-                + link.getAddress()
-                + " accepts them");
-    loop.execute(() -> call.listener.onResult(refusal, 0));
     return true;
+  }
+
+  @Override
+  public int getIncompleteCallCount() {
+    return calls.getCallCount();
+  }
+
+  @Override
+  public long getExcessCallCount() {
+    return counters.excessCalls.get();
+  }
+
+  @Override
+  public void recordExcessCall() {
+    counters.excessCalls.incrementAndGet();
   }
 
   Request createAttempt(Call call, NodeClock clock, long nowNanos) {
@@ -438,6 +465,16 @@ final class CallDispatcher {
   }
 
   void completeCall(Call call, Result result) {
+    removeCall(call, result, result.isTransient());
+    call.listener.onResult(
+        result instanceof Result.Conflict conflict ? conflict.addKey(call.operation) : result,
+        call.firstSendNanos);
+    if (onDrained != null && calls.isEmpty()) {
+      loop.execute(onDrained);
+    }
+  }
+
+  private void removeCall(Call call, Result result, boolean refusedByNode) {
     calls.removeCall(call);
     if (call.callerLinks != null) {
       callCountsByCaller.computeIfPresent(
@@ -446,16 +483,10 @@ final class CallDispatcher {
     call.leaveLink(Call.State.COMPLETE);
     Call successor = call.successor;
     if (call.ordered) {
-      chains.removeWrite(call, result);
+      chains.removeWrite(call, result, refusedByNode);
     }
     if (successor != null) {
       resumeIfBlocked(successor);
-    }
-    call.listener.onResult(
-        result instanceof Result.Conflict conflict ? conflict.addKey(call.operation) : result,
-        call.firstSendNanos);
-    if (onDrained != null && calls.isEmpty()) {
-      loop.execute(onDrained);
     }
   }
 }

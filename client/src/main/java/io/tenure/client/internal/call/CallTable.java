@@ -66,6 +66,10 @@ final class CallTable {
     call.next = null;
   }
 
+  int getCallCount() {
+    return size;
+  }
+
   @Nullable Call findCall(long sequence) {
     Call call = slots[getSlot(sequence)];
     return call != null && call.sequence == sequence ? call : null;

@@ -114,6 +114,7 @@ public final class Invoker {
     }
     releaseUsage(byteCount);
     engine.getCounters().overloadRefusals.incrementAndGet();
+    engine.getCounters().excessCalls.incrementAndGet();
     future.completeExceptionally(
         new OverloadedException(
             "the client would have "

@@ -48,6 +48,7 @@ final class ResponseHandler {
     if (awaited && !call.isLongPoll()) {
       long nowNanos = loop.getNanos();
       link.addClockSample(response.clockNanos(), call.sendNanos, nowNanos);
+      link.recordAnswer(call, nowNanos);
       links.getDelayEstimator().addSample(nowNanos - call.dispatchNanos);
     }
     if (result instanceof Result.Redirect redirect) {

@@ -35,7 +35,7 @@ final class WriteChains {
     }
   }
 
-  void removeWrite(Call call, Result result) {
+  void removeWrite(Call call, Result result, boolean refusedByNode) {
     if (result.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
       unknownSequences.merge(call.partition, call.sequence, Math::max);
     } else if (call.recordRequested
@@ -50,7 +50,7 @@ final class WriteChains {
       call.successor.predecessor = call.predecessor;
       if (call.successor.state == Call.State.BLOCKED) {
         call.successor.resendBatchSize =
-            result.isTransient() ? 0 : Math.min(2 * call.resendBatchSize, MAX_RESEND_BATCH_SIZE);
+            refusedByNode ? 0 : Math.min(2 * call.resendBatchSize, MAX_RESEND_BATCH_SIZE);
       }
     } else if (call.predecessor != null) {
       lastWrites.put(call.partition, call.predecessor);

@@ -41,6 +41,10 @@ final class LeaseRenewer {
   private final long leaseId;
   private final long periodNanos;
   private final List<LocalHold> holds = new ArrayList<>(1);
+
+  /** The scheduled renewals that have no result yet. */
+  private final List<Call> pendingRenewals = new ArrayList<>(0);
+
   private final Runnable closeListener = this::closeLease;
   private final ReleaseSecret secret;
   private volatile long lastSendNanos;
@@ -179,7 +183,7 @@ final class LeaseRenewer {
     if (!renewing && !ended) {
       renewing = true;
       engine.addCloseListener(closeListener);
-      scheduleRenewal(0);
+      scheduleNextRenewal(0);
     }
   }
 
@@ -198,6 +202,7 @@ final class LeaseRenewer {
       ended = true;
       endNanos = loop.getNanos();
       stopRenewing();
+      pendingRenewals.forEach(this::abandonCall);
       cancelTimer(lossTimer);
       if (!holds.isEmpty() && holds.get(0).isReleasedBeforeLoss()) {
         holds.forEach(LocalHold::markReleased);
@@ -277,31 +282,56 @@ final class LeaseRenewer {
     }
   }
 
-  private void scheduleRenewal(long minDelayNanos) {
-    // The local deadline is at 88% of the period, so the lease survives a stall of 62%.
-    long intervalNanos =
-        (long) (periodNanos * loop.getRandom().nextDouble(0.22, 0.26)) - startDelayNanos;
-    renewalTimer =
-        loop.schedule(
-            Math.max(minDelayNanos, lastSendNanos + intervalNanos - loop.getNanos()),
-            () ->
-                sendRenewal(
-                    result -> {
-                      if (renewing) {
-                        scheduleRenewal(
-                            result instanceof Result.LeaseGranted ? 0 : RETRY_DELAY_NANOS);
-                      }
-                    }));
+  /** The local deadline is at 88% of the period, so the lease survives a stall of 62%. */
+  private long drawIntervalNanos() {
+    return (long) (periodNanos * loop.getRandom().nextDouble(0.22, 0.26)) - startDelayNanos;
   }
 
-  private void sendRenewal(Consumer<Result> callback) {
-    // The user's call timeout does not apply: a renewal is useful until the deadline.
+  private void scheduleNextRenewal(long minDelayNanos) {
+    scheduleRenewal(Math.max(minDelayNanos, lastSendNanos + drawIntervalNanos() - loop.getNanos()));
+  }
+
+  private void scheduleRenewal(long delayNanos) {
+    cancelTimer(renewalTimer);
+    renewalTimer = loop.schedule(delayNanos, this::renewOnSchedule);
+  }
+
+  /** Does not wait for the previous reply, or the delays of two renewals would add up. */
+  private void renewOnSchedule() {
+    scheduleRenewal(drawIntervalNanos());
+    // A renewal that still waits for a primary would state less time than this one.
+    pendingRenewals.stream().filter(call -> call.state != Call.State.SENT).forEach(this::abandonCall);
+    pendingRenewals.add(sendRenewal(this::handleScheduledResult));
+  }
+
+  private void handleScheduledResult(Result result) {
+    pendingRenewals.removeIf(call -> call.state == Call.State.COMPLETE);
+    if (renewing && pendingRenewals.isEmpty()) {
+      scheduleNextRenewal(result instanceof Result.LeaseGranted ? 0 : RETRY_DELAY_NANOS);
+    }
+  }
+
+  /** Has {@code call} time out without another attempt. */
+  private void abandonCall(Call call) {
+    call.deadlineNanos = Math.min(call.deadlineNanos, loop.getNanos());
+  }
+
+  private Call sendRenewal(Consumer<Result> callback) {
+    // The user's call timeout does not apply: a renewal is useful until the deadline, which an
+    // unanswered one may still extend.
     long timeoutNanos =
         Math.min(periodNanos, TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS));
     if (!holds.isEmpty()) {
-      timeoutNanos = Math.min(timeoutNanos, getDeadlineNanos() - loop.getNanos());
+      long latestDeadlineNanos = deadlineNanos;
+      for (Call pending : pendingRenewals) {
+        if (pending.state == Call.State.SENT) {
+          latestDeadlineNanos =
+              Math.max(latestDeadlineNanos, pending.firstSendNanos + Limits.discountSlew(periodNanos));
+        }
+      }
+      timeoutNanos = Math.min(timeoutNanos, latestDeadlineNanos - loop.getNanos());
     }
-    engine.startCall(
+    Call renewalCall =
         new Call(
             LeaseIds.getPartition(leaseId),
             new Operation.RenewLease(leaseId),
@@ -315,13 +345,15 @@ final class LeaseRenewer {
                 endLease();
               }
               callback.accept(result);
-            }));
+            });
+    engine.startCall(renewalCall);
+    return renewalCall;
   }
 
   /** Counts the time left that a reply states from the first send of its call (R13, R21). */
   void setTimeLeft(long firstSendNanos, long remainingMillis) {
     if (!ended) {
-      lastSendNanos = firstSendNanos;
+      lastSendNanos = Math.max(lastSendNanos, firstSendNanos);
       startDelayNanos =
           Math.min(engine.getRuntime().lossExecutor().getStartDelayNanos(), periodNanos / 8);
       long remainingNanos = TimeUnit.MILLISECONDS.toNanos(remainingMillis);

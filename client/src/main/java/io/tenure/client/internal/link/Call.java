@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
   /** How a call behaves under load. */
   public enum Priority {
-    /** Fails at once if the node is overloaded. */
+    /** Fails early if the node is overloaded. */
     NORMAL,
     /**
      * Belongs to a batch, scan or wait with few calls in flight, so it is retried with backoff if
@@ -139,8 +139,14 @@ public final class Call {
   /** The value of {@link NodeLinks#getReceivedBytes} at the last attempt. */
   long receivedBytesAtSend;
 
-  /** When the call entered the {@link Backlog}, on that backlog's clock. */
+  /** When the call entered the {@link Backlog}, on the clock of its {@link LoadShedder}. */
   long queuedServiceNanos;
+
+  /** The value of {@link CallQueue#answeredBytes} at that time. */
+  long queuedAnsweredBytes;
+
+  /** What was unanswered in its window after the last attempt. */
+  long bytesInFlightAtSend;
 
   /** Which queue of the {@link Backlog} the call is in. */
   boolean queuedAsLarge;

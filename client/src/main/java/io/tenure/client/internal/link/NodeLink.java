@@ -127,9 +127,26 @@ public final class NodeLink extends Link {
     return Objects.requireNonNull(connector).getCurrent();
   }
 
-  /** Returns true if the node answers, but has not kept up with calls like the new {@code call}. */
-  public boolean tryRefuse(Call call, long nowNanos) {
-    return hasBacklog() && isServing() && getBacklog(call).tryRefuse(call, nowNanos);
+  /**
+   * Returns the call to refuse if the node answers, but has not kept up with calls like {@code
+   * newCall}. That is an old call, {@code newCall} itself, or null.
+   *
+   * @param shedCount how many calls have been refused for {@code newCall} already
+   */
+  public @Nullable Call selectShedCall(Call newCall, int shedCount, ClientLoad load, long nowNanos) {
+    return hasBacklog() && isServing()
+        ? getBacklog(newCall).selectShedCall(newCall, shedCount, load, nowNanos)
+        : null;
+  }
+
+  /** Returns whether the responses to reads or to writes have been late. */
+  boolean isDelayed() {
+    return reads.isDelayed() || writes.isDelayed();
+  }
+
+  /** Accounts for the response to the last attempt of {@code call}. */
+  public void recordAnswer(Call call, long nowNanos) {
+    getBacklog(call).recordResponse(call, nowNanos);
   }
 
   /** Returns whether the calls that wait for this link wait only for its windows. */
@@ -151,6 +168,9 @@ public final class NodeLink extends Link {
       sendProbe(nowNanos);
     }
     Backlog backlog = getBacklog(call);
+    if (call.dispatchNanos != call.startNanos) {
+      backlog.startWarmUp(nowNanos);
+    }
     if (canSendCalls() && (call.canBypassBacklog() || (backlog.isEmpty() && hasRoom(call)))) {
       writeAttempt(call, nowNanos);
     } else {
@@ -290,7 +310,7 @@ public final class NodeLink extends Link {
       }
       case FrameTypes.CREDIT -> {
         Credit credit = Credit.decode(body);
-        (credit.forWrites() ? writes : reads).setWindowBytes(credit.windowBytes());
+        (credit.forWrites() ? writes : reads).setCreditBytes(credit.windowBytes());
         onWritable();
       }
       case FrameTypes.ROUTE_NOTICE -> {
@@ -422,6 +442,10 @@ public final class NodeLink extends Link {
   }
 
   private void startSending() {
+    if (!ready) {
+      reads.startWarmUp(loop.getNanos());
+      writes.startWarmUp(loop.getNanos());
+    }
     ready = true;
     awaitingSample = false;
     onWritable();
@@ -442,6 +466,7 @@ public final class NodeLink extends Link {
     lastUseNanos = nowNanos;
     call.sendNanos = nowNanos;
     getBacklog(call).addBytesInFlight(call.windowBytes);
+    call.bytesInFlightAtSend = getBacklog(call).getBytesInFlight();
     pool.addBytesInFlight(call.windowBytes);
     Request request =
         pool.getListener().createAttempt(call, Objects.requireNonNull(clock), nowNanos);

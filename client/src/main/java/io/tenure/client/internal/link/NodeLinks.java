@@ -178,9 +178,9 @@ public final class NodeLinks {
   public NodeLink selectLink(int nodeId, Address address, Call call, long nowNanos) {
     NodeLink link = getLink(nodeId, address);
     if (call.isRenewal()
-        && (gateway != null || link.urgentLink != null || link.getBytesInFlight() > BULK_BYTES)) {
+        && (gateway != null || link.urgentLink != null || isCongested(link))) {
       link = getUrgentLink(link);
-    } else if (startsLease(call.operation) && link.getBytesInFlight() > BULK_BYTES) {
+    } else if (startsLease(call.operation) && isCongested(link)) {
       // The grant will be slow, so its first renewal has no time for a handshake.
       getUrgentLink(link).openConnection(nowNanos, false);
     }
@@ -191,6 +191,10 @@ public final class NodeLinks {
     }
     link.closeIfBackedOff(nowNanos);
     return link;
+  }
+
+  private static boolean isCongested(NodeLink link) {
+    return link.getBytesInFlight() > BULK_BYTES || link.isDelayed();
   }
 
   private static boolean startsLease(Operation operation) {
@@ -507,7 +511,7 @@ public final class NodeLinks {
       link.urgentLink = new NodeLink(this, link.getNodeId(), link.getAddress(), true, false);
     }
     NodeLink urgentLink = link.urgentLink;
-    if (gateway != null && bytesInFlight > BULK_BYTES) {
+    if (gateway != null && (bytesInFlight > BULK_BYTES || link.isDelayed())) {
       getUrgentGateway(gateway);
     }
     return urgentLink;

@@ -19,6 +19,10 @@ public final class ClientCounters {
   public final AtomicLong retries = new AtomicLong();
   public final AtomicLong redirects = new AtomicLong();
   public final AtomicLong overloadRefusals = new AtomicLong();
+
+  /** The part of {@link #overloadRefusals} that shows this client to start calls too fast. */
+  public final AtomicLong excessCalls = new AtomicLong();
+
   public final AtomicLong renewals = new AtomicLong();
   private final Map<Address, Long> connectionsOpened = new HashMap<>();
 

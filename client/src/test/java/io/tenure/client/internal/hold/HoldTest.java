@@ -84,6 +84,51 @@ class HoldTest {
   }
 
   @Test
+  void keepsALeaseWhoseRenewalsEachTakeOverHalfOfItsPeriod() {
+    Lock lock = acquireLock(LockOptions.defaults());
+    EventLoop nodeLoop = cluster.nodes.get(0).process.getEventLoop();
+    cluster.script =
+        attempt -> {
+          nodeLoop.schedule(ofMillis(5_500).toNanos(), () -> attempt.sendResult(RENEWED));
+          return null;
+        };
+
+    simulation.runFor(ofSeconds(100));
+
+    assertThat(lock.isHeld()).isTrue();
+    assertThat(cluster.findAttempts(Operation.RenewLease.class)).hasSizeBetween(38, 46);
+  }
+
+  @Test
+  void countsAnOverlappedRenewalFromItsOwnSend() {
+    results.remove(Operation.RenewLease.class);
+    Lock lock = acquireLock(LockOptions.defaults());
+    var first = cluster.awaitAttempt(Operation.RenewLease.class, 0);
+    long firstSendNanos = loop.getNanos();
+    cluster.awaitAttempt(Operation.RenewLease.class, 1);
+
+    first.sendResult(RENEWED);
+    simulation.runFor(ofMillis(10));
+
+    assertThat(Duration.ofNanos(lock.deadlineNanos() - firstSendNanos))
+        .isBetween(ofMillis(8_790), ofMillis(8_800));
+  }
+
+  @Test
+  void retriesOneRenewalAtATimeAndNoneAfterTheLoss() {
+    results.put(Operation.RenewLease.class, new Result.Failure(ErrorCode.UNAVAILABLE, "blocked"));
+    acquireLock(LockOptions.defaults());
+    simulation.runUntil(() -> !lossTimes.isEmpty(), ofSeconds(11));
+    simulation.runFor(ofMillis(10));
+    int attemptCount = cluster.findAttempts(Operation.RenewLease.class).size();
+
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(attemptCount).isBetween(55, 72);
+    assertThat(cluster.findAttempts(Operation.RenewLease.class)).hasSize(attemptCount);
+  }
+
+  @Test
   void countsTheTimeLeftFromTheFirstSend() {
     results.remove(Mutation.Acquire.class);
     long startNanos = loop.getNanos();

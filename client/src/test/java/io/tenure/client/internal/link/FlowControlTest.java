@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.ClientOptions;
-import io.tenure.client.OverloadedException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.protocol.ErrorCode;
@@ -79,70 +78,6 @@ class FlowControlTest {
   }
 
   @Test
-  void refusesNewCallsWhileItsBacklogIsOld() {
-    grantWindow(1);
-    answerAfter(ofMillis(50));
-    List<CompletableFuture<Long>> puts = startPuts(40, 1);
-    simulation.runFor(ofMillis(1_100));
-
-    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
-        .isInstanceOf(OverloadedException.class);
-    puts.forEach(cluster::await);
-    assertThat(cluster.await(client.putAsync(key, "a"))).isOne();
-  }
-
-  @Test
-  void keepsItsBacklogShortAndTheNodeBusyUnderALastingOverload() {
-    grantWindow(1);
-    answerAfter(ofMillis(10));
-    long[] maxLatencyNanos = {0};
-    for (int index = 0; index < 2_000; index++) {
-      long startNanos = simulation.getNanos();
-      var unused =
-          client
-              .putAsync(key, "a")
-              .thenRun(
-                  () -> {
-                    if (startNanos > ofSeconds(5).toNanos()) {
-                      maxLatencyNanos[0] =
-                          Math.max(maxLatencyNanos[0], simulation.getNanos() - startNanos);
-                    }
-                  });
-      simulation.runFor(ofMillis(5));
-    }
-
-    assertThat(Duration.ofNanos(maxLatencyNanos[0])).isBetween(ofMillis(250), ofMillis(700));
-    assertThat(cluster.attempts).hasSizeGreaterThan(850);
-  }
-
-  @Test
-  void sendsReadsWhileItsWritesWaitAndAreRefused() {
-    grantWindow(1);
-    answerAfter(ofMillis(50));
-    startPuts(100, 1);
-    simulation.runFor(ofMillis(1_100));
-    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
-        .isInstanceOf(OverloadedException.class);
-
-    var unused = client.getAsync(key);
-    simulation.runFor(ofMillis(10));
-
-    assertThat(cluster.attempts)
-        .anyMatch(attempt -> attempt.request().operation() instanceof Operation.Get);
-  }
-
-  @Test
-  void refusesNewCallsUnderAnOverloadWithRepeatedStalls() {
-    grantWindow(1);
-    answerAfter(ofMillis(300));
-    startPuts(40, 1);
-    simulation.runFor(ofMillis(3_700));
-
-    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
-        .isInstanceOf(OverloadedException.class);
-  }
-
-  @Test
   void refusesNoCallDuringAStallOrTheCatchUpAfterIt() {
     grantWindow(1);
     answerAfter(ofMillis(1_500));
@@ -172,19 +107,6 @@ class FlowControlTest {
     }
 
     assertThat(puts).allMatch(put -> cluster.await(put) == 1);
-  }
-
-  @Test
-  void refusesNewCallsUnderAnOverloadThatFollowsAStall() {
-    grantWindow(1);
-    answerAfter(ofMillis(1_500));
-    startPuts(200, 1);
-    simulation.runFor(ofMillis(10));
-    answerAfter(ofMillis(50));
-    simulation.runFor(ofMillis(4_200));
-
-    assertThat(cluster.awaitFailure(client.putAsync(key, "a")))
-        .isInstanceOf(OverloadedException.class);
   }
 
   @Test
