@@ -30,6 +30,7 @@ import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final BacklogFrames backlogFrames;
   private final ReaderBalancer balancer;
   private final LoopScheduler.Job sendJob;
+  private final StreamSteps steps;
   private final SequencedSet<FeedStream> sendingStreams = new LinkedHashSet<>();
   private final BitSet usedStreamIds = new BitSet();
   private final CommittedLogs logs;
@@ -103,6 +105,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     this.context = context;
     this.logs = logs;
     sendJob = context.admission().scheduler().createJob(WorkClass.LIVE_FEED, this::sendNextStream);
+    steps = new StreamSteps(context.admission().scheduler());
     context.admission().commitWindow().addBacklogSource(() -> throttle);
     long cacheBytes =
         Math.max(
@@ -183,7 +186,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     cache.evictRecords();
     backlogFrames.evictChunks(/* hasReaders= */ !streamsById.isEmpty());
     if (tickCount % TICKS_PER_REPLICA_CHECK == 0) {
-      subscriptions.redirectFromStaleReplicas();
+      subscriptions.redirectFromStaleReplicas(steps);
     }
     if (tickCount % TICKS_PER_SECOND == 0) {
       balancer.moveReaders();
@@ -192,6 +195,9 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   }
 
   private void checkStream(FeedStream stream) {
+    if (stream.closing) {
+      return;
+    }
     stream.updateCharge();
     if (stream.isStalledOverShare()) {
       stream.refuseForMemory();
@@ -252,20 +258,37 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     publisher.makeLive(subscription);
   }
 
+  /** The stream keeps its id until its last subscription has ended. */
   private void removeStream(FeedStream stream) {
-    if (streamsById.remove(stream.id, stream)) {
-      usedStreamIds.clear(stream.id);
-      List.copyOf(stream.subscriptionsByPartition.values())
-          .forEach(subscriptions::removeSubscription);
-      stream.releaseMemory();
+    if (stream.closing || !stream.equals(streamsById.get(stream.id))) {
+      return;
     }
+    stream.closing = true;
+    stream.requests.clear();
+    Iterator<Subscription> remaining =
+        List.copyOf(stream.subscriptionsByPartition.values()).iterator();
+    steps.addSource(() -> unsubscribeNext(stream, remaining));
+  }
+
+  private boolean unsubscribeNext(FeedStream stream, Iterator<Subscription> remaining) {
+    if (!remaining.hasNext()) {
+      streamsById.remove(stream.id);
+      usedStreamIds.clear(stream.id);
+      stream.releaseMemory();
+      return false;
+    }
+    Subscription subscription = remaining.next();
+    if (!subscription.ended) {
+      subscriptions.removeSubscription(subscription);
+    }
+    return true;
   }
 
   /** Handles one reader's frames. */
   private final class StreamHandler implements ConnectionHandler {
     private final FeedStream stream;
     private final Connection connection;
-    private final BitSet confirmingPartitions = new BitSet();
+    private final BitSet pendingPartitions = new BitSet();
     private final LagResponder lagResponder;
     private final TimeSearch timeSearch;
     private boolean opened;
@@ -304,7 +327,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       switch (type) {
         case FrameTypes.FEED_OPEN -> openStream(FeedOpen.decode(body));
         case FrameTypes.FEED_CONFIRM -> handleConfirm(FeedConfirm.decode(body));
-        case FrameTypes.FEED_SUBSCRIBE -> startSubscription(FeedSubscribe.decode(body));
+        case FrameTypes.FEED_SUBSCRIBE -> queueSubscription(FeedSubscribe.decode(body));
         default ->
             throw new MalformedDataException(
                 "unexpected frame type %d on a feed stream".formatted(type));
@@ -335,7 +358,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
     private void handleConfirm(FeedConfirm request) {
       checkNoRequestPending(request.partition());
-      confirmingPartitions.set(request.partition());
+      pendingPartitions.set(request.partition());
       if (request.beforeWallMillis() == 0) {
         history.confirmCommitIndex(request.partition(), this::answerConfirm);
       } else {
@@ -344,17 +367,30 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     }
 
     private void answerConfirm(FeedNotice notice) {
-      confirmingPartitions.clear(notice.partition());
+      pendingPartitions.clear(notice.partition());
       stream.addNotice(notice);
     }
 
-    private void startSubscription(FeedSubscribe request) {
+    private void queueSubscription(FeedSubscribe request) {
       checkNoRequestPending(request.partition());
       if (!stream.canAddSubscription()) {
         stream.refuseForMemory();
         removeStream(stream);
         return;
       }
+      pendingPartitions.set(request.partition());
+      if (stream.requests.isEmpty()) {
+        steps.addSource(this::subscribeNext);
+      }
+      stream.requests.add(request);
+    }
+
+    private boolean subscribeNext() {
+      FeedSubscribe request = stream.requests.poll();
+      if (request == null) {
+        return false;
+      }
+      pendingPartitions.clear(request.partition());
       Subscription subscription =
           subscriptions.addSubscription(stream, request, context.loop().getNanos());
       if (subscription != null) {
@@ -362,12 +398,13 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
             logs.getAppliedIndex(request.partition()) - request.afterIndex();
         backlog.catchUp(subscription);
       }
+      return !stream.requests.isEmpty();
     }
 
     private void checkNoRequestPending(int partition) {
       int partitionCount = logs.getMap().getPartitionCount();
       if (partition >= partitionCount
-          || confirmingPartitions.get(partition)
+          || pendingPartitions.get(partition)
           || stream.subscriptionsByPartition.containsKey(partition)) {
         throw new MalformedDataException(
             "partition %d has a pending request or is not below partitionCount %d"

@@ -1,5 +1,6 @@
 package io.tenure.core.feed;
 
+import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.MemoryAccount;
@@ -38,6 +39,12 @@ final class FeedStream {
 
   /** The subscriptions that wait for a read, in round-robin order. */
   final SequencedSet<Subscription> backlog = new LinkedHashSet<>();
+
+  /** The requests that wait for a step of {@link StreamSteps}. */
+  final ArrayDeque<FeedSubscribe> requests = new ArrayDeque<>(0);
+
+  /** Whether the connection has ended, and the subscriptions are being removed. */
+  boolean closing;
 
   int pendingReadBytes;
 
@@ -102,7 +109,7 @@ final class FeedStream {
   }
 
   boolean isWritable() {
-    return connection.isWritable();
+    return !closing && connection.isWritable();
   }
 
   void addNotice(FeedNotice notice) {
@@ -159,7 +166,7 @@ final class FeedStream {
     long byteCount =
         closed
             ? 0
-            : BYTES + (long) subscriptionsByPartition.size() * getSubscriptionBytes() + outputBytes;
+            : BYTES + (long) (subscriptionsByPartition.size() + requests.size()) * getSubscriptionBytes() + outputBytes;
     memory.charge(byteCount - chargedBytes);
     chargedBytes = byteCount;
     long newExcessBytes = closed || hasMemory() ? 0 : outputBytes;

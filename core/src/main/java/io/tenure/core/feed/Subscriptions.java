@@ -1,5 +1,6 @@
 package io.tenure.core.feed;
 
+import java.util.ArrayDeque;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.log.LogPosition;
@@ -15,6 +16,7 @@ final class Subscriptions {
   private final CommittedLogs logs;
   private final HistoryChecks history;
   private final Set<PartitionFeed> feeds = new LinkedHashSet<>();
+  private final ArrayDeque<PartitionFeed> staleFeeds = new ArrayDeque<>();
   private @Nullable PartitionFeed[] feedsByPartition = new PartitionFeed[0];
   private int subscriptionCount;
 
@@ -112,10 +114,23 @@ final class Subscriptions {
         .forEach(subscription -> endSubscription(subscription, FeedNotice.Kind.NOT_CURRENT, 0));
   }
 
-  void redirectFromStaleReplicas() {
-    feeds.stream()
-        .filter(feed -> !history.isCurrent(feed.partition))
-        .toList()
-        .forEach(this::redirectAll);
+  /** Starts to end the subscriptions on replicas that are not current, unless that is under way. */
+  void redirectFromStaleReplicas(StreamSteps steps) {
+    if (staleFeeds.isEmpty()) {
+      feeds.stream().filter(feed -> !history.isCurrent(feed.partition)).forEach(staleFeeds::add);
+      if (!staleFeeds.isEmpty()) {
+        steps.addSource(this::redirectNext);
+      }
+    }
+  }
+
+  private boolean redirectNext() {
+    PartitionFeed feed = staleFeeds.element();
+    if (feed.subscriptions.isEmpty() || history.isCurrent(feed.partition)) {
+      staleFeeds.remove();
+    } else {
+      endSubscription(feed.subscriptions.iterator().next(), FeedNotice.Kind.NOT_CURRENT, 0);
+    }
+    return !staleFeeds.isEmpty();
   }
 }

@@ -86,6 +86,43 @@ class FeedFanOutTest {
   }
 
   @Test
+  void staysOnANodeThatIsRepeatedlyLate() {
+    FeedConsumer consumer = cluster.startConsumer(FeedOptions.fromLatest());
+    cluster.runForMillis(100);
+
+    for (long pauseMillis : new long[] {400, 900, 1_500, 900}) {
+      pauseNode(pauseMillis);
+      node.process.resume();
+      cluster.runForMillis(300);
+    }
+
+    assertCaughtUp(List.of(consumer));
+    assertThat(cluster.nodes.get(1).counters.getCount(Event.FEED_BYTES_SENT)).isZero();
+  }
+
+  @Test
+  void leavesASilentNodeQuicklyLongAfterItWasLate() {
+    FeedConsumer consumer = cluster.startConsumer(FeedOptions.fromLatest());
+    cluster.runForMillis(100);
+    pauseNode(400);
+    node.process.resume();
+    cluster.runForMillis(12_000);
+
+    pauseNode(700);
+
+    assertCaughtUp(List.of(consumer));
+  }
+
+  /** Leaves node 0 paused, after a commit in one of its partitions. */
+  private void pauseNode(long millis) {
+    cluster.commitPut(0, "key", 100);
+    cluster.runForMillis(50);
+    node.process.pause();
+    cluster.commitPut(0, "key", 100);
+    cluster.runForMillis(millis);
+  }
+
+  @Test
   void schedulesNothingAfterLastReaderLeaves() {
     TenureClient client = cluster.connectClient();
     cluster.await(client.openFeedAsync(FeedOptions.fromLatest()));

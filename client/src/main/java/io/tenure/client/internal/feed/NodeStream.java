@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeStream implements ConnectionHandler {
   // Timeouts count the engine's ticks, so that a pause of this process expires none of them.
-  private static final int SILENCE_TIMEOUT_TICKS = FeedEngine.toTicks(600);
-  private static final int MAX_SILENCE_TIMEOUT_TICKS = FeedEngine.toTicks(30_000);
   private static final int RECONNECT_TIMEOUT_TICKS = FeedEngine.toTicks(2_000);
   private static final int RECONNECT_DELAY_TICKS = FeedEngine.toTicks(100);
   private static final int IDLE_TIMEOUT_TICKS = FeedEngine.toTicks(10_000);
@@ -44,6 +42,7 @@ final class NodeStream implements ConnectionHandler {
   final BitSet partitions = new BitSet();
 
   private final FeedEngine engine;
+  private final SilenceTimeout silenceTimeout = new SilenceTimeout();
   private @Nullable Connection connection;
 
   /** The node's last refusal, until it serves this stream or fails otherwise. */
@@ -59,7 +58,6 @@ final class NodeStream implements ConnectionHandler {
   private boolean forwarded;
 
   private int unreachableTicks;
-  private int silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
   private int silentTicks;
   private int idleTicks;
   private int partialFrameBytes;
@@ -105,9 +103,9 @@ final class NodeStream implements ConnectionHandler {
 
   /** Called on each tick during which the engine reads. */
   void checkTimeouts() {
-    silentTicks = Math.min(silentTicks + 1, MAX_SILENCE_TIMEOUT_TICKS);
+    silentTicks = Math.min(silentTicks + 1, SilenceTimeout.MAX_TICKS);
     unreachableTicks =
-        isUnreachable() ? Math.min(unreachableTicks + 1, MAX_SILENCE_TIMEOUT_TICKS) : 0;
+        isUnreachable() ? Math.min(unreachableTicks + 1, SilenceTimeout.MAX_TICKS) : 0;
     if (tlsFailureTicks >= 0 && tlsFailureTicks < TLS_FAILURE_TIMEOUT_TICKS) {
       tlsFailureTicks++;
     }
@@ -119,16 +117,29 @@ final class NodeStream implements ConnectionHandler {
     }
     measurePartialFrame(connection);
     idleTicks = partitions.isEmpty() ? idleTicks + 1 : 0;
-    if (silentTicks >= (failed ? RECONNECT_TIMEOUT_TICKS : silenceTimeoutTicks)) {
-      if (welcomed) {
-        // On a slow link, a heartbeat can wait behind the frames of other connections.
-        silenceTimeoutTicks = Math.min(2 * silenceTimeoutTicks, MAX_SILENCE_TIMEOUT_TICKS);
-      }
+    if (welcomed) {
+      silenceTimeout.countTick(silentTicks);
+    }
+    if (failed ? silentTicks >= RECONNECT_TIMEOUT_TICKS : checkSilence()) {
       failConnection(null);
     } else if (idleTicks >= IDLE_TIMEOUT_TICKS) {
-      silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
       closeConnection();
     }
+  }
+
+  /** Returns whether to leave the node. A longer timeout does not apply once the map has it down. */
+  private boolean checkSilence() {
+    if (silentTicks < SilenceTimeout.MIN_TICKS) {
+      return false;
+    }
+    if (silentTicks >= silenceTimeout.getTicks()) {
+      if (welcomed) {
+        silenceTimeout.recordSilence(silentTicks);
+      }
+      return true;
+    }
+    engine.getClient().refreshMap();
+    return !engine.getClient().getRoutes().isUp(nodeId);
   }
 
   /** The bytes of an incomplete frame end the silence. */
@@ -160,6 +171,9 @@ final class NodeStream implements ConnectionHandler {
 
   @Override
   public void onFrame(int type, ByteReader body) {
+    if (welcomed) {
+      silenceTimeout.recordSilence(silentTicks);
+    }
     silentTicks = 0;
     switch (type) {
       case FrameTypes.WELCOME -> {
@@ -184,7 +198,6 @@ final class NodeStream implements ConnectionHandler {
     if (frame.ranges().isEmpty()) {
       return;
     }
-    silenceTimeoutTicks = SILENCE_TIMEOUT_TICKS;
     List<Advance> advances = new ArrayList<>(frame.ranges().size());
     for (IndexRange range : frame.ranges()) {
       advances.add(getFollower(range.partition()).acceptRange(range));
