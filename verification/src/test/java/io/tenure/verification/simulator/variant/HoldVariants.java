@@ -26,6 +26,14 @@ final class HoldVariants {
                 "AcquireDuringRestartTest.failsWithoutDelayIfTheGrantHasEnded")
             .replaceSource(ANNOUNCER, "ErrorCode.STALE_TOKEN", "ErrorCode.OUTCOME_UNKNOWN"),
         new BrokenVariant(
+                "A reply counts from the send of the latest renewal",
+                "SlowRenewalTest.reportsTheLossBeforeTheNextGrantIfTheLaterRenewalsNeverArrive")
+            .replaceSource(
+                RENEWER,
+                "setTimeLeft(firstSendNanos, renewal.remainingMillis())",
+                "setTimeLeft(pendingRenewals.stream().mapToLong(call -> call.firstSendNanos).max()"
+                    + ".orElse(firstSendNanos), renewal.remainingMillis())"),
+        new BrokenVariant(
                 "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
             .replaceSource(
                 "core.state.serving.WriteEvaluator",
