@@ -1,5 +1,6 @@
 package io.tenure.client.internal.call;
 
+import io.tenure.protocol.ErrorCode;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.OverloadedException;
 import io.tenure.client.internal.link.Call;
@@ -31,6 +32,11 @@ public final class Invoker {
   /** A value up to this size is bounded by {@code maxCallsInFlight}, like the call itself. */
   private static final int FREE_VALUE_BYTES = 1 << 10;
 
+  private static final Result LOOP_REFUSAL =
+      new Result.Failure(
+          ErrorCode.OVERLOADED, "this process starts calls faster than its event loop sends them");
+
+  private final StartDelayShedder shedder = new StartDelayShedder();
   private final ClientEngine engine;
   private final Predicate<Result> resultReserver = this::tryReserveResult;
   private final int partitionCount;
@@ -79,9 +85,20 @@ public final class Invoker {
                         Futures.completeWithResult(future, result, decoder);
                       }));
       call.resultReserver = caller == Caller.ASYNC ? resultReserver : null;
-      engine.getLoop().execute(() -> engine.startCall(call));
+      long submitNanos = engine.getLoop().getNanos();
+      engine.getLoop().execute(() -> startCall(call, submitNanos));
     }
     return future;
+  }
+
+  private void startCall(Call call, long submitNanos) {
+    if (shedder.tryRefuse(submitNanos, engine.getLoop().getNanos())) {
+      engine.getCounters().overloadRefusals.incrementAndGet();
+      engine.getCounters().excessCalls.incrementAndGet();
+      call.listener.onResult(LOOP_REFUSAL, 0);
+    } else {
+      engine.startCall(call);
+    }
   }
 
   /**

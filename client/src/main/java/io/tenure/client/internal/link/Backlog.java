@@ -34,11 +34,6 @@ final class Backlog {
     return smallCalls.isEmpty() && largeCalls.isEmpty();
   }
 
-  /** Returns whether the responses have been late. */
-  boolean isDelayed() {
-    return delayWindow.isLimited();
-  }
-
   long getBytesInFlight() {
     return bytesInFlight;
   }

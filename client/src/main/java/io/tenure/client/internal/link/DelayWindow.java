@@ -33,10 +33,6 @@ final class DelayWindow {
     return limitBytes;
   }
 
-  boolean isLimited() {
-    return limitBytes != UNLIMITED;
-  }
-
   /**
    * Accounts for the response to {@code call}.
    *
@@ -53,7 +49,7 @@ final class DelayWindow {
     lateRoundCount = 0;
     if (!backlogged && delayNanos - baseNanos < TARGET_NANOS / 2) {
       limitBytes = UNLIMITED;
-    } else if (isLimited()) {
+    } else if (limitBytes != UNLIMITED) {
       long fittingBytes = computeFittingBytes(call, delayNanos);
       limitBytes = Math.max(limitBytes, Math.min(fittingBytes, 2 * call.bytesInFlightAtSend));
     }

@@ -139,11 +139,6 @@ public final class NodeLink extends Link {
         : null;
   }
 
-  /** Returns whether the responses to reads or to writes have been late. */
-  boolean isDelayed() {
-    return reads.isDelayed() || writes.isDelayed();
-  }
-
   /** Accounts for the response to the last attempt of {@code call}. */
   public void recordAnswer(Call call, long nowNanos) {
     getBacklog(call).recordResponse(call, nowNanos);

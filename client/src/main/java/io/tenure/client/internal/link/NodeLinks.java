@@ -178,9 +178,9 @@ public final class NodeLinks {
   public NodeLink selectLink(int nodeId, Address address, Call call, long nowNanos) {
     NodeLink link = getLink(nodeId, address);
     if (call.isRenewal()
-        && (gateway != null || link.urgentLink != null || isCongested(link))) {
+        && (gateway != null || link.urgentLink != null || link.getBytesInFlight() > BULK_BYTES)) {
       link = getUrgentLink(link);
-    } else if (startsLease(call.operation) && isCongested(link)) {
+    } else if (startsLease(call.operation) && link.getBytesInFlight() > BULK_BYTES) {
       // The grant will be slow, so its first renewal has no time for a handshake.
       getUrgentLink(link).openConnection(nowNanos, false);
     }
@@ -191,10 +191,6 @@ public final class NodeLinks {
     }
     link.closeIfBackedOff(nowNanos);
     return link;
-  }
-
-  private static boolean isCongested(NodeLink link) {
-    return link.getBytesInFlight() > BULK_BYTES || link.isDelayed();
   }
 
   private static boolean startsLease(Operation operation) {
@@ -511,7 +507,7 @@ public final class NodeLinks {
       link.urgentLink = new NodeLink(this, link.getNodeId(), link.getAddress(), true, false);
     }
     NodeLink urgentLink = link.urgentLink;
-    if (gateway != null && (bytesInFlight > BULK_BYTES || link.isDelayed())) {
+    if (gateway != null && bytesInFlight > BULK_BYTES) {
       getUrgentGateway(gateway);
     }
     return urgentLink;

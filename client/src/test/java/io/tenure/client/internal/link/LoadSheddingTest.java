@@ -10,7 +10,6 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.internal.ScriptedCluster;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.request.Mutation;
-import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
@@ -114,8 +113,6 @@ class LoadSheddingTest {
     offerLoad(4, STEP);
 
     assertThat(List.of(get, renewal)).allMatch(CompletableFuture::isDone);
-    assertThat(cluster.findAttempts(Operation.RenewLease.class).get(0).connection())
-        .isNotSameAs(cluster.attempts.get(0).connection());
   }
 
   @Test
